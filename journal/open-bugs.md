@@ -64,7 +64,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | WebTransport's later drafts | **None.** They are not built. | |
 | A browser discards what its page has not read | **None** | |
 | Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
-| A move to a gateway that has failed loses unread bytes | **None.** [Seen on real processes](moves-tested.md#what-did-not). | |
 | A task that stays behind cannot relay by `Poster` | **None.** [153 times in 147 deploys](bugs/deploys-4-a-relay-finds-its-receiver-sealed.md). | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
 | Parked streams' wait and CPU | **None,** since speed is for benchmarks. [`bench-deploys`](parked-streams-cost.md) shows both. | |

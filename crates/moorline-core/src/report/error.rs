@@ -131,6 +131,10 @@ pub enum ConnectionError {
     /// It goes on in a successor. Only the handles are told so, and the peer notices nothing.
     #[error("the connection has moved to a successor")]
     Moved,
+    /// It was [sent to another gateway](crate::Turn::move_to_gateway), which has not said that it has it. Its handler was
+    /// restored here only for its last calls, and may have been restored there too.
+    #[error("the connection's move to another gateway had no answer")]
+    MoveUnanswered,
 }
 
 impl ConnectionError {

@@ -251,7 +251,7 @@ saved!(enum EarlyRepeat => EarlyRepeat { Never, WhenOverdue, Eager });
 saved!(TransportError => TransportError<'a> { code, reason });
 saved!(enum ConnectionError => ConnectionError<'a> {
     Closed { delivered }, PeerClosed { code, reason }, Failed(error), PeerFailed(error), Reset, TimedOut,
-    HandshakeTimedOut, Unreachable { reason }, VersionMismatch, EndpointStopped, Moved,
+    HandshakeTimedOut, Unreachable { reason }, VersionMismatch, EndpointStopped, Moved, MoveUnanswered,
 } else Unknown);
 saved!(enum SendError => SendError<'a> {
     Stopped(code), Reset(code), Overflow, NotOpen, ForeignGroup, Connection(error),

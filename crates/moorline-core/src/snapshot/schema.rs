@@ -710,6 +710,7 @@ schema! {
         9 VersionMismatch,
         10 EndpointStopped,
         11 Moved,
+        12 MoveUnanswered,
     }
 
     message TransportError<'a> { 1 code: u64, 2 reason: &'a str, }

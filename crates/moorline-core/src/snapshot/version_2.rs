@@ -307,7 +307,7 @@ choices! {
     ConnectionError<'a> {
         0 Closed { delivered }, 1 PeerClosed { code, reason }, 2 Failed { error }, 3 PeerFailed { error }, 4 Reset,
         5 TimedOut, 6 HandshakeTimedOut, 7 Unreachable { reason }, 8 VersionMismatch, 9 EndpointStopped,
-    } lacks { Unknown as 9, Moved as 9 }
+    } lacks { Unknown as 9, Moved as 9, MoveUnanswered as 9 }
     SendError<'a> {
         0 Stopped { code }, 1 Reset { code }, 2 Overflow, 3 NotOpen, 4 ForeignGroup, 5 Connection { error },
     } lacks { Unknown as 3 }

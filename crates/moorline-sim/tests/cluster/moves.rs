@@ -1,7 +1,7 @@
 //! Moves between gateways. The scene checks bytes, packet numbers and resets whenever time passes.
 
 use moorline_core::{ConnectionError, Instant, Metric, Micros};
-use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
+use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Plan, Scene};
 use moorline_sim::run_moves;
 use moorline_sim::world::{HostId, MS, SECOND, World};
 use rayon::prelude::*;
@@ -26,6 +26,13 @@ fn run(scene: &mut Scene, span: Micros) {
 fn ask_for(scene: &mut Scene, gateway: HostId) {
     scene.record().plan.targets = vec![gateway.0.into()];
     run(scene, 400 * MS);
+}
+
+/// Stops at the instant at which the source has sent a record.
+fn send_to(scene: &mut Scene, source: HostId, target: HostId) {
+    scene.record().plan.targets = vec![target.0.into()];
+    assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) > 0));
+    scene.record().plan.targets.clear();
 }
 
 fn enter_tunnel(scene: &mut Scene, phone: HostId) {
@@ -93,13 +100,20 @@ fn a_target_that_is_stopped_or_lacks_the_address_refuses() {
 }
 
 #[test]
-fn no_more_than_64_records_await_a_paused_target() {
+fn nothing_is_sent_to_a_target_that_has_just_paused() {
     let (mut scene, [source, target, _], _) = scene();
     (0..80).for_each(|_| _ = scene.dial());
     _ = scene.site.cluster(source).link(target.0.into());
     run(&mut scene, 300 * MS);
     scene.site.world[target].paused = true;
     ask_for(&mut scene, target);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 0);
+
+    // If it pauses again as soon as it has been heard, no more than 64 records await it.
+    scene.site.world[target].paused = false;
+    send_to(&mut scene, source, target);
+    scene.site.world[target].paused = true;
+    run(&mut scene, 200 * MS);
     assert_eq!(scene.count(Metric::ClusterMovesSent), 64);
     scene.site.world[target].paused = false;
     run(&mut scene, 100 * MS);
@@ -107,12 +121,66 @@ fn no_more_than_64_records_await_a_paused_target() {
 }
 
 #[test]
+fn a_move_outlives_its_link_whether_the_record_or_the_answer_was_cut_off() {
+    for has_arrived in [false, true] {
+        let (mut scene, [source, target, _], phone) = scene();
+        scene.site.wires.borrow_mut().faults.insert((source, target), Some(5 * MS));
+        send_to(&mut scene, source, target);
+        if has_arrived {
+            scene.site.wires.borrow_mut().cut_one_way(&[target], &[source]);
+        } else {
+            scene.site.cluster(target).link(source.0.into()).unwrap().abort();
+            scene.site.wires.borrow_mut().cut(&[target], &[source]);
+        }
+        run(&mut scene, 4 * SECOND);
+        assert_eq!(scene.count(Metric::ClusterMovesAdopted), has_arrived.into());
+        scene.site.wires.borrow_mut().faults.clear();
+        run(&mut scene, 2 * SECOND);
+        assert_served(&mut scene, phone, if has_arrived { target } else { source });
+        assert_eq!(scene.site.world[source].endpoint.connections(), (!has_arrived).into());
+        assert_eq!(scene.count(Metric::ClusterMovesLost), 0);
+    }
+}
+
+#[test]
+fn a_connection_stays_until_its_bytes_are_read() {
+    let (mut scene, [source, target, _], phone) = scene();
+    scene.record().plan.unread = 1.0;
+    run(&mut scene, 300 * MS);
+    ask_for(&mut scene, target);
+    assert_eq!(scene.holder(phone), Some(source));
+    scene.record().plan.unread = 0.0;
+    assert_served(&mut scene, phone, target);
+}
+
+#[test]
+fn the_source_is_offered_the_unread_bytes_of_a_move_that_has_no_answer() {
+    for ending in ["restart", "silence", "shutdown"] {
+        let (mut scene, [source, target, _], phone) = scene();
+        scene.record().plan = Plan { unread: 1.0, moves_unread: true, ..Plan::default() };
+        run(&mut scene, 300 * MS);
+        scene.record().plan.is_quiet = true;
+        run(&mut scene, 300 * MS);
+        send_to(&mut scene, source, target);
+        scene.site.kill(target);
+        match ending {
+            "restart" => scene.restart(target, |_| {}),
+            "silence" => run(&mut scene, IDLE_TIMEOUT + 5 * SECOND),
+            _ => scene.site.world[source].endpoint.shut_down(),
+        }
+        run(&mut scene, 4 * SECOND);
+        let mut record = scene.record();
+        let phone = record.phone(phone);
+        assert!(phone.unechoed > 0);
+        assert_eq!(phone.given_back, Some(phone.unechoed), "after a {ending}");
+    }
+}
+
+#[test]
 fn a_drain_waits_for_a_targets_answer_but_not_past_its_deadline() {
     let (mut scene, [source, target, _], _) = scene();
-    _ = scene.site.cluster(source).link(target.0.into());
-    run(&mut scene, 100 * MS);
+    send_to(&mut scene, source, target);
     scene.site.world[target].paused = true;
-    ask_for(&mut scene, target);
     scene.site.world[source].endpoint.drain(100, std::time::Duration::from_millis(300), 0);
     run(&mut scene, 200 * MS);
     assert!(scene.site.world[source].partitions().all(|partition| !partition.is_finished()));
@@ -124,13 +192,9 @@ fn a_drain_waits_for_a_targets_answer_but_not_past_its_deadline() {
 #[test]
 fn a_connection_that_is_refused_during_a_drain_is_never_in_the_mail_of_a_finished_partition() {
     let (mut scene, [source, target, _], phone) = scene();
-    _ = scene.site.cluster(source).link(target.0.into());
-    run(&mut scene, 100 * MS);
-    scene.site.world[target].paused = true;
     scene.record().plan.refusals = 1.0;
-    ask_for(&mut scene, target);
+    send_to(&mut scene, source, target);
     scene.site.world[source].endpoint.drain(100, std::time::Duration::from_secs(5), 0);
-    scene.site.world[target].paused = false;
     let has_refusal = |world: &World| world[source].count(Metric::ClusterMovesRefused) > 0;
     assert!(scene.site.world.run_until(100 * MS, has_refusal));
     assert_eq!(scene.holder(phone), Some(source));

@@ -167,6 +167,10 @@ impl Handler for Session {
         self.save_with_application(out)
     }
 
+    fn moves_unread(&self) -> bool {
+        matches!(&self.stage, Stage::Open(application) if application.moves_unread())
+    }
+
     fn prefetch(&self) {
         if let Stage::Open(application) = &self.stage {
             application.prefetch();

@@ -9,11 +9,19 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 pub(crate) enum Message<'a> {
     /// The pass that records must bear from now on. `None` while the sender is out or leaving.
     Open(Option<u64>),
-    Record(Record<'a>),
-    /// For the oldest record that has had none. After a refusal nothing was sent with its keys, and nothing will be.
+    /// The sender's process numbers its records, and will not recall those below `oldest_awaited`.
+    Record {
+        number: u64,
+        oldest_awaited: u64,
+        record: Record<'a>,
+    },
+    /// After a refusal nothing was sent with the record's keys, and nothing will be.
     Answer {
+        number: u64,
         is_adopted: bool,
     },
+    /// Asks for the answer to a record whose link has ended. If that has not been adopted yet, it is refused.
+    Recall(u64),
     /// For a connection that has made at least that many moves.
     Packet {
         moves: u64,
@@ -55,12 +63,12 @@ const ASK: u8 = 5;
 const TOLD: u8 = 6;
 const SYNC: u8 = 7;
 const SYNCED: u8 = 8;
+const RECALL: u8 = 9;
 
 impl Record<'_> {
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode(&self, number: u64, oldest_awaited: u64) -> Vec<u8> {
         let mut out = vec![RECORD];
-        out.put_u64(self.pass);
-        out.put_u64(self.moves);
+        [number, oldest_awaited, self.pass, self.moves].into_iter().for_each(|it| out.put_u64(it));
         out.put_u32(self.names.len() as u32);
         self.names.iter().for_each(|old| put_name(&mut out, old));
         out.put_u16(self.allowance);
@@ -78,8 +86,9 @@ impl<'a> Message<'a> {
         let numbered = |kind: u8, number: u64| [&[kind][..], &number.to_be_bytes()].concat();
         match *self {
             Self::Open(pass) => numbered(OPEN, pass.unwrap_or(0)),
-            Self::Record(ref record) => record.encode(),
-            Self::Answer { is_adopted } => vec![ANSWER, is_adopted.into()],
+            Self::Record { number, oldest_awaited, ref record } => record.encode(number, oldest_awaited),
+            Self::Answer { number, is_adopted } => [numbered(ANSWER, number), vec![is_adopted.into()]].concat(),
+            Self::Recall(number) => numbered(RECALL, number),
             Self::Packet { moves, route, ecn, bytes } => {
                 let mut out = numbered(PACKET, moves);
                 for address in [route.remote.ip(), route.local.unwrap_or(Ipv6Addr::UNSPECIFIED.into())] {
@@ -110,16 +119,21 @@ impl<'a> Message<'a> {
         let from = &mut Reader::new(bytes);
         Some(match from.u8()? {
             OPEN => Self::Open(Some(from.u64()?).filter(|&pass| pass != 0)),
-            RECORD => Self::Record(Record {
-                pass: from.u64()?,
-                moves: from.u64()?,
-                names: (0..from.u32()?).map(|_| take_name(from)).collect::<Option<_>>()?,
-                allowance: from.u16()?,
-                version: from.u32()?,
-                application: take_bytes(from)?,
-                connection: take_bytes(from)?,
-            }),
-            ANSWER => Self::Answer { is_adopted: from.u8()? != 0 },
+            RECORD => Self::Record {
+                number: from.u64()?,
+                oldest_awaited: from.u64()?,
+                record: Record {
+                    pass: from.u64()?,
+                    moves: from.u64()?,
+                    names: (0..from.u32()?).map(|_| take_name(from)).collect::<Option<_>>()?,
+                    allowance: from.u16()?,
+                    version: from.u32()?,
+                    application: take_bytes(from)?,
+                    connection: take_bytes(from)?,
+                },
+            },
+            RECALL => Self::Recall(from.u64()?),
+            ANSWER => Self::Answer { number: from.u64()?, is_adopted: from.u8()? != 0 },
             PACKET => {
                 let (moves, remote, local) = (from.u64()?, take_address(from)?, take_address(from)?);
                 let local = Some(local).filter(|local| !local.is_unspecified());

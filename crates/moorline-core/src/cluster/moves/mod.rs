@@ -1,8 +1,9 @@
 //! Connections that move between gateways (Rule 9), and the claims that keep their old IDs from being reset (Rule 4).
 //!
-//! 1. A record is written to one link, once. Its source uses it again only after that target's refusal.
+//! 1. A record is written to one link, once. Its source sends with its keys again only after that target's refusal.
 //! 2. An operation is in the record, or is refused to its caller.
 //! 3. No ID is answered with a reset while a live connection may use it.
+//! 4. A source keeps a record until it is answered, on any link. If it never is, the source's application gets it back.
 //!
 //! For the third, every gateway that a connection has been on remembers where its `names` went. A process that starts
 //! sends no reset before its `inquiry` has heard that from all that are in. A gateway keeps a connection whose old IDs
@@ -11,10 +12,12 @@
 //! This is what a gateway's partitions share. The links only mail them [`Note`]s, so all happens where there is a
 //! clock. `partition/moves.rs` seals and adopts.
 
+mod answers;
 mod inquiry;
 mod message;
 mod names;
 
+pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
 pub(crate) use names::{Name, OldName, Place};
 
@@ -22,6 +25,7 @@ use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, Term, lock};
 use crate::connection::Key;
 use crate::endpoint::Mail;
 use crate::{Endpoint, Incoming, Instant, Metric, Micros};
+use answers::{Answers, Departures};
 use inquiry::Inquiry;
 use names::Places;
 use std::collections::{BTreeMap, VecDeque};
@@ -66,16 +70,6 @@ impl ClusterUser for Courier {
     }
 }
 
-/// A connection whose record has been sent, and not answered.
-pub(crate) struct Departure {
-    /// Its [`Message::Record`].
-    pub message: Vec<u8>,
-    pub at: Instant,
-    pub term: Term,
-    /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.
-    pub reserved: Option<Key>,
-}
-
 /// A connection here whose peer has not retired all its old IDs.
 pub(crate) struct Arrival {
     pub names: Vec<OldName>,
@@ -88,12 +82,12 @@ struct Channel {
     link: Link,
     /// What a record must bear for the sibling to adopt it.
     pass: Option<u64>,
-    /// Oldest first, which is the order of the answers.
-    awaited: VecDeque<Departure>,
     /// Messages that may not be dropped, while the link is full.
     backlog: VecDeque<Vec<u8>>,
     /// How many [`Message::Sync`]s have had no answer.
     syncs: usize,
+    /// When the sibling last showed that it runs.
+    synced_at: Instant,
 }
 
 impl Channel {
@@ -123,8 +117,7 @@ pub(crate) struct Moves {
 
 impl Moves {
     pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>) -> Self {
-        let ((places, arrivals, channels), inquiry) = (Default::default(), Some(Inquiry::default()));
-        let ledger = Ledger { gateway, places, arrivals, channels, term: None, pass: 0, is_leaving: false, inquiry };
+        let ledger = Ledger { gateway, inquiry: Some(Inquiry::default()), ..Ledger::default() };
         Self { addresses: addresses.iter().map(IpAddr::to_canonical).collect(), ledger: Mutex::new(ledger) }
     }
 
@@ -139,12 +132,16 @@ impl Moves {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Ledger {
     gateway: u16,
     pub places: Places,
     /// By their present names.
     pub arrivals: BTreeMap<Name, Arrival>,
     channels: Vec<Channel>,
+    departures: Departures,
+    /// By the source's incarnation. Nothing tells that a process is gone for good, so its few numbers are kept.
+    answers: BTreeMap<u64, Answers>,
     /// The term that `pass` is good in.
     term: Option<Term>,
     /// It changes with the term and with each answer to an inquiry, so that no record is in flight across either.
@@ -161,7 +158,7 @@ impl Ledger {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.channels.iter().any(|channel| !channel.awaited.is_empty() || channel.syncs > 0)
+        !self.departures.awaited.is_empty() || self.channels.iter().any(|channel| channel.syncs > 0)
     }
 
     /// A record that is sent to a process that has gone is lost, so the siblings must stop first.
@@ -207,23 +204,40 @@ impl Ledger {
         self.inquiry.take_if(|inquiry| inquiry.go_on(cluster, view, &mut self.channels, now, lifetime));
     }
 
-    /// Returns the departures of a link that has ended, of which nobody knows what became.
-    pub fn on_event(&mut self, event: &Event, now: Instant) -> VecDeque<Departure> {
+    /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has
+    /// been replaced, or has been out of reach for `patience`.
+    pub fn recall(&mut self, cluster: &Cluster, now: Instant, patience: Micros) -> Vec<Departure> {
+        let is_hopeless = |&(gateway, number): &(u16, u64), departure: &mut Departure| {
+            if self.channels.iter().any(|it| it.link == departure.link) {
+                return false;
+            }
+            let (link, cut_off_at) = (cluster.link(gateway), *departure.cut_off_at.get_or_insert(now));
+            let Some(channel) = self.channels.iter_mut().find(|it| Ok(&it.link) == link.as_ref()) else {
+                return now - cut_off_at >= patience;
+            };
+            let is_replaced = channel.link.0.incarnation != departure.link.0.incarnation;
+            if !is_replaced {
+                channel.tell(&Message::Recall(number));
+                departure.link = channel.link.clone();
+            }
+            is_replaced
+        };
+        self.departures.awaited.extract_if(.., is_hopeless).map(|(_, departure)| departure).collect()
+    }
+
+    pub fn on_event(&mut self, event: &Event, now: Instant) {
         match event {
             Event::LinkUp(link) => {
-                let (awaited, backlog) = Default::default();
-                let mut channel = Channel { link: link.clone(), pass: None, awaited, backlog, syncs: 0 };
+                let mut channel =
+                    Channel { link: link.clone(), pass: None, synced_at: now, backlog: VecDeque::new(), syncs: 0 };
                 channel.tell(&self.open());
                 channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
                 self.channels.push(channel);
             }
-            Event::LinkDown(link) => {
-                return self.channels.extract_if(.., |it| it.link == *link).flat_map(|it| it.awaited).collect();
-            }
+            Event::LinkDown(link) => self.channels.retain(|it| it.link != *link),
             Event::Writable(link) => self.channel(link).into_iter().for_each(Channel::flush),
             _ => {}
         }
-        VecDeque::new()
     }
 
     /// Takes the messages that concern no connection here.
@@ -243,46 +257,70 @@ impl Ledger {
             }
             Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
             Message::Sync => self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced)),
-            Message::Synced => self.channel(link).into_iter().for_each(|it| it.syncs = it.syncs.saturating_sub(1)),
-            Message::Record(_) | Message::Answer { .. } | Message::Packet { .. } => {}
+            Message::Synced => self
+                .channel(link)
+                .into_iter()
+                .for_each(|it| (it.syncs, it.synced_at) = (it.syncs.saturating_sub(1), now)),
+            Message::Recall(number) => self.answer(link, number, false),
+            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } => {}
         }
     }
 
-    /// The link on which a record can go to that gateway now, and the pass that it must bear.
-    pub fn way_to(&mut self, cluster: &Cluster, gateway: u16) -> Option<(Link, u64)> {
-        let link = cluster.link(gateway).ok()?;
-        let awaited = self.channels.iter().filter(|it| it.link.gateway() == gateway).map(|it| it.awaited.len());
-        let has_room = awaited.sum::<usize>() < AWAITED_MAX;
-        Some((link.clone(), self.channel(&link)?.pass.filter(|_| has_room)?))
+    /// The link on which a record can go to that gateway now, and the pass that it must bear. A gateway that has failed
+    /// is still in for a while, so it must have been heard `since` the connection began to wait.
+    pub fn way_to(&mut self, cluster: &Cluster, gateway: u16, since: Instant) -> Option<(Link, u64)> {
+        let (link, has_room) = (cluster.link(gateway).ok()?, self.has_room_at(gateway));
+        let channel = self.channel(&link)?;
+        let (pass, is_heard) = (channel.pass.filter(|_| has_room)?, channel.synced_at >= since);
+        if !is_heard && channel.syncs == 0 {
+            channel.sync();
+        }
+        is_heard.then_some((link, pass))
+    }
+
+    fn has_room_at(&self, gateway: u16) -> bool {
+        self.departures.owed_by(gateway).count() < AWAITED_MAX
     }
 
     /// The commit. Returns false if the link took nothing.
     pub fn send(&mut self, link: &Link, name: Name, record: &Record<'_>, at: Instant, term: Term) -> bool {
+        let (gateway, number) = (link.gateway(), self.departures.next_number);
         // Another partition may have taken the room, or heard that the pass is withdrawn.
-        let is_open = |channel: &&mut Channel| channel.awaited.len() < AWAITED_MAX && channel.pass == Some(record.pass);
-        let Some(channel) = self.channel(link).filter(is_open) else { return false };
-        let message = record.encode();
+        if !self.has_room_at(gateway) || self.channel(link).is_none_or(|it| it.pass != Some(record.pass)) {
+            return false;
+        }
+        let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
         if link.send(PURPOSE, &message).is_err() {
             return false;
         }
-        channel.awaited.push_back(Departure { message, at, term, reserved: None });
+        let (key, link) = (name.key(), link.clone());
+        let departure = Departure { message, at, term, key, reserved: None, link, cut_off_at: None };
+        self.departures.awaited.insert((gateway, number), departure);
+        self.departures.next_number += 1;
         self.arrivals.remove(&name);
-        record.names.iter().for_each(|old| self.places.note(old, Place::At(link.gateway()), record.moves, at));
+        record.names.iter().for_each(|old| self.places.note(old, Place::At(gateway), record.moves, at));
         true
     }
 
     /// For the record that has just been sent.
     pub fn reserve(&mut self, link: &Link, key: Option<Key>) {
-        self.channel(link).and_then(|channel| channel.awaited.back_mut()).into_iter().for_each(|it| it.reserved = key);
+        let last = (link.gateway(), self.departures.next_number - 1);
+        self.departures.awaited.entry(last).and_modify(|it| it.reserved = key);
     }
 
-    pub fn take_reserved(&mut self) -> Vec<Key> {
-        self.channels.iter_mut().flat_map(|it| &mut it.awaited).filter_map(|it| it.reserved.take()).collect()
+    pub fn take_departures(&mut self) -> Vec<Departure> {
+        std::mem::take(&mut self.departures.awaited).into_values().collect()
     }
 
-    /// The departure that the link's next answer is for.
-    pub fn take_answered(&mut self, link: &Link) -> Option<Departure> {
-        self.channel(link)?.awaited.pop_front()
+    pub fn take_answered(&mut self, link: &Link, number: u64) -> Option<Departure> {
+        self.departures.awaited.remove(&(link.gateway(), number))
+    }
+
+    /// Whether a record that has come has yet to be answered. It has been if its recall overtook it.
+    pub fn is_undecided(&mut self, link: &Link, number: u64, oldest_awaited: u64) -> bool {
+        let answers = self.answers.entry(link.0.incarnation).or_default();
+        answers.forget_below(oldest_awaited);
+        !answers.is_decided(number)
     }
 
     /// The term in which a record with that pass may be adopted now.
@@ -302,10 +340,11 @@ impl Ledger {
         self.arrivals.insert(Name::of(self.gateway, key), arrival);
     }
 
-    pub fn answer(&mut self, link: &Link, is_adopted: bool) {
+    pub fn answer(&mut self, link: &Link, number: u64, is_adopted: bool) {
+        let is_adopted = self.answers.entry(link.0.incarnation).or_default().decide(number, is_adopted);
         let is_leaving = self.is_leaving;
         let Some(channel) = self.channel(link) else { return };
-        channel.tell(&Message::Answer { is_adopted });
+        channel.tell(&Message::Answer { number, is_adopted });
         if is_leaving {
             channel.sync();
         }

@@ -11,19 +11,26 @@ use rand::{Rng, RngCore};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 impl Partition {
-    pub(super) fn on_record(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, record: &Record<'_>) {
+    pub(super) fn on_record(
+        &mut self,
+        cluster: &Cluster,
+        moves: &Moves,
+        link: &Link,
+        number: u64,
+        record: &Record<'_>,
+    ) {
         let is_welcome = self.endpoint.is_accepting() && self.export.is_none() && !self.endpoint.is_short_of_memory();
         let mut ledger = moves.ledger();
         let term = ledger.admits(cluster, record.pass, self.cx.now).filter(|_| is_welcome);
         let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {
-            return ledger.answer(link, false);
+            return ledger.answer(link, number, false);
         };
         // Under the same lock as the pass, so that no inquiry is answered in between. If the record is refused after
         // all, its source's claim is the later.
         ledger.note_arrival(cluster, key, self.arrival_of(record, term));
         drop(ledger);
         let connection = self.load_arrival(key, record, Clock::Foreign);
-        moves.ledger().answer(link, connection.is_some());
+        moves.ledger().answer(link, number, connection.is_some());
         match connection {
             Some(connection) => {
                 self.cx.metrics.count(Metric::ClusterMovesAdopted);
@@ -41,23 +48,39 @@ impl Partition {
         Arrival { names: record.names.clone(), at: self.cx.now, term, moves: record.moves }
     }
 
-    /// It has sent nothing. The service is asked last, so a handler that it makes is never dropped for a refusal.
+    /// It has sent nothing.
     pub(super) fn load_arrival(&mut self, key: Key, record: &Record<'_>, clock: Clock) -> Option<Box<Connection>> {
+        let mut connection = self.load_record(key, record, clock, |this, connection| {
+            this.moves().is_some_and(|moves| moves.shares(connection.local_address()))
+                && this.cx.keys.stage(connection.config_in_use()).is_some()
+        })?;
+        connection.on_changed_gateway(&mut self.cx);
+        Some(connection)
+    }
+
+    /// The service is asked last, so a handler that it makes is never dropped for a refusal.
+    pub(super) fn load_record(
+        &mut self,
+        key: Key,
+        record: &Record<'_>,
+        clock: Clock,
+        is_fit: fn(&Self, &Connection) -> bool,
+    ) -> Option<Box<Connection>> {
         let writer = Writer { clock, ..Writer::local(Some(record.version).filter(|it| VERSIONS.contains(it))?) };
         let (mut connection, is_understood) =
             match Connection::load(&mut self.cx, key, self.tls.as_ref()?, &writer, record.connection).ok()? {
                 Loaded::Whole(connection) => (connection, true),
                 Loaded::NotUnderstood(connection) => (connection, false),
             };
-        let is_reachable = self.moves().is_some_and(|moves| moves.shares(connection.local_address()))
-            && self.cx.keys.stage(connection.config_in_use()).is_some();
-        if !(is_understood && is_reachable && connection.restore_application(&mut self.cx, record.application)) {
+        if !(is_understood
+            && is_fit(self, &connection)
+            && connection.restore_application(&mut self.cx, record.application))
+        {
             self.cx.stated_allowance = None;
             connection.leave_tables(&mut self.cx);
             _ = catch_unwind(AssertUnwindSafe(|| drop(connection)));
             return None;
         }
-        connection.on_changed_gateway(&mut self.cx);
         Some(connection)
     }
 

@@ -1,54 +1,65 @@
-//! The source's steps: seal, send, and restore after a refusal.
+//! The source's steps: seal, send, and restore after a refusal or for want of an answer.
 
-use crate::cluster::moves::{Departure, Message, Moves, Name, OldName, Record};
+use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
-use crate::connection::Key;
+use crate::connection::{Connection, Key};
 use crate::endpoint::Mail;
 use crate::snapshot::{Clock, VERSION};
-use crate::{Incoming, Metric, Micros, Partition, SECOND};
+use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND};
 use rand::RngCore;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// How long a connection that cannot go yet is tried again.
 const WISH_LASTS: Micros = 5 * SECOND;
 /// A larger one would hold up the link, and the packets that follow it.
 const RECORD_LEN_MAX: usize = 256 << 10;
 
+pub(super) struct Wish {
+    gateway: u16,
+    until: Instant,
+    /// It is among the untried.
+    is_queued: bool,
+}
+
 impl Partition {
     pub(in crate::partition) fn on_wish(&mut self, key: Key, gateway: u16) {
-        let name = self.name_of(key);
+        let (name, now) = (self.name_of(key), self.cx.now);
+        let wish = Wish { gateway, until: now + WISH_LASTS, is_queued: true };
         if self.moves().is_none() || gateway == name.gateway {
             self.moving.wishes.remove(&name);
-        } else if self.moving.wishes.insert(name, (gateway, self.cx.now + WISH_LASTS)).is_none_or(|it| it.0 != gateway)
-        {
-            self.moving.untried.entry(gateway).or_default().push_back(name);
+        } else if self.moving.wishes.insert(name, wish).is_none_or(|last| last.gateway != gateway || !last.is_queued) {
+            self.moving.untried.entry(gateway).or_default().push_back((name, now));
             self.review_soon();
         }
     }
 
     pub(super) fn review_wishes(&mut self) {
-        let directory = self.endpoint.directory();
-        self.moving.untried.clear();
-        self.moving.wishes.retain(|&name, &mut (gateway, until)| match directory.owner(name.key()) {
-            Some(owner) if self.cx.now < until => {
-                if owner == self.cx.partition {
-                    self.moving.untried.entry(gateway).or_default().push_back(name);
-                } else {
-                    _ = directory.send(owner, Mail::MoveToGateway(name.key(), gateway));
+        let (directory, super::Moving { wishes, untried, .. }) = (self.endpoint.directory(), &mut self.moving);
+        wishes.retain(|&name, wish| match directory.owner(name.key()) {
+            Some(owner) if self.cx.now < wish.until => {
+                if owner != self.cx.partition {
+                    _ = directory.send(owner, Mail::MoveToGateway(name.key(), wish.gateway));
+                } else if !std::mem::replace(&mut wish.is_queued, true) {
+                    untried.entry(wish.gateway).or_default().push_back((name, self.cx.now));
                 }
                 owner == self.cx.partition
             }
             _ => false,
         });
+        for (&gateway, names) in untried {
+            names.retain(|(name, _)| wishes.get(name).is_some_and(|wish| wish.gateway == gateway));
+        }
     }
 
     pub(super) fn try_departures(&mut self, cluster: &Cluster, moves: &Moves) {
         let mut untried = std::mem::take(&mut self.moving.untried);
         untried.retain(|&gateway, names| {
-            while let Some(&name) = names.front() {
-                let Some((link, pass)) = moves.ledger().way_to(cluster, gateway) else { break };
+            while let Some(&(name, since)) = names.front() {
+                let Some((link, pass)) = moves.ledger().way_to(cluster, gateway, since) else { break };
                 names.pop_front();
-                let is_wished = self.moving.wishes.get(&name).is_some_and(|wish| wish.0 == gateway);
-                if is_wished && self.depart(cluster, moves, name, &link, pass).is_some() {
+                let Some(wish) = self.moving.wishes.get_mut(&name).filter(|it| it.gateway == gateway) else { continue };
+                wish.is_queued = false;
+                if self.depart(cluster, moves, name, &link, pass).is_some() {
                     self.moving.wishes.remove(&name);
                 }
             }
@@ -64,6 +75,7 @@ impl Partition {
         let term = cluster.view(now).filter(|_| !is_ending && self.connections.holds(key))?.own().term;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
+        self.connections.with(&mut self.cx, key.slot, Connection::offer_before_move);
         let (position, cx) = (self.connections.find(key)?, &self.cx);
         let connection = self.connections.get(key.slot).filter(|it| it.may_change_gateway(cx))?;
         let (mut application, mut saved) = (Vec::new(), Vec::new());
@@ -100,44 +112,54 @@ impl Partition {
         Some(())
     }
 
-    pub(super) fn on_answer(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, is_adopted: bool) {
-        let Some(departure) = moves.ledger().take_answered(link) else { return };
-        if let (false, Some(Message::Record(mut record))) = (is_adopted, Message::decode(&departure.message)) {
-            self.cx.metrics.count(Metric::ClusterMovesRefused);
-            record.moves += 1;
-            record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
-            // The slot was reserved by the partition that the connection left.
-            departure
-                .reserved
-                .into_iter()
-                .for_each(|key| self.endpoint.directory().adopt(key, self.cx.partition, false));
-            let key = departure.reserved.or_else(|| self.register_arrival());
-            match key.and_then(|key| self.load_arrival(key, &record, Clock::Shared)) {
-                Some(connection) => {
-                    let arrival = self.arrival_of(&record, departure.term);
-                    moves.ledger().note_arrival(cluster, connection.key, arrival);
-                    self.lodge(connection, record.allowance);
-                }
-                None => {
-                    tracing::warn!("a connection was refused by another gateway, and could not be restored here");
-                    self.cx.metrics.count(Metric::ClusterMovesLost);
-                    key.into_iter().for_each(|key| _ = self.endpoint.directory().release(key));
-                }
-            }
-            return self.endpoint.wake_all();
+    pub(super) fn on_answer(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, number: u64, is_adopted: bool) {
+        let Some(mut departure) = moves.ledger().take_answered(link, number) else { return };
+        if is_adopted {
+            return self.end_departure(&departure);
         }
-        self.end_departure(&departure);
+        self.cx.metrics.count(Metric::ClusterMovesRefused);
+        departure.reserved = departure.reserved.or_else(|| self.register_arrival());
+        let mut record = departure.record();
+        record.moves += 1;
+        record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
+        let loaded = self.claim_slot(&departure).and_then(|key| self.load_arrival(key, &record, Clock::Shared));
+        let Some(connection) = loaded else { return self.give_back(&departure) };
+        moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));
+        self.lodge(connection, record.allowance);
+    }
+
+    /// The slot was reserved by the partition that the connection left.
+    fn claim_slot(&self, departure: &Departure) -> Option<Key> {
+        departure.reserved.inspect(|&key| self.endpoint.directory().adopt(key, self.cx.partition, false))
+    }
+
+    /// The record may be the only copy of what was acknowledged, so its handler is restored for its last calls. The target
+    /// may have used its keys, so nothing is sent.
+    pub(super) fn give_back(&mut self, departure: &Departure) {
+        self.cx.metrics.count(Metric::ClusterMovesLost);
+        let key = self.claim_slot(departure).unwrap_or(departure.key);
+        match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
+            Some(mut connection) => {
+                let cx = &mut self.cx;
+                connection.leave_tables(cx);
+                _ = catch_unwind(AssertUnwindSafe(move || {
+                    connection.tell_only_handler(cx, ConnectionError::MoveUnanswered)
+                }));
+                self.cx.stated_allowance = None;
+            }
+            None => tracing::warn!("a move has failed, and the service did not restore what its handler had saved"),
+        }
+        self.end_departure(departure);
+        self.endpoint.wake_all();
     }
 
     /// A partition that has stopped may never hear the answers, and the endpoint must still become idle.
-    pub(in crate::partition) fn release_reserved_slots(&self) {
-        let reserved = self.moves().map(|moves| moves.ledger().take_reserved());
-        reserved.into_iter().flatten().for_each(|key| _ = self.endpoint.directory().release(key));
+    pub(in crate::partition) fn give_back_departures(&mut self) {
+        let departures = self.moves().map(|moves| moves.ledger().take_departures());
+        departures.into_iter().flatten().for_each(|departure| self.give_back(&departure));
     }
 
-    /// Others may wait for its room on the link, or to finish a drain.
-    pub(super) fn end_departure(&self, departure: &Departure) {
+    fn end_departure(&self, departure: &Departure) {
         departure.reserved.into_iter().for_each(|key| _ = self.endpoint.directory().release(key));
-        self.endpoint.wake_all();
     }
 }

@@ -4,8 +4,8 @@ mod arrival;
 mod departure;
 
 use super::Partition;
-use crate::cluster::Cluster;
 use crate::cluster::moves::{Message, Moves, Name, Note, Place};
+use crate::cluster::{Cluster, Link};
 use crate::connection::Key;
 use crate::keys::IdContents;
 use crate::{Incoming, Instant, MILLISECOND, Metric, Micros, SECOND, micros};
@@ -18,10 +18,10 @@ const SLOW_REVIEW_EVERY: Micros = SECOND;
 
 #[derive(Default)]
 pub(super) struct Moving {
-    /// The connections that are to go: where to, and when that lapses.
-    wishes: BTreeMap<Name, (u16, Instant)>,
-    /// By target, those that have not been tried since the last review.
-    untried: BTreeMap<u16, VecDeque<Name>>,
+    /// The connections that are to go.
+    wishes: BTreeMap<Name, departure::Wish>,
+    /// By target, those that wait for their next try, and since when.
+    untried: BTreeMap<u16, VecDeque<(Name, Instant)>>,
     next_review: Instant,
 }
 
@@ -65,12 +65,14 @@ impl Partition {
     fn review_moves(&mut self, cluster: &Cluster, moves: &Moves) {
         let now = self.cx.now;
         moves.ledger().review(cluster, now, self.name_lifetime());
+        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime() / 2);
+        unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         self.review_arrivals(cluster, moves);
         self.review_wishes();
         let ledger = moves.ledger();
         self.moving.next_review = match () {
             () if ledger.holds_resets() || !ledger.arrivals.is_empty() => now + REVIEW_EVERY,
-            () if !self.moving.wishes.is_empty() => now + REVIEW_EVERY,
+            () if !self.moving.wishes.is_empty() || ledger.awaits_answers() => now + REVIEW_EVERY,
             () if ledger.needs_review() => now + SLOW_REVIEW_EVERY,
             () => Instant::NEVER,
         };
@@ -80,24 +82,37 @@ impl Partition {
         self.review_soon();
         self.with_moves(|this, cluster, moves| match note {
             Note::Event(event) => {
-                let lost = moves.ledger().on_event(&event, this.cx.now);
-                this.cx.metrics.add(Metric::ClusterMovesLost, lost.len() as u64);
-                lost.iter().for_each(|departure| this.end_departure(departure));
+                moves.ledger().on_event(&event, this.cx.now);
                 moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
             }
-            Note::Message(link, bytes) => match Message::decode(&bytes) {
-                Some(Message::Record(record)) => this.on_record(cluster, moves, &link, &record),
-                Some(Message::Answer { is_adopted }) => this.on_answer(cluster, moves, &link, is_adopted),
-                Some(Message::Packet { moves, route, ecn, bytes }) => {
-                    let datagram = &mut Incoming { bytes: &mut bytes.to_vec(), route, ecn };
-                    if !this.decode(datagram.bytes).is_some_and(|id| this.follow_connection(id, datagram, moves + 1)) {
-                        this.cx.metrics.count(Metric::DroppedUnroutable);
-                    }
-                }
-                Some(message) => moves.ledger().on_message(&link, message, this.cx.now),
-                None => {}
-            },
+            Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes),
         });
+    }
+
+    fn on_moves_message(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, bytes: &[u8]) {
+        let Some(message) = Message::decode(bytes) else { return };
+        let may_open_way = matches!(message, Message::Open(_) | Message::Answer { .. } | Message::Synced);
+        match message {
+            Message::Record { number, oldest_awaited, record } => {
+                if moves.ledger().is_undecided(link, number, oldest_awaited) {
+                    self.on_record(cluster, moves, link, number, &record);
+                } else {
+                    moves.ledger().answer(link, number, false);
+                }
+            }
+            Message::Answer { number, is_adopted } => self.on_answer(cluster, moves, link, number, is_adopted),
+            Message::Packet { moves, route, ecn, bytes } => {
+                let datagram = &mut Incoming { bytes: &mut bytes.to_vec(), route, ecn };
+                if !self.decode(datagram.bytes).is_some_and(|id| self.follow_connection(id, datagram, moves + 1)) {
+                    self.cx.metrics.count(Metric::DroppedUnroutable);
+                }
+            }
+            message => moves.ledger().on_message(link, message, self.cx.now),
+        }
+        // Other partitions may wait to hear that gateway, for room on its link, or to finish a drain.
+        if may_open_way {
+            self.endpoint.wake_all();
+        }
     }
 
     /// Takes a packet with an old ID of a connection that has moved. It is passed on only by news of at least

@@ -2,6 +2,7 @@
 
 use super::record::{Holder, Journal};
 
+use crate::Violation;
 use crate::check::{End, is_stream_content, stream_bytes};
 use crate::world::{HostId, MS};
 use moorline_core::{Admission, ConnectionError, Direction, Handler, Member, Service, Side, StreamId, Turn};
@@ -86,12 +87,14 @@ impl Gateway {
         let (phone, mut record) =
             (HostId::owning(turn.route().remote.ip()).expect("it is a phone"), self.journal.open());
         let holder = Holder { host: self.host, connection: turn.handle() };
-        if record.phone(phone).holder.replace(holder).is_some() {
-            record.violate("one holder", format!("two gateways serve {phone:?}"));
-        }
-        let accepted = record.phone(phone).messages;
-        if accepted != messages {
-            record.violate("queued calls", format!("{phone:?} has had {messages} of the {accepted} calls accepted"));
+        let known = record.phone(phone);
+        let (displaced, accepted) = (known.holder.replace(holder), known.messages);
+        let sent_by = known.sent_by.take().filter(|&source| source != self.host);
+        if displaced.is_some() {
+            known.doubt = Some(Violation { rule: "one holder", detail: format!("two gateways serve {phone:?}") });
+        } else if accepted != messages {
+            let detail = format!("{phone:?} has had {messages} of the {accepted} calls accepted");
+            known.doubt = Some(Violation { rule: "queued calls", detail });
         }
         Box::new(Served {
             journal: self.journal.clone(),
@@ -100,6 +103,8 @@ impl Gateway {
             read,
             messages,
             is_held: true,
+            unread: [0; STREAMS],
+            displaced: (displaced, sent_by),
             member: None,
         })
     }
@@ -135,6 +140,9 @@ struct Served {
     read: [u64; STREAMS],
     messages: u64,
     is_held: bool,
+    unread: [u64; STREAMS],
+    /// The holder and the sender that the record had before this was restored.
+    displaced: (Option<Holder>, Option<HostId>),
     member: Option<Member>,
 }
 
@@ -152,7 +160,12 @@ impl Handler for Served {
         if !is_stream_content(sender(self.phone), stream, *read, data) {
             self.journal.open().violate("P1 content", format!("wrong bytes from {:?} at {read}", self.phone));
         }
-        let taken = turn.send(stream, data).unwrap_or(0);
+        let mut record = self.journal.open();
+        let share = record.plan.unread;
+        let is_left = record.rng.random_bool(share);
+        drop(record);
+        let taken = if is_left { 0 } else { turn.send(stream, data).unwrap_or(0) };
+        self.unread[index_of(stream)] = (data.len() - taken) as u64;
         *read += taken as u64;
         taken
     }
@@ -163,6 +176,9 @@ impl Handler for Served {
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         set_timer(turn, &self.journal);
+        for index in (0..STREAMS).filter(|&index| self.unread[index] > 0) {
+            turn.resume_reading(StreamId(4 * index as u64));
+        }
         let record = &mut *self.journal.open();
         if let Some(&target) = record.plan.targets.choose(&mut record.rng) {
             turn.move_to_gateway(target);
@@ -191,13 +207,30 @@ impl Handler for Served {
         !record.rng.random_bool(share)
     }
 
-    fn on_closed(&mut self, _: &mut Turn<'_>, _: &ConnectionError) {
+    fn moves_unread(&self) -> bool {
+        self.journal.open().plan.moves_unread
+    }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
         self.let_go();
+        if *error == ConnectionError::MoveUnanswered {
+            let mut record = self.journal.open();
+            let phone = record.phone(self.phone);
+            (phone.holder, phone.sent_by) = std::mem::take(&mut self.displaced);
+            (phone.doubt, phone.given_back) = (None, Some(self.unread.iter().sum()));
+        }
     }
 }
 
 impl Drop for Served {
     fn drop(&mut self) {
+        if self.is_held {
+            let mut record = self.journal.open();
+            record.phone(self.phone).sent_by = Some(self.host);
+            if self.unread != [0; STREAMS] && !record.plan.moves_unread {
+                record.violate("confirmed data", format!("{:?} was moved with unread bytes", self.phone));
+            }
+        }
         self.let_go();
     }
 }

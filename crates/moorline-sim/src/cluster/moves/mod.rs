@@ -50,6 +50,8 @@ enum Fault {
     /// Phones move while they have no signal. Then an issuer of their IDs restarts, while a sibling is cut off from it or
     /// from all.
     Strand,
+    /// A gateway is cut off, or its siblings restart, just as it has sent a record.
+    MidMove,
     Mend,
 }
 
@@ -63,7 +65,7 @@ const MILD: [(Fault, usize); 7] = [
     (Fault::Replace, 2),
 ];
 
-const HARSH: [(Fault, usize); 11] = [
+const HARSH: [(Fault, usize); 12] = [
     (Fault::Pause, 3),
     (Fault::Kill, 1),
     (Fault::Restart, 6),
@@ -74,6 +76,7 @@ const HARSH: [(Fault, usize); 11] = [
     (Fault::AbortLink, 2),
     (Fault::Drain, 1),
     (Fault::Strand, 2),
+    (Fault::MidMove, 4),
     (Fault::Mend, 6),
 ];
 
@@ -102,8 +105,13 @@ impl Run {
     fn play(&mut self) -> Verdict {
         self.scene.site.world.scheduling.misrouted = pick(&mut self.rng, &[0.0, 0.0, 0.3]);
         self.scene.site.machines.iter_mut().for_each(|machine| machine.haste = pick(&mut self.rng, &[0, 0, 80]));
-        self.scene.record().plan =
-            Plan { retries: self.rng.random(), phones_roam: self.rng.random(), ..Plan::default() };
+        self.scene.record().plan = Plan {
+            retries: self.rng.random(),
+            phones_roam: self.rng.random(),
+            unread: pick(&mut self.rng, &[0.0, 0.3]),
+            moves_unread: self.rng.random(),
+            ..Plan::default()
+        };
         self.serve_on(None);
         self.scene.run_for(3 * SECOND)?;
         let all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
@@ -205,6 +213,15 @@ impl Run {
                 self.mend();
                 self.serve_on(None);
             }
+            Fault::MidMove => {
+                let before = self.scene.site.world[host].count(Metric::ClusterMovesSent);
+                self.scene.site.world.run_until(300 * MS, |world| world[host].count(Metric::ClusterMovesSent) > before);
+                match self.rng.random_range(0..3) {
+                    0 => wires.borrow_mut().cut(&[host], other),
+                    1 => wires.borrow_mut().cut_one_way(other, &[host]),
+                    _ => other.iter().for_each(|&it| self.scene.restart(it, |_| {})),
+                }
+            }
             Fault::Mend => self.mend(),
         }
         Ok(())
@@ -251,7 +268,7 @@ impl Run {
         self.scene.run_for(if self.is_mild { IN_WITHIN } else { IDLE_TIMEOUT })?;
         self.check_phones(false)?;
         // An idle timeout is at least three probe timeouts, and a phone may have timed a slow move (RFC 9000 10.1).
-        let is_waiting = |phone: &PhoneRecord| phone.end.is_none() && phone.holder.is_none();
+        let is_waiting = |phone: &PhoneRecord| phone.end.is_none() && phone.holder.is_none() || phone.sent_by.is_some();
         for _ in 0..2 * IDLE_TIMEOUT / SECOND {
             if self.scene.record().phones.values().any(is_waiting) {
                 self.scene.run_for(SECOND)?;
@@ -263,6 +280,12 @@ impl Run {
     fn check_phones(&self, even_lost_ones: bool) -> Verdict {
         for (host, phone) in &self.scene.record().phones {
             demand!(!self.is_mild || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
+            let source = phone.sent_by.filter(|_| even_lost_ones);
+            demand!(
+                source.is_none(),
+                "confirmed data",
+                "{source:?} lives, and no handler has had its record of {host:?}"
+            );
             let is_done = phone.end.is_some() || phone.is_established && phone.unechoed == 0;
             let is_excused = !self.is_mild && !even_lost_ones && phone.holder.is_none();
             demand!(is_done || is_excused, "P3 stall", "{host:?} waits for {} bytes", phone.unechoed);

@@ -18,6 +18,10 @@ pub struct Plan {
     pub refusals: f64,
     /// The share of saves that return false.
     pub not_yet: f64,
+    /// The share of offers of which a handler takes nothing until its next timer.
+    pub unread: f64,
+    /// Handlers let unread bytes move.
+    pub moves_unread: bool,
     /// Each handler joins a group.
     pub joins: bool,
     /// Gateways answer with Retry.
@@ -46,6 +50,12 @@ pub struct PhoneRecord {
     pub end: Option<ConnectionError>,
     /// `None` before it is accepted, on its way, and after its end.
     pub holder: Option<Holder>,
+    /// The living process that dropped its handler for a move, until a handler is made of what that saved.
+    pub sent_by: Option<HostId>,
+    /// How many unread bytes were offered to a handler that was restored because its move had no answer.
+    pub given_back: Option<u64>,
+    /// What its latest restore has broken, unless that proves to be only for the last calls.
+    pub(super) doubt: Option<Violation>,
     /// The calls that its `ConnectionRef`s have accepted.
     pub(super) messages: u64,
     /// The 1-RTT packets that any gateway has sent on it.

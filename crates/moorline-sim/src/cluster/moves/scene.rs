@@ -63,6 +63,7 @@ impl Scene {
             setup.config.transport.idle_timeout = Duration::from_micros(IDLE_TIMEOUT);
             adjust(setup);
         });
+        self.record().phones.values_mut().for_each(|phone| _ = phone.sent_by.take_if(|it| *it == host));
         // Only the monotonic clocks are far apart.
         self.site.world[host].unix_origin_s += self.site.world[host].clock_lag / SECOND;
         let mut hints = Vec::new();
@@ -139,6 +140,7 @@ impl Scene {
         let record = self.record();
         record.violation.clone().map_or(Ok(()), Err)?;
         for (host, phone) in &record.phones {
+            phone.doubt.clone().map_or(Ok(()), Err)?;
             let holder = phone.holder.as_ref().map(|it| it.host);
             let is_alive = holder.is_some_and(|it| self.site.view(it).is_some());
             let (is_exposed, now) = (phone.exposed.iter().any(|id| !phone.has_retired(id)), self.site.world.now());
