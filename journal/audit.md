@@ -1,7 +1,7 @@
 # The audit: judging a record
 
 **Problem.** The simulator and `moorline phones` are built on the transport, so both ends could share a mistake.
-The audit has another stack for its phones, and a checker that only reads files. [docs/audit.md](../docs/audit.md) has the rules.
+The audit has another stack for its phones, and a checker that only reads files. [docs/audit.md](../testbed/audit/README.md) has the rules.
 
 ## Choices
 
@@ -467,7 +467,7 @@ Where the promises that a record cannot show were tested then. A name is the sta
 
 | promise | where it is tested |
 |---|---|
-| P1's deadline on paths with delay and loss; P3 for single packets; forged resets; needless resends; leaks | [The simulator](../docs/promises.md#the-simulator) |
+| P1's deadline on paths with delay and loss; P3 for single packets; forged resets; needless resends; leaks | [The simulator](../crates/moorline-sim/README.md) |
 | P5 under floods and surges | [Load testing](../docs/load-testing.md), `three_times_too_many_handshakes` |
 | Shedding spares quiet and moving phones, and ends with the overload | `a_worker_that_sheds_all_it_may`, `shedding_grows_while`, `a_client_whose_acks_keep_coming` |
 | Posts wait 40 ms at most, and hold up no send | `posts_on_a_worker_that_is_behind`, `accepted_bytes_do_not_wait_with_a_post` |
@@ -587,3 +587,19 @@ python3 -m harness servers record --lane gateway-restarts --host 10.0.0.1 --star
 python3 -m harness clients record --lane gateway-restarts --host 10.0.0.1 --start UNIX_TIME --lossy
 python3 -m checker record    # once the directories are merged
 ```
+
+## The runs up to 0.1.0
+
+One run each, in the `quick` profile, on a shared 32-core AMD EPYC virtual machine, and with a build before 0.1.0 unless a row says otherwise. Of 121,000 connections,
+none read a wrong byte or had a false confirmation or reset. All 494 take-overs left one owner, or a crash that was told.
+
+| Run | Broken |
+|---|---|
+| `restarts` and `outages` | **One stream failed with a code that nobody gave.** Its cause is fixed, and [later, smaller runs](bugs/K104-K106-K111-excuses.md#true-error-at-default-load) broke nothing. |
+| `deploys` and `mishaps`, 2,000 phones | Nothing. The gateway's worst delay was 81 ms, and the handles' 189 ms with waits for a CPU. |
+| Each plan by AF_XDP | Nothing |
+| `deploys`, 50,000 phones, 4 workers | **7 of 58,843 delays.** With waits for a CPU, 131 passed 150 ms, and the worst took 226. |
+| `mishaps`, 40,000 phones | **6 of 9,678 delays**, up to 0.9 s |
+| 12,000 phones in loud rooms, twice | **98 of 913 lone ticks** |
+| All nine servers on 32 cores, with 0.1.0 | Nothing, in 90,000 further connections and 149 further take-overs. Two rules need spare CPU, and were [judged apart](checks-after-the-fixes.md). On 16 shared cores, an earlier commit broke **three rules** on delay and timing. |
+| All eight servers on 18 cores, starved of CPU | **Ten rules.** 74 waits passed 5 s, and one connection was lost. |

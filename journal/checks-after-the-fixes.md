@@ -9,7 +9,7 @@ All of these ran on `3b2b77a`. Later commits leave the product's code as it was 
 | The first testers' 143 scripts | 141 pass. clients-20 and K43 fail, and are known issues. K28 passed at its very bound of 3.0 s, and stays open. sources-10 was not run, since it outlasts its time limit. |
 | Their controls | All 143 pass. |
 | The referee, on `harbor.toml` with rotation, key updates and moves | 13.4 million messages to 50,000 phones. Valid, with every promise kept. |
-| [The whole audit](../docs/audit.md), on 32 CPUs that it shared | It passes. 36 rules were kept, and the two that need spare CPU were not judged. |
+| [The whole audit](../testbed/audit/README.md), on 32 CPUs that it shared | It passes. 36 rules were kept, and the two that need spare CPU were not judged. |
 | [Planted bugs](simulator.md#planted-bugs) | The seeds catch 75 of 77. |
 | [Fresh seeds](simulator.md#still-open) | **2 of 250,000 fail**, and one room of 2,000. |
 | A record of clients under faults, by a model that wrote none of the code | No new bug, but **2 of its 17 runs failed**, as below. |
@@ -49,7 +49,7 @@ These ran within a few commits of each other, on a busy machine. Six small fixes
 | The first testers' 143 scripts | `246278f` | 140 pass. K28 waited 3.6 s once, and K43 shows with quinn. record-1 could not judge in three runs: its first phone had no tick in time. |
 | Their controls | `246278f` | All pass. |
 | The referee, on `harbor.toml` with rotation, key updates and moves | `246278f` | 13.4 million messages to 50,000 phones. Valid, with every promise kept. |
-| [The whole audit](../docs/audit.md), on 16 CPUs that it shared | `246278f` | **It failed** three rules, as below, and could not judge the two that need spare CPU. It kept the other 33. |
+| [The whole audit](../testbed/audit/README.md), on 16 CPUs that it shared | `246278f` | **It failed** three rules, as below, and could not judge the two that need spare CPU. It kept the other 33. |
 | [Planted bugs](simulator.md#planted-bugs) | `246278f` | The seeds catch 74 of 76. |
 | [Fresh seeds](simulator.md#still-open) | `85a09fb` | 3 of 250,000 fail. |
 | A record of clients under faults, by a model that wrote none of the code | `90141df` | Below |

@@ -3,7 +3,7 @@
 ## The problem
 
 Everything else runs on loopback, with one clock and no real link. Harbor's fleet had never run at its own size.
-[The fleet test](../docs/fleet-test.md) has the outcome and the commands. This is how its shape was chosen, and
+[The fleet test](#in-short-and-how-to-repeat-it) has the outcome and the commands. This is how its shape was chosen, and
 [the last run in full](#the-last-run-in-full).
 
 ## Which message rate
@@ -236,3 +236,47 @@ moorline phones workloads/harbor.toml --connect 10.0.0.1:4433 --threads 4 --dura
 For a half, halve each `hz` and double each `period_ms` and `every_s`, but keep ticks at most 15 s apart.
 
 The faults of the full run began 56 s after its phones had started. They were struck from outside the machines, and links were cut both ways.
+
+## In short, and how to repeat it
+
+40 gateways served 2,000,000 phones for four minutes, while eight of them were killed, paused, cut off or replaced. No byte was
+wrong, no stream was left stalled, and no phone of the other 32 gateways lost its connection. Pauses and cuts of 5 s cost no connection.
+After every fault, 99% of the phones were in service within 16 s of their gateway's return.
+
+That is one run of an earlier release, on 80 virtual machines with 4 AMD EPYC vCPUs each. It shows correctness, and not speed. The
+network carried only a quarter of `harbor.toml`'s messages. Only 10 of the 32 gateways kept p99 delay within 10 ms and p99.9 within 50 ms,
+and at 19 of the other 22 a plain UDP echo missed that too. [The journal](forty-gateways.md#the-last-run-in-full) has the whole record.
+
+### A deploy and a lost machine
+
+Eight gateways of 2 workers played the same workload, on the same kind of machines. At 50,000 phones each, the generators lagged, so
+delays say little. The journal has the runs of [deploys](take-over.md#on-separate-machines) and of [failovers](failover.md#on-separate-machines).
+
+| | 25,000 phones a gateway | 50,000 |
+|---|---|---|
+| Every gateway taken over in turn: connections lost | 0 | 0 |
+| Freezes | 11 to 51 ms | 46 to 225 ms |
+| New connections refused | 0 | 5,841 |
+| One machine destroyed: matches together again within 3 s | 99.5% | 99.2% |
+| p99 delay before that, and for 25 s after | 9 to 14 ms; 11 to 24 | 23 to 32 ms; 29 to 73 |
+
+For the second, give every `moorline phones` all the addresses, `--failover` and `--expect-outages`.
+
+### Repeating it
+
+```sh
+# Once. Copy the four files to every gateway, and cert.pem to the phones' machines.
+moorline cert && moorline keys create keyring
+for n in $(seq 40); do echo "$n 10.0.0.$n:4433"; done > gateways.txt
+
+# On gateway N, which is 10.0.0.N.
+moorline gateway --listen 0.0.0.0:4433 --secret-file keyring --id $N --gateways gateways.txt \
+  --metrics 0.0.0.0:9100 --workers 2 --no-pin \
+  --rotate-reset-key-every 60s --update-keys-every-packets 200 --shuffle-per-s 200 &
+
+# On every phones' machine at once. Add --expect-outages only if gateway N will be struck.
+moorline phones workloads/harbor-quarter.toml --connect 10.0.0.$N:4433 --threads 2 --duration 240 --json result.json
+```
+
+Well after the ramp, strike some gateways with SIGKILL, SIGSTOP or `tc qdisc add dev eth0 root netem loss 100%`. Every `moorline phones`
+must exit with 0, and after a 5 s fault its `expected_ends` must be empty. `audit_repairs_total` and `panics_total` must stay 0.

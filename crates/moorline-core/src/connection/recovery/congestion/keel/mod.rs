@@ -1,4 +1,4 @@
-//! Keel: a delay window and a loss window, of which the smaller counts. docs/congestion.md has the rules.
+//! Keel: a delay window and a loss window, of which the smaller counts. ../README.md has the rules.
 //!
 //! The delay window grows until a queue stands, and then *dips*: no bulk is accepted until our own bytes have left
 //! that queue. What delay remains is foreign (another flow, jitter, a new route), and yielding would not shorten it.
