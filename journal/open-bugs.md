@@ -64,7 +64,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | WebTransport's later drafts | **None.** They are not built. | |
 | A browser discards what its page has not read | **None** | |
 | Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
-| A task that stays behind cannot relay by `Poster` | **None.** [153 times in 147 deploys](bugs/deploys-4-a-relay-finds-its-receiver-sealed.md). | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
 | Parked streams' wait and CPU | **None,** since speed is for benchmarks. [`bench-deploys`](parked-streams-cost.md) shows both. | |
 | Resumed streams wait for many turns | **None.** [Seed 990004019](checks-of-0.2.0.md) showed it. | |
@@ -82,7 +81,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | A take-over delays messages | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` | `deploy`, `starved-deploy` |
-| A post without a stay in the freeze | `a_post_in_the_last_moment_of_a_freeze_is_refused_or_delivered`, in the core and only for a post | |
 | Megabytes of parked state | **None** | |
 | AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
 | A retired secret after a restart | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` | |

@@ -22,6 +22,6 @@ lose its connection in each deploy.
 **What remains.** A task that is left behind cannot reach a connection that has moved, except through a group. I first wrote that only
 slow tasks meet this. But a phone that sends and closes just before the freeze leaves its task behind too: with the old process
 paused now and then, 153 relays got `Moved` in 147 deploys. No wait closes that gap, so the manual says to relay through groups,
-which lost nothing in any run. Sending late posts over the line, as publications go, would close it.
+which lost nothing in any run. Sending late posts over the line, as publications go, would close it, and [since has](../late-posts.md).
 
 **Test.** `a_task_that_is_under_way_can_still_post_to_another_connection`, in `moorline/src/tests/take_over_handles/gate.rs`.

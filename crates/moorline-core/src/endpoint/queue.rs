@@ -49,6 +49,16 @@ pub(crate) trait Queued {
     /// Whether this adds nothing to an `earlier` one. Only control operations are asked.
     fn repeats(&self, earlier: &Self) -> bool;
 
+    /// Whether it follows its connection to another process.
+    fn follows(&self) -> bool {
+        false
+    }
+
+    /// Whether it is only meant for a connection that stays.
+    fn may_lapse(&self) -> bool {
+        false
+    }
+
     /// Whether both are posts to one stream.
     fn shares_backlog(&self, _earlier: &Self) -> bool {
         true

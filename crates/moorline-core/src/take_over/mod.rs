@@ -10,7 +10,7 @@ pub(crate) mod record;
 mod sorter;
 mod terms;
 
-pub use crate::endpoint::LatePublications;
+pub use crate::endpoint::Late;
 pub use crate::partition::worker::Owed;
 pub use handles::{Handles, HandlesStream, Unread};
 pub use heritage::Heritage;

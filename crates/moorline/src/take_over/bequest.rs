@@ -1,7 +1,7 @@
 //! The thread on which a running server answers the line: a successor, or an earlier process with something late.
 
 use super::departure::Departure;
-use super::messages::{self, AMENDMENT, HELLO, PUBLICATIONS, unfit};
+use super::messages::{self, AMENDMENT, HELLO, LATE, unfit};
 use super::predecessor::Predecessor;
 use super::{late, patiently, unparker};
 use crate::server::Hooks;
@@ -111,7 +111,7 @@ fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &
         let outcome = outcome.and_then(|line| {
             let outcome = messages::receive(&line, patiently()).and_then(|first| match first.kind {
                 HELLO => predecessor.hand_over(&line, &first.body, call).map(Some),
-                PUBLICATIONS | AMENDMENT => late::answer(predecessor, &line, &first, &waker).map(|()| None),
+                LATE | AMENDMENT => late::answer(predecessor, &line, &first, &waker).map(|()| None),
                 _ => Err(unfit(Unfit::Unreadable)),
             });
             outcome.inspect_err(|error| messages::give_up(&line, error))

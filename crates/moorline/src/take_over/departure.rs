@@ -4,14 +4,14 @@
 //! successor either: this process has let go of the address.
 
 use super::dials::Dials;
-use super::messages::{AMENDMENT, PUBLICATIONS};
+use super::messages::{AMENDMENT, LATE};
 use super::predecessor::Predecessor;
 use super::{late, patiently, unparker, versions};
 use crate::server::Hooks;
 use crate::succession::Succession;
 use crate::{HandedOver, Service};
 use moorline_core::Endpoint;
-use moorline_core::take_over::LatePublications;
+use moorline_core::take_over::Late;
 use moorline_io::Line;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -31,8 +31,8 @@ pub(super) struct Departure {
     listener: Option<Vec<u8>>,
     dials: Dials,
     last_calls: Receiver<()>,
-    /// How many late publications the successor has confirmed.
-    published: usize,
+    /// How many late publications and posts the successor has confirmed.
+    confirmed: usize,
 }
 
 impl Departure {
@@ -40,9 +40,9 @@ impl Departure {
     pub fn begin(old: &Predecessor, line: &Line, version: u32, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
         old.succession.set_departing(true);
         let listener = (!versions::is_0_1_0(version)).then(|| line.name().to_vec());
-        let (publications, dials) = (old.endpoint.keep_late_publications(unparker()), Dials::at_commit());
+        let (late, dials) = (old.endpoint.keep_late(unparker()), Dials::at_commit());
         if listener.is_none() {
-            publications.close();
+            late.close();
         }
         Self {
             endpoint: old.endpoint.clone(),
@@ -52,7 +52,7 @@ impl Departure {
             listener,
             dials,
             last_calls: dismiss(),
-            published: 0,
+            confirmed: 0,
         }
     }
 
@@ -72,11 +72,11 @@ impl Departure {
 
         // A program that stays may send on, from tasks that hold no stream.
         while !self.succession.is_withdrawn() {
-            self.send_publications();
-            if self.publications().waiting() == 0 { thread::park() } else { thread::sleep(LOOK_EVERY) }
+            self.send_late();
+            if self.late().waiting() == 0 { thread::park() } else { thread::sleep(LOOK_EVERY) }
         }
         self.flush();
-        self.publications().close();
+        self.late().close();
     }
 
     fn await_application(&mut self) {
@@ -99,7 +99,7 @@ impl Departure {
         if connections > 0 {
             tracing::error!(connections, "dialled connections ended after the hand-over with bytes unacknowledged");
         }
-        amended.is_ok() && self.publications().lost() == 0 && connections == 0
+        amended.is_ok() && self.late().lost() == 0 && connections == 0
     }
 
     fn send_amendment(&mut self) -> io::Result<()> {
@@ -117,27 +117,25 @@ impl Departure {
 
     /// What has been published or sent until now. A task that does so for ever is not waited for.
     fn flush(&mut self) {
-        let (all, mut debts) = (self.published + self.publications().waiting(), self.dials.debts());
-        self.wait_for("room in the successor's groups", |this| {
-            this.published >= all || this.publications().waiting() == 0
-        });
+        let (all, mut debts) = (self.confirmed + self.late().waiting(), self.dials.debts());
+        self.wait_for("room in the successor's groups", |this| this.confirmed >= all || this.late().waiting() == 0);
         self.wait_for("the connections that it has dialled to deliver their bytes", |_| debts.are_settled());
     }
 
-    fn send_publications(&mut self) {
+    fn send_late(&mut self) {
         let mut written = Vec::new();
-        self.publications().write(&mut written);
+        self.late().write(&mut written);
         if written.is_empty() {
             return;
         }
-        match self.send(PUBLICATIONS, &written) {
+        match self.send(LATE, &written) {
             Ok(count) => {
-                self.publications().confirm(count);
-                self.published += count;
+                self.late().confirm(count);
+                self.confirmed += count;
             }
             Err(error) => {
-                tracing::warn!("late publications cannot be sent: {error}");
-                self.publications().close();
+                tracing::warn!("late publications and posts cannot be sent: {error}");
+                self.late().close();
             }
         }
     }
@@ -147,17 +145,17 @@ impl Departure {
         late::send(listener, &self.endpoint, kind, items)
     }
 
-    fn publications(&self) -> &LatePublications {
-        self.endpoint.late_publications().expect("they are kept from the commit on")
+    fn late(&self) -> &Late {
+        self.endpoint.late().expect("they are kept from the commit on")
     }
 
-    /// Sends publications meanwhile, since whatever is awaited may itself wait to publish.
+    /// Sends what is late meanwhile, since whatever is awaited may itself wait to publish.
     fn wait_for(&mut self, what: &str, mut has_come: impl FnMut(&Self) -> bool) {
         let mut complain_at = patiently();
         while !has_come(self) {
             let look_at = Instant::now() + LOOK_EVERY;
             while let Some(left) = look_at.checked_duration_since(Instant::now()) {
-                self.send_publications();
+                self.send_late();
                 thread::park_timeout(left);
             }
             if Instant::now() >= complain_at {

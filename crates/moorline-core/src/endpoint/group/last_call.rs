@@ -20,7 +20,7 @@ impl LastCall {
         Self(())
     }
 
-    pub(super) fn admits(len: usize) -> bool {
+    pub fn admits(len: usize) -> bool {
         OVERRUN.replace(OVERRUN.get().saturating_sub(len as u64)) > 0
     }
 }

@@ -3,9 +3,10 @@
 use super::{Scene, gateway};
 use crate::harness::*;
 use moorline_core::keys::Identity;
-use moorline_core::{ConnectionRef, Handler, Service, Turn};
+use moorline_core::{ConnectionRef, Gone, Handler, Poster, Service, Turn};
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Waker};
 
 /// It keeps a handle on its first connection, and every handler passes.
 #[derive(Clone, Default)]
@@ -32,22 +33,54 @@ impl Handler for Feed {
     }
 }
 
-/// A known issue. Nothing holds this thread back, as nothing does a task without a stay.
-#[test]
-#[should_panic(expected = "the post cost the connection")]
-fn a_post_in_the_last_moment_of_a_freeze_is_refused_or_delivered() {
+/// A phone that has been posted "early". Another thread posts " late" between the freeze's last copy and the commit.
+fn posted_to_in_the_last_moment() -> (Scene, App, Poster) {
     let feed = Feed::default();
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |_| {});
     let phone = scene.guest_for(b"hello", |_| {});
-    let (poster, (report, reported)) = (feed.0.get().unwrap().poster(StreamId(0)), mpsc::channel());
+    let [poster, late] = [(); 2].map(|()| feed.0.get().unwrap().poster(StreamId(0)));
     poster.post("early".into()).unwrap();
-    scene.after_last_copy = Box::new(move || report.send(poster.post(" late".into()).is_ok()).unwrap());
+    scene.after_last_copy = Box::new(move || late.post(" late".into()).unwrap());
+    (scene, phone, poster)
+}
+
+#[test]
+fn posts_in_the_last_moment_of_a_freeze_are_delivered_once_and_in_order() {
+    let (mut scene, phone, poster) = posted_to_in_the_last_moment();
+    scene.before_commit = Box::new(move || poster.post(" sealed".into()).unwrap());
     scene.deploy();
     scene.world.run_for(SECOND);
-    let expected = if reported.try_recv().unwrap() { "early late" } else { "early" };
-    assert!(phone.read(StreamId(0)).data.starts_with(b"early"));
     assert_eq!(phone.error(), None, "the post cost the connection");
-    assert_eq!(phone.read(StreamId(0)).data, expected.as_bytes());
+    assert_eq!(phone.read(StreamId(0)).data, b"early late sealed");
+}
+
+#[test]
+fn a_roll_back_refuses_such_posts_or_closes_their_connection() {
+    let (mut scene, phone, poster) = posted_to_in_the_last_moment();
+    scene.before_commit = Box::new(move || assert_eq!(poster.post(" sealed".into()), Err(Gone)));
+    scene.version = 2;
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert!(phone.error().is_some());
+}
+
+#[test]
+fn late_posts_past_half_of_the_memory_budget_reset_their_stream() {
+    let feed = Feed::default();
+    let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| {
+        (setup.config.memory_budget, setup.config.transport.backlog_max) = (8 << 20, 16 << 20);
+    });
+    let (phone, old) = (scene.guest_for(b"hello", |_| {}), scene.world[scene.gateway].endpoint.clone());
+    scene.deploy();
+    let (late, message) = (old.late().unwrap(), bytes::Bytes::from(vec![0; 1 << 20]));
+    (0..100).for_each(|_| feed.0.get().unwrap().post(StreamId(0), message.clone()).unwrap());
+    assert_eq!(late.waiting(), 5);
+    late.confirm(4);
+    let (mut written, context) = (Vec::new(), Context::from_waker(Waker::noop()));
+    late.write(&mut written);
+    assert!(scene.world[scene.gateway].endpoint.poll_take_late(&context, &mut &written[..]).is_ready());
+    scene.world.run_for(SECOND);
+    assert_eq!((scene.world[scene.gateway].endpoint.total(Metric::StreamOverflows), phone.error()), (1, None));
 }
 
 /// A known issue: the successor starts without leases.

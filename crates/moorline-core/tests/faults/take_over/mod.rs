@@ -47,6 +47,8 @@ struct Scene {
     meddle: fn(&mut [u8]),
     /// What another thread does in a freeze's last moment.
     after_last_copy: Box<dyn FnMut()>,
+    /// The same once the queues are sealed.
+    before_commit: Box<dyn FnMut()>,
     /// In the last take-over.
     copied_in_freeze: usize,
 }
@@ -68,6 +70,7 @@ impl Scene {
             foreign_lag: None,
             meddle: |_| {},
             after_last_copy: Box::new(|| {}),
+            before_commit: Box::new(|| {}),
             copied_in_freeze: 0,
         };
         scene.gateway = scene.start_process(|_| {});

@@ -68,7 +68,7 @@ pub trait Park: sealed::Sealed {
         }
         let hold = parts.hold().clone();
         parts.regrip(&hold, &mut hold.shared.state.lock(), Hold::park);
-        Parked(self)
+        Parked(Some(self))
     }
 }
 
@@ -81,7 +81,7 @@ mod sealed {
         pub member: Option<&'a Member>,
     }
 
-    pub trait Sealed: Sized + Unpin {
+    pub trait Sealed: Sized + Unpin + Send + 'static {
         fn parts(&mut self) -> Parts<'_>;
     }
 
@@ -131,9 +131,28 @@ impl Parts<'_> {
 /// Dropping it, or a future that has taken it, drops the stream.
 #[derive(Debug)]
 #[must_use = "dropping it drops the stream"]
-pub struct Parked<H>(H);
+pub struct Parked<H: Park>(Option<H>);
+
+/// A drop has several steps, and no copy of the connection may fall between them.
+impl<H: Park> Drop for Parked<H> {
+    fn drop(&mut self) {
+        let Some(mut stream) = self.0.take() else { return };
+        let hold = stream.parts().hold().clone();
+        let mut state = hold.shared.state.lock();
+        if state.gate.is_sealed() {
+            drop(state);
+            _ = hold.connection.run_unless_moved(|_| drop(stream));
+        } else {
+            stream.parts().regrip(&hold, &mut state, Hold::resume);
+        }
+    }
+}
 
 impl<H: Park> Parked<H> {
+    fn parts(&mut self) -> Parts<'_> {
+        self.0.as_mut().expect("it has not been resumed").parts()
+    }
+
     /// Takes the stream back, unless it has moved. It waits only while its connection is about to move.
     ///
     /// A task that holds another stream of that connection meanwhile keeps it from moving, so park together what you
@@ -146,7 +165,7 @@ impl<H: Park> Parked<H> {
     where
         W: FnMut(&mut Self, &Context<'_>) -> Poll<()>,
     {
-        Resume { parked: Some(self), wait: Some(wait), ticket: Ticket::default() }
+        Resume { parked: self, wait: Some(wait), ticket: Ticket::default() }
     }
 }
 
@@ -174,7 +193,7 @@ impl<H: Park + Receives> Parked<H> {
     }
 
     fn poll_readable(&mut self, context: &Context<'_>, len: usize) -> Poll<()> {
-        let recv = self.0.parts().recv.expect("it receives");
+        let recv = self.parts().recv.expect("it receives");
         let len = len.min(recv.hold.established().stream_window as usize / 2).max(1);
         recv.inbox.poll_readable(context.waker(), len)
     }
@@ -195,7 +214,7 @@ impl<H: Park + Sends> Parked<H> {
     }
 
     fn poll_writable(&mut self, context: &Context<'_>, len: usize, has_asked: &mut bool) -> Poll<()> {
-        let send = self.0.parts().send.expect("it sends");
+        let send = self.parts().send.expect("it sends");
         let hold = send.hold.clone();
         let Ok(writer) = send.writer() else { return Poll::Ready(()) };
         // In a freeze it is `resume` that waits.
@@ -206,7 +225,7 @@ impl<H: Park + Sends> Parked<H> {
 
 /// Written by hand, since an `async fn` would keep several copies of the stream in every idle task.
 struct Resume<H: Park, W> {
-    parked: Option<Parked<H>>,
+    parked: Parked<H>,
     /// What comes before the gate, until it is ready.
     wait: Option<W>,
     ticket: Ticket,
@@ -216,26 +235,25 @@ impl<H: Park, W: FnMut(&mut Parked<H>, &Context<'_>) -> Poll<()> + Unpin> Future
     type Output = Result<H, Moved>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { parked: slot, wait, ticket } = self.get_mut();
-        let parked = slot.as_mut().expect("it was polled after its end");
+        let Self { parked, wait, ticket } = self.get_mut();
         ready!(wait.as_mut().map_or(Poll::Ready(()), |wait| wait(parked, context)));
         *wait = None;
-        let mut parts = parked.0.parts();
+        let mut parts = parked.parts();
         let hold = parts.hold().clone();
         let enter = |state: &mut State| match state.gate.admits_work() {
             Poll::Ready(admitted) => Some(admitted.map(|()| parts.regrip(&hold, state, Hold::resume))),
             Poll::Pending => None,
         };
         let outcome = ready!(hold.shared.state.lock().poll(Topic::Gate, ticket, context, enter));
-        let Parked(stream) = slot.take().expect("it was there");
+        let stream = parked.0.take().expect("it was there");
         Poll::Ready(outcome.map(|()| stream))
     }
 }
 
 impl<H: Park, W> Drop for Resume<H, W> {
     fn drop(&mut self) {
-        if let Some(parked) = self.parked.as_mut().filter(|_| self.ticket.is_issued()) {
-            parked.0.parts().hold().shared.state.lock().leave(Topic::Gate, self.ticket);
+        if let Some(stream) = self.parked.0.as_mut().filter(|_| self.ticket.is_issued()) {
+            stream.parts().hold().shared.state.lock().leave(Topic::Gate, self.ticket);
         }
     }
 }
@@ -244,12 +262,12 @@ impl Connection {
     /// Takes the streams that a predecessor had from [`Self::open_bi`], and had parked. Those that the peer opened come
     /// from [`Self::accept_bi`] again.
     pub fn restored_bi(&self) -> Vec<Parked<(SendStream, RecvStream)>> {
-        self.restored(Direction::Bidirectional).into_iter().map(|it| Parked(self.both_halves(it))).collect()
+        self.restored(Direction::Bidirectional).into_iter().map(|it| Parked(Some(self.both_halves(it)))).collect()
     }
 
     /// The same for [`Self::open_uni`].
     pub fn restored_uni(&self) -> Vec<Parked<SendStream>> {
-        self.restored(Direction::Unidirectional).into_iter().map(|it| Parked(self.sending_half(it))).collect()
+        self.restored(Direction::Unidirectional).into_iter().map(|it| Parked(Some(self.sending_half(it)))).collect()
     }
 
     fn restored(&self, direction: Direction) -> Vec<Given> {

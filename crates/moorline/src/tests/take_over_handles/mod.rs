@@ -4,6 +4,7 @@ mod carried;
 mod endings;
 mod gate;
 mod members;
+mod relays;
 mod under_load;
 mod unparked;
 
