@@ -32,11 +32,15 @@ async function expectCode(promise, code) {
   expect(error.streamErrorCode ?? (isFirefox ? code : error), code);
 }
 
+// Firefox collects a session whose `closed` is all that the page still awaits.
+const sessions = [];
+
 async function connect(port, path = "/harbor") {
   const value = Uint8Array.from(site.hash.match(/../g), (pair) => parseInt(pair, 16));
   const session = new WebTransport(`https://127.0.0.1:${port}${path}`, {
     serverCertificateHashes: [{ algorithm: "sha-256", value }],
   });
+  sessions.push(session);
   session.closed.catch(() => {});
   await session.ready;
   return session;
@@ -274,7 +278,31 @@ const cases = {
       order(session, letter, 4000).catch(() => {});
       await expectClosed(session, 4000, reason);
     }
-    await expectSeen("Closed { delivered: true }");
+    await expectSeen("Err(Closed { delivered: false })");
+  },
+
+  // The second one writes all the while, as a game's page does.
+  async slow_pages() {
+    const play = async (length, writes) => {
+      const session = await connect(site.peer, "/peer");
+      const stream = await order(session, "F", length);
+      for (let frame = 0; frame < 100; frame++) {
+        await sleep(20);
+        if (writes) stream.writer.write(pattern(20)).catch(() => {});
+      }
+      await stream.expectPattern(0, length);
+      await stream.expectEnd();
+      session.close({ closeCode: 8, reason: "read" });
+      await expectSeen(`(${length}, Err(PeerClosed { code: ${isFirefox ? "" : '8, reason: "read"'}`);
+    };
+    await Promise.all([play(19, false), play(20_000, true), play(200_000, false)]);
+  },
+
+  async page_never_reads() {
+    const session = await connect(site.peer, "/peer");
+    await order(session, "F", 21);
+    await expectClosed(session, 7, "that was all");
+    await expectSeen("(21, Err(Closed { delivered: false }))");
   },
 
   async browsers_close() {
@@ -292,7 +320,12 @@ const cases = {
   async drain() {
     const session = await connect(site.gateway);
     await (await ticks(session)).expectTicks(0, 1);
+    const file = await download(session, 20_000);
+    await file.writer.close();
     await ask("drain");
+    await sleep(4000);
+    await file.expectPattern(0, 20_000);
+    await file.expectEnd();
     await expectClosed(session, 0, "the server is draining");
   },
 

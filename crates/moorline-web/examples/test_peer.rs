@@ -4,7 +4,7 @@
 //! A bidirectional stream begins with an order of one byte and a code of four. A unidirectional one comes back on another.
 
 use anyhow::{Result, bail};
-use moorline::{Connection, RecvStream, SendStream, Server, ServerTls};
+use moorline::{Bytes, Connection, RecvStream, SendStream, Server, ServerTls};
 use moorline_web::http::StatusCode;
 use moorline_web::{SessionRequest, WebTransport};
 use std::sync::Mutex;
@@ -84,6 +84,10 @@ async fn obey(connection: Connection, mut send: SendStream, mut recv: RecvStream
             send.send_last(seen.as_bytes()).await?;
         }
         b'C' => note(connection.close(code, "closed by the server").await),
+        b'F' => {
+            send.send_last((0..code).map(|at| (at % 251) as u8).collect::<Bytes>()).await?;
+            note((code, connection.close(7, "that was all").await));
+        }
         b'A' => connection.abort(code, "aborted by the server"),
         _ => bail!("an unknown order"),
     }

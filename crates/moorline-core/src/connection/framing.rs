@@ -3,18 +3,14 @@
 //! A layer's handler can take its own bytes out of what arrives. What leaves comes from handlers, writers, groups and the
 //! transport itself, so that is changed here, where all of them meet.
 
-use super::lifecycle::{CloseFrame, Farewell, Manner};
+use super::lifecycle::{CloseFrame, Farewell};
 use super::recovery::Warning;
 use super::{Connection, Context};
 use crate::wire::{Frame, Writer};
-use crate::{ConnectionError, Instant, MILLISECOND, Micros, StreamId, TransportConfig};
+use crate::{ConnectionError, Instant, Side, StreamId, TransportConfig};
 use std::sync::Arc;
 
 pub(super) const PREFIX_LEN: usize = 3;
-
-/// A browser discards what its page has not read when the farewell comes, and never says how much that is. So a graceful
-/// close waits this long once all is delivered, which is many frames of a busy page (journal/bugs/page-loses-last-bytes.md).
-const READING_TIME_MAX: Micros = 500 * MILLISECOND;
 
 /// How a [`Layer`](crate::Layer) wraps what the application sends.
 #[derive(Debug)]
@@ -86,17 +82,23 @@ impl Connection {
         let has_begun = offset > 0 || !data.is_empty();
         let mut choices = [&*frame.reason, ""].into_iter().map(|reason| (framing.farewell)(code, reason));
         data.extend(choices.find(|last| has_begun && last.len() as u64 <= credit)?);
-        Some(Farewell::new(now + self.reading_time(now), framing.farewell_stream, offset, data))
+        Some(Farewell::new(now, framing.farewell_stream, offset, data))
     }
 
-    /// A small share of the time that the flush has left, so a close that is in a hurry stays so. A Moorline peer can
-    /// still read after a close.
-    fn reading_time(&self, now: Instant) -> Micros {
-        match self.lifecycle.flushing() {
-            Some((_, Manner::Graceful | Manner::Drain)) if !self.streams.peer_heeds_warnings => {
-                READING_TIME_MAX.min((self.lifecycle.flush_deadline().max(now) - now) / 16)
-            }
-            _ => 0,
+    /// Whether a browser may hold bytes that its page has not read. The farewell makes it discard them, and it never says how
+    /// far the page has read. So a close or a drain waits for the page's own close, and confirms nothing without that
+    /// (journal/bugs/page-loses-last-bytes.md). A Moorline peer can still read after a close.
+    pub(super) fn awaits_page(&self) -> bool {
+        let Some(framing) = self.config.framing else { return false };
+        self.side == Side::Server
+            && !self.streams.peer_heeds_warnings
+            && self.streams.could_send_beside(framing.control_streams)
+    }
+
+    /// A drain goes on serving a page that it waits for, as it does any stream.
+    pub(super) fn hold_drain_for_page(&mut self) {
+        if let Some(framing) = self.config.framing.filter(|_| self.awaits_page()) {
+            self.streams.set_lasting(framing.farewell_stream, false);
         }
     }
 

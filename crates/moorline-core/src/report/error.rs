@@ -90,7 +90,7 @@ pub enum ConnectionError {
         /// had reset beforehand. A stream that the peer stopped needs no FIN.
         ///
         /// It is false if a drain closed the connection while a group's member had not left, since that member misses
-        /// whatever is published afterwards.
+        /// whatever is published afterwards. It is false too if a browser's page may have had something left to read.
         delivered: bool,
     },
     /// The peer's application closed it.

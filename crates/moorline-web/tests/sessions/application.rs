@@ -209,5 +209,7 @@ fn a_reset_waits_until_the_browser_has_the_prefix() {
         assert_eq!(frames.last(), Some(&Frame::ResetStream { stream: id, code: FIRST_CODE + 5, final_size: 3 }));
     }
     world.turn(&server, |turn| turn.close(0, ""));
-    world.expect(SECOND, |_| server.error() == Some(ConnectionError::Closed { delivered: true }));
+    world.run_for(SECOND - 2 * RTT);
+    send(&mut world, raw, 0, CONNECT.len(), &[], true);
+    assert_eq!((server.error(), world[SERVER].count(Metric::EndedUndelivered)), (peer_closed(0, ""), 0));
 }

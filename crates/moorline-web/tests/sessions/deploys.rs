@@ -192,6 +192,21 @@ fn a_deploy_during_a_close_keeps_its_code_and_reason() {
     }
 }
 
+#[test]
+fn a_close_goes_on_waiting_for_the_page_after_a_deploy() {
+    let mut world = world_with(echoing);
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    open_raw(&mut world, raw);
+    send(&mut world, raw, 4, 0, b"\x40\x41\0echo", true);
+    world[raw].send(&[Frame::Datagram(b"\0close")]);
+    world.run_for(SECOND);
+    deploy(&mut world, SERVER, echoing);
+    for has_come in [false, true] {
+        world.run_for(5 * SECOND);
+        assert_eq!(received(&world[raw], 0).ends_with(b"\0\0\0\x09bye"), has_come);
+    }
+}
+
 /// The layer hears no more of such a stream, so its prefix never comes.
 #[test]
 fn streams_that_are_stopped_or_discarded_as_they_open_leave_nothing_behind() {

@@ -6,8 +6,7 @@ use crate::scene::*;
 const FAREWELL: &[u8] = b"\0\x0a\x68\x43\x07\0\0\0\x09bye";
 /// Status 200.
 const RESPONSE: &[u8] = b"\x01\x03\0\0\xd9";
-/// Between a graceful close's last delivery and its capsule.
-const READING_TIME: u64 = 500 * MS;
+const UNCONFIRMED: Option<ConnectionError> = Some(ConnectionError::Closed { delivered: false });
 
 #[test]
 fn a_close_delivers_all_and_then_its_code_from_either_end() {
@@ -47,7 +46,7 @@ fn the_capsule_is_repeated_and_the_connections_close_waits_for_the_answer() {
 fn an_unanswered_capsule_holds_the_connection_for_a_second() {
     let (mut world, raw, server) = raw_session(|_| {});
     world.turn(&server, |turn| turn.close(9, "bye"));
-    world.run_for(READING_TIME + SECOND - RTT);
+    world.run_for(SECOND - RTT);
     assert_eq!(close_code(&world[raw]), None);
     world.run_for(3 * RTT);
     assert_eq!((close_code(&world[raw]), world[SERVER].endpoint.connections()), (Some(FIRST_CODE + 9), 0));
@@ -95,7 +94,6 @@ fn a_drain_tells_the_browser_and_waits_only_for_the_applications_streams() {
     assert_eq!((received(&world[raw], 0), server.error()), ([RESPONSE, b"\0\x05\x80\0\x78\xae\0"].concat(), None));
     send(&mut world, raw, 14, 7, b"", true);
     assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
-    world.run_for(READING_TIME);
     assert!(received(&world[raw], 0).ends_with(b"\0\0\0\x09the server is draining"));
     send(&mut world, raw, 0, CONNECT.len(), &[], true);
     world.expect(SECOND, |world| world[SERVER].endpoint.connections() == 0);
@@ -183,30 +181,75 @@ fn a_close_confirms_nothing_to_a_browser_that_had_closed_first() {
     }
 }
 
-/// A browser fails every read once it has the capsule.
-#[test]
-fn a_close_leaves_the_page_time_to_read_what_was_delivered() {
-    let (mut world, raw, server) = raw_session(|_| {});
-    world.turn(&server, |turn| {
+fn say_last_words(world: &mut World, server: &App, drains: bool) {
+    world.turn(server, move |turn| {
         let stream = turn.open_stream(Unidirectional).unwrap();
         turn.post(stream, b"last words").and_then(|()| turn.finish(stream)).unwrap();
-        turn.close(9, "bye");
+        if !drains {
+            turn.close(7, "done");
+        }
     });
-    world.run_for(READING_TIME - 50 * MS);
-    assert_eq!((received(&world[raw], 7), received(&world[raw], 0)), (b"\x40\x54\0last words".into(), RESPONSE.into()));
-    assert_eq!(server.error(), None, "the process may exit once it is told");
-    world.run_for(50 * MS + 2 * RTT);
-    assert_eq!(received(&world[raw], 0), [RESPONSE, FAREWELL].concat());
-    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    if drains {
+        world[SERVER].endpoint.drain(1000, Duration::from_secs(10), 7);
+    }
+}
+
+/// A browser fails every read once it has the capsule.
+#[test]
+fn a_close_or_a_drain_waits_for_the_pages_own_close_and_reports_it() {
+    for drains in [false, true] {
+        let (mut world, raw, server) = raw_session(|_| {});
+        say_last_words(&mut world, &server, drains);
+        world.run_for(9 * SECOND);
+        assert_eq!(received(&world[raw], 7), b"\x40\x54\0last words");
+        assert_eq!((received(&world[raw], 0), server.error()), (before_the_close(drains), None));
+        send(&mut world, raw, 0, CONNECT.len(), FAREWELL, true);
+        assert_eq!(server.error(), peer_closed(9, "bye"));
+    }
+}
+
+fn before_the_close(drains: bool) -> Vec<u8> {
+    [RESPONSE, if drains { b"\0\x05\x80\0\x78\xae\0" } else { b"" }].concat()
 }
 
 #[test]
-fn a_page_that_closes_meanwhile_ends_that_wait_and_spoils_no_verdict() {
+fn a_page_that_never_closes_gets_the_code_in_time_and_nothing_is_confirmed() {
+    for (drains, end) in [(false, &b"\0\0\0\x07done"[..]), (true, b"\0\0\0\x07the server is draining")] {
+        let (mut world, raw, server) = raw_session(|_| {});
+        say_last_words(&mut world, &server, drains);
+        world.run_for(10 * SECOND + RTT);
+        assert!(received(&world[raw], 0).ends_with(end));
+        assert_eq!(server.error(), UNCONFIRMED);
+    }
+}
+
+#[test]
+fn an_abort_ends_that_wait_and_confirms_nothing() {
     let (mut world, raw, server) = raw_session(|_| {});
-    world.turn(&server, |turn| turn.close(9, "bye"));
-    send(&mut world, raw, 0, CONNECT.len(), FAREWELL, true);
-    assert_eq!(received(&world[raw], 0), [RESPONSE, FAREWELL].concat());
-    assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    say_last_words(&mut world, &server, false);
+    world.run_for(SECOND);
+    server.connection.abort(9, "bye").unwrap();
+    world.run_for(RTT);
+    assert_eq!((received(&world[raw], 0), server.error()), ([RESPONSE, FAREWELL].concat(), UNCONFIRMED));
+}
+
+/// Firefox fails both halves on a stop.
+#[test]
+fn that_wait_stops_a_stream_late_if_the_page_may_be_reading_it() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    send(&mut world, raw, 4, 0, b"\x40\x41\0", false);
+    send(&mut world, raw, 14, 0, b"\x40\x54\0", false);
+    world.turn(&server, |turn| {
+        turn.post(StreamId(4), b"last words").unwrap();
+        turn.close(7, "done");
+    });
+    for (offset, wait, stopped) in [(3, SECOND, [false, true]), (4, 7 * SECOND, [true, true])] {
+        world.run_for(wait);
+        [4, 14].into_iter().for_each(|stream| send(&mut world, raw, stream, offset, b"x", false));
+        let is_stopped =
+            |id| world[raw].has_received(|frame| matches!(frame, Frame::StopSending { stream, .. } if stream.0 == id));
+        assert_eq!([4, 14].map(is_stopped), stopped);
+    }
 }
 
 #[test]

@@ -16,8 +16,7 @@ pub(in crate::connection) struct Farewell {
     stream: StreamId,
     offset: u64,
     data: Vec<u8>,
-    /// Nothing is sent before this.
-    pub(super) leaves_at: Instant,
+    leaves_at: Instant,
 }
 
 impl Farewell {
@@ -36,9 +35,8 @@ impl Farewell {
 }
 
 impl Lifecycle {
-    pub fn bid_farewell(&mut self, farewell: Farewell, closing_period: Micros) {
+    pub fn bid_farewell(&mut self, farewell: Farewell) {
         if let Some(ended) = self.ended_mut() {
-            ended.until = farewell.leaves_at + closing_period;
             ended.farewell = Some(farewell);
         }
         self.repeat_farewell();
@@ -56,9 +54,8 @@ impl Lifecycle {
     /// period. Chromium answers before it has told the page, and would report a lost connection if it came at once.
     pub fn on_stream_ended(&mut self, stream: StreamId, closing_period: Micros, now: Instant) {
         if let Some(ended) = self.ended_mut()
-            && let Some(farewell) = ended.farewell.as_mut().filter(|farewell| farewell.stream == stream)
+            && ended.farewell.as_ref().is_some_and(|farewell| farewell.stream == stream)
         {
-            farewell.leaves_at = farewell.leaves_at.min(now);
             ended.until = ended.until.min(now + closing_period);
         }
     }

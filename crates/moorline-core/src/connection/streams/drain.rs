@@ -2,6 +2,7 @@
 
 use super::marks::Marks;
 use super::{Stream, Streams};
+use crate::Direction::Bidirectional;
 use crate::StreamId;
 
 impl Stream {
@@ -21,6 +22,13 @@ impl Streams {
     fn unfinished(&self) -> impl Iterator<Item = (StreamId, Marks)> {
         let in_table = self.table.streams().iter().filter(|stream| stream.is_unfinished());
         in_table.map(|stream| (stream.id, stream.send.marks)).chain(self.compacted.marks())
+    }
+
+    /// Whether this end has ever had a sending half but those of `others`.
+    pub fn could_send_beside(&self, others: &[StreamId]) -> bool {
+        let has_half = |id: &&StreamId| id.direction() == Bidirectional || id.initiator() == self.side;
+        let halves = self.ours[0].opened + self.ours[1].opened + self.theirs[Bidirectional as usize].opened;
+        halves > others.iter().filter(has_half).count() as u64
     }
 
     pub fn has_unfinished(&self) -> bool {
