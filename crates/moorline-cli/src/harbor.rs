@@ -11,6 +11,8 @@ pub const PATH: &str = "/harbor";
 pub const CODE_TOO_SLOW: u64 = 1;
 /// The stream reset code for a header that is unknown, cut short or out of range.
 pub const CODE_BAD_HEADER: u64 = 2;
+/// The stream reset code for a room whose messages can no longer be given without a gap.
+pub const CODE_ROOM_LOST: u64 = 3;
 /// The empty message with which a gateway confirms that a phone has joined a room.
 pub const JOINED: &[u8] = &[0, 0];
 /// A tick record's sequence number and timestamp.

@@ -9,6 +9,7 @@
 //! - [`run_room`] plays one group whose members publish, stall and move, and judges each of them.
 //! - [`run_cluster`] puts a [`cluster`] of gateways through faults, and judges who is in and their links.
 //! - [`run_moves`] moves phones between a cluster's gateways, and judges their bytes, packet numbers and resets.
+//! - [`run_groups`] plays rooms that span a cluster, and judges what each member hears.
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
@@ -27,6 +28,7 @@ pub mod script;
 pub mod world;
 
 pub use check::Violation;
+pub use cluster::groups::run_groups;
 pub use cluster::moves::run_moves;
 pub use cluster::run_cluster;
 pub use crowd::run_crowd;

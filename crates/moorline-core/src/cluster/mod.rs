@@ -14,6 +14,7 @@
 mod beat;
 mod bench;
 mod clerk;
+pub(crate) mod groups;
 mod judge;
 mod link;
 mod link_handler;
@@ -90,6 +91,7 @@ struct Shared {
     inbox: Mutex<Vec<beat::Message>>,
     keys: Mutex<Arc<FleetKeys>>,
     links: Mutex<link::Links>,
+    groups: groups::Groups,
     link_endpoint: Endpoint,
     link_tls: ClientTls,
     moves: Option<moves::Moves>,

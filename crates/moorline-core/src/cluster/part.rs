@@ -2,6 +2,7 @@
 
 use super::beat::Message;
 use super::clerk::Clerk;
+use super::groups::{self, Desk, Groups};
 use super::link_handler::{DIAL_TIMEOUT, LinkHandler};
 use super::moves::{Courier, Moves};
 use super::{Cluster, ClusterUser, Purpose, Shared, lock};
@@ -92,6 +93,7 @@ struct Share {
     /// Its datagrams, before they are wrapped.
     unwrapped: Outbox,
     passed_on: [u64; PASSED_ON.len()],
+    groups: Desk,
     clerk: Option<Clerk>,
     clerks_partition: usize,
     cluster: Cluster,
@@ -134,6 +136,7 @@ impl Share {
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
         let has_moves = !shared_addresses.is_empty();
         users.extend(has_moves.then(|| Arc::new(Courier(endpoint.clone())) as _));
+        users.push(Arc::new(groups::Courier));
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
         let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
         require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
@@ -146,6 +149,7 @@ impl Share {
         (setup.config, setup.steering) = (link_config(endpoint.config()), Some(endpoint.steering()));
         setup.server = Some((server_tls, service.clone()));
         let (link_endpoint, partitions) = Endpoint::new(setup)?;
+        let gateway = settings.keys.gateway();
         let cluster = Cluster(Arc::new(Shared {
             gateway: settings.keys.gateway(),
             incarnation: rng.random_range(1..=u64::MAX),
@@ -155,6 +159,7 @@ impl Share {
             moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses)),
             keys: Mutex::new(settings.keys),
             links: Mutex::default(),
+            groups: Groups::new(gateway, &link_endpoint, rng.random()),
             link_endpoint,
             link_tls,
         }));
@@ -162,6 +167,7 @@ impl Share {
         let clerks_partition = endpoint.steering().partition_of_datagram(BEAT_PREFIX);
         let part = |links: Partition| Self {
             clerk: (links.index() == clerks_partition).then(|| Clerk::new(cluster.clone())),
+            groups: Desk::new(cluster.clone(), endpoint, links.index()),
             links,
             unwrapped: Outbox::default(),
             passed_on: Default::default(),
@@ -224,6 +230,7 @@ impl Part for Share {
             self.clerk.iter_mut().for_each(Clerk::retire);
             self.links.endpoint().shut_down();
         }
+        self.groups.step(cx, clock);
         // Before the clerk's look at its inbox, since this takes the mail that woke it.
         self.links.set_socket_wait(0);
         self.links.start_handshake(cx.now, &mut self.unwrapped);
@@ -242,7 +249,10 @@ impl Part for Share {
         if self.links.handshakes_waiting() > 0 || !self.unwrapped.is_empty() {
             return Instant::default();
         }
-        self.links.next_deadline().min(self.clerk.as_ref().map_or(Instant::NEVER, Clerk::deadline))
+        self.links
+            .next_deadline()
+            .min(self.groups.deadline())
+            .min(self.clerk.as_ref().map_or(Instant::NEVER, Clerk::deadline))
     }
 
     fn prepare_to_sleep(&mut self) -> bool {

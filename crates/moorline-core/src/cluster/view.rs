@@ -44,8 +44,12 @@ impl View {
 
     /// The member that ranks first for a group's name. A change of members moves only the groups that it must.
     pub fn home(&self, group: u64) -> u16 {
-        self.gateways().max_by_key(|&gateway| mix(mix(group) ^ u64::from(gateway))).unwrap_or(self.own.gateway)
+        first_for(group, self.gateways()).unwrap_or(self.own.gateway)
     }
+}
+
+pub(super) fn first_for(group: u64, gateways: impl Iterator<Item = u16>) -> Option<u16> {
+    gateways.max_by_key(|&gateway| mix(mix(group) ^ u64::from(gateway)))
 }
 
 /// SplitMix64's finalizer. It is a permutation, so no two gateways tie. Every release must rank alike.

@@ -194,6 +194,10 @@ pub enum SendError {
     /// The group that it was to join belongs to another endpoint. The stream is as it was.
     #[error("the group belongs to another endpoint")]
     ForeignGroup,
+    /// A group that spans the cluster has lost its log or its home, so the stream was reset. What its member published
+    /// may not have arrived. Joining again with another stream can work at once.
+    #[error("the group's messages can no longer be given without a gap")]
+    GroupLost,
     /// The connection has ended or is closing.
     #[error("the connection has ended: {0}")]
     Connection(ConnectionError),

@@ -254,5 +254,5 @@ saved!(enum ConnectionError => ConnectionError<'a> {
     HandshakeTimedOut, Unreachable { reason }, VersionMismatch, EndpointStopped, Moved, MoveUnanswered,
 } else Unknown);
 saved!(enum SendError => SendError<'a> {
-    Stopped(code), Reset(code), Overflow, NotOpen, ForeignGroup, Connection(error),
+    Stopped(code), Reset(code), Overflow, NotOpen, ForeignGroup, GroupLost, Connection(error),
 } else Unknown);

@@ -722,6 +722,7 @@ schema! {
         4 NotOpen,
         5 ForeignGroup,
         6 Connection { 1 error: ConnectionError<'a> },
+        7 GroupLost,
     }
 }
 

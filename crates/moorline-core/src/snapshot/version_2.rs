@@ -310,7 +310,7 @@ choices! {
     } lacks { Unknown as 9, Moved as 9, MoveUnanswered as 9 }
     SendError<'a> {
         0 Stopped { code }, 1 Reset { code }, 2 Overflow, 3 NotOpen, 4 ForeignGroup, 5 Connection { error },
-    } lacks { Unknown as 3 }
+    } lacks { Unknown as 3, GroupLost as 3 }
 }
 
 // Keys, which were padded with zeros.

@@ -5,6 +5,7 @@
 
 mod courier;
 mod faults;
+pub mod groups;
 pub mod moves;
 mod network;
 mod site;

@@ -10,6 +10,12 @@ impl Connection {
     pub fn group(&self, name: u64) -> Group {
         self.hold.connection.group(name)
     }
+
+    /// The group with this name on all the gateways of its listener's cluster.
+    /// See [`Endpoint::cluster_group`](crate::Endpoint::cluster_group).
+    pub fn cluster_group(&self, name: u64) -> Group {
+        self.hold.connection.cluster_group(name)
+    }
 }
 
 impl SendStream {
@@ -22,10 +28,16 @@ impl SendStream {
     /// A member keeps its connection from moving, unless it is [parked](crate::Park) with this half. After a take-over,
     /// joining the same group again gives back the stream's place, with no message lost.
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
+        self.join_with(group, &[])
+    }
+
+    /// [`Self::join`], and sends `greeting` ahead of the first message. A peer that has read it gets every message that
+    /// is published afterwards, on any gateway. A stream that gets its place back is not greeted again.
+    pub fn join_with(&mut self, group: &Group, greeting: &[u8]) -> Result<Member, SendError> {
         let (id, name) = (self.id(), group.name());
         let member = match self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
             Some(restored) => restored,
-            None => self.writer()?.join(group)?,
+            None => self.writer()?.join_with(group, greeting)?,
         };
         let Some(carried) = self.hold.carried() else { return Ok(member) };
         let grip = self.hold.grip(&mut self.hold.shared.state.lock());

@@ -52,6 +52,8 @@ pub(crate) struct Record<'a> {
     pub version: u32,
     pub application: &'a [u8],
     pub connection: &'a [u8],
+    /// Those of its members in the cluster's groups.
+    pub places: &'a [u8],
 }
 
 const OPEN: u8 = 0;
@@ -73,7 +75,7 @@ impl Record<'_> {
         self.names.iter().for_each(|old| put_name(&mut out, old));
         out.put_u16(self.allowance);
         out.put_u32(self.version);
-        for bytes in [self.application, self.connection] {
+        for bytes in [self.application, self.connection, self.places] {
             out.put_u32(bytes.len() as u32);
             out.put_slice(bytes);
         }
@@ -130,6 +132,7 @@ impl<'a> Message<'a> {
                     version: from.u32()?,
                     application: take_bytes(from)?,
                     connection: take_bytes(from)?,
+                    places: take_bytes(from)?,
                 },
             },
             RECALL => Self::Recall(from.u64()?),

@@ -72,16 +72,22 @@ impl Partition {
                 Loaded::Whole(connection) => (connection, true),
                 Loaded::NotUnderstood(connection) => (connection, false),
             };
-        if !(is_understood
-            && is_fit(self, &connection)
-            && connection.restore_application(&mut self.cx, record.application))
-        {
+        if !(is_understood && is_fit(self, &connection) && self.restore_with_places(&mut connection, record)) {
             self.cx.stated_allowance = None;
             connection.leave_tables(&mut self.cx);
             _ = catch_unwind(AssertUnwindSafe(|| drop(connection)));
             return None;
         }
         Some(connection)
+    }
+
+    /// Returns whether it has a handler.
+    fn restore_with_places(&mut self, connection: &mut Connection, record: &Record<'_>) -> bool {
+        let Some(cluster) = self.endpoint.cluster() else { return false };
+        let is_restored = cluster.restore_places(&self.endpoint, connection.key, record.places).is_some()
+            && connection.restore_application(&mut self.cx, record.application);
+        cluster.settle_places(connection);
+        is_restored
     }
 
     /// Gives it to any partition, since one reads all of a link.

@@ -82,10 +82,12 @@ impl Partition {
         let may_fit = connection.streams.bytes_held() <= RECORD_LEN_MAX as u64;
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
             .then_some(())?;
+        let mut places = Vec::new();
+        cluster.save_places(key, &mut places).then_some(())?;
         connection
             .save(cx, VERSION, None, &mut saved)
             .ok()
-            .filter(|()| application.len() + saved.len() <= RECORD_LEN_MAX)?;
+            .filter(|()| application.len() + saved.len() + places.len() <= RECORD_LEN_MAX)?;
 
         let mut ledger = moves.ledger();
         let (mut names, count) = match ledger.arrivals.get(&name) {
@@ -98,8 +100,9 @@ impl Partition {
             names.push(OldName { name, below, left: self.name_lifetime() });
         }
         let allowance = self.connections.stated_allowance(position);
-        let (application, connection) = (&application[..], &saved[..]);
-        let record = Record { pass, moves: count + 1, names, allowance, version: VERSION, application, connection };
+        let (application, connection, places) = (&application[..], &saved[..], &places[..]);
+        let record =
+            Record { pass, moves: count + 1, names, allowance, version: VERSION, application, connection, places };
         endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term)).then_some(())?;
         ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition));
         drop(ledger);
@@ -140,6 +143,7 @@ impl Partition {
         let key = self.claim_slot(departure).unwrap_or(departure.key);
         match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
             Some(mut connection) => {
+                self.endpoint.cluster().into_iter().for_each(|cluster| cluster.mute_places(key));
                 let cx = &mut self.cx;
                 connection.leave_tables(cx);
                 _ = catch_unwind(AssertUnwindSafe(move || {

@@ -67,6 +67,21 @@ impl Roster {
         })
     }
 
+    /// `None` if the member gets no more.
+    pub fn bytes_owed(&self, index: Index) -> Option<Vec<u8>> {
+        let entry = &self.entries[index as usize];
+        let (mut at, end, mut owed) = (entry.cursor?, entry.end().map_or(self.log.head(), |it| it.0), Vec::new());
+        for skipped in entry.rare.iter().flat_map(|rare| &rare.own).chain([&(end..end)]) {
+            while at < skipped.start {
+                let piece = self.log.read(at, skipped.start);
+                at += piece.source().as_slice().len() as u64;
+                owed.extend_from_slice(piece.source().as_slice());
+            }
+            at = skipped.end;
+        }
+        Some(owed)
+    }
+
     pub fn describe(&self, name: u64, chunks: &mut Exported, write: impl FnOnce(&schema::Group<'_>)) {
         let (head, has_segments) = (self.log.head(), self.log.len() >= SEGMENT_LEN as u64);
         let oldest = self.entries.iter().filter_map(|entry| entry.cursor).min().unwrap_or(head);

@@ -1,0 +1,320 @@
+//! One partition's work for the groups: it reads and flushes the ways of its links, and visits its shards.
+
+use super::frame::Frame;
+use super::inquiry::Rivals;
+use super::log::Request;
+use super::replica::{Cx, Replica};
+use super::ring::Ring;
+use super::way::Way;
+use super::{Held, PURPOSE, SHARDS_PER_PARTITION, VISIT_EVERY};
+use crate::cluster::{Cluster, ClusterUser, Event, Link, Purpose, lock};
+use crate::connection::Context;
+use crate::driver::Clock;
+use crate::endpoint::Mail;
+use crate::{Endpoint, Instant, MILLISECOND, Micros, SECOND};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+/// The least time between two flushes. A packet costs as much as twenty messages in it.
+const LINGER: Micros = MILLISECOND;
+/// How often an ask that waits for hand-overs is looked at again.
+const ASK_REVIEW: Micros = 5 * MILLISECOND;
+const PROBE_EVERY: Micros = SECOND;
+
+/// What any thread leaves for a partition's [`Desk`].
+pub(super) struct Tray {
+    /// Its mail wakes the partition.
+    link_endpoint: Endpoint,
+    partition: usize,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+struct Contents {
+    unread: Vec<Arc<Way>>,
+    unsent: Vec<Arc<Way>>,
+    /// The ring may have changed.
+    has_news: bool,
+    wants_visit: bool,
+    is_closed: bool,
+}
+
+impl Tray {
+    pub fn new(link_endpoint: &Endpoint, partition: usize) -> Self {
+        Self { link_endpoint: link_endpoint.clone(), partition, contents: Mutex::default() }
+    }
+
+    /// `change` returns whether the desk's deadline may have moved.
+    fn leave(&self, change: impl FnOnce(&mut Contents) -> bool) {
+        let mut contents = lock(&self.contents);
+        if !contents.is_closed && change(&mut contents) {
+            drop(contents);
+            _ = self.link_endpoint.directory().send(self.partition, Mail::Reconfigured);
+        }
+    }
+
+    /// Only the partition itself calls this.
+    pub fn note_unread(&self, way: &Arc<Way>) {
+        self.leave(|contents| {
+            contents.unread.push(way.clone());
+            false
+        });
+    }
+
+    pub fn note_unsent(&self, way: &Arc<Way>) {
+        self.leave(|contents| {
+            contents.unsent.push(way.clone());
+            contents.unsent.len() == 1
+        });
+    }
+
+    pub fn note_news(&self) {
+        self.leave(|contents| !std::mem::replace(&mut contents.has_news, true));
+    }
+
+    pub fn ask_for_visit(&self) {
+        self.leave(|contents| !std::mem::replace(&mut contents.wants_visit, true));
+    }
+}
+
+/// Passes what the links bring to the desks, which have a clock.
+pub(in crate::cluster) struct Courier;
+
+impl ClusterUser for Courier {
+    fn purpose(&self) -> Purpose {
+        PURPOSE
+    }
+
+    fn on_event(&self, cluster: &Cluster, event: &Event) {
+        let groups = cluster.groups();
+        match event {
+            Event::LinkUp(link) => {
+                let tray = groups.trays[link.0.connection.partition().unwrap_or(0)].clone();
+                lock(&groups.siblings).on_link_up(Way::new(link.gateway(), Some(link.clone()), tray));
+            }
+            Event::LinkDown(link) => lock(&groups.siblings).on_link_down(link),
+            Event::DialFailed(_) => lock(&groups.siblings).on_dial_failed(),
+            Event::Writable(_) => return,
+            _ => {}
+        }
+        groups.trays[0].note_news();
+    }
+
+    fn on_message(&self, cluster: &Cluster, link: &Link, message: &[u8]) -> bool {
+        let way = lock(&cluster.groups().siblings).way_of(link).cloned();
+        way.into_iter().for_each(|way| way.receive(message));
+        true
+    }
+}
+
+struct Ask {
+    way: Arc<Way>,
+    round: u64,
+    rivals: Rivals,
+}
+
+pub(in crate::cluster) struct Desk {
+    cluster: Cluster,
+    tray: Arc<Tray>,
+    /// Empty between steps, and kept for its capacity.
+    reading: Vec<Arc<Way>>,
+    /// Between steps, those whose links are full.
+    flushing: Vec<Arc<Way>>,
+    held: Held,
+    asks: Vec<Ask>,
+    next_flush: Instant,
+    next_ask_review: Instant,
+    next_visit: Instant,
+    next_probe: Instant,
+}
+
+impl Desk {
+    pub fn new(cluster: Cluster, endpoint: &Endpoint, partition: usize) -> Self {
+        Self {
+            tray: cluster.groups().trays[partition].clone(),
+            cluster,
+            reading: Vec::new(),
+            flushing: Vec::new(),
+            held: Held::new(endpoint),
+            asks: Vec::new(),
+            next_flush: Instant::default(),
+            next_ask_review: Instant::NEVER,
+            next_visit: Instant::NEVER,
+            next_probe: Instant::NEVER,
+        }
+    }
+
+    fn shards(&self) -> Range<usize> {
+        self.tray.partition * SHARDS_PER_PARTITION..(self.tray.partition + 1) * SHARDS_PER_PARTITION
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let contents = lock(&self.tray.contents);
+        if contents.has_news || contents.wants_visit || !contents.unread.is_empty() {
+            return Instant::default();
+        }
+        let flush =
+            if contents.unsent.is_empty() && self.flushing.is_empty() { Instant::NEVER } else { self.next_flush };
+        flush.min(self.next_ask_review).min(self.next_visit).min(self.next_probe)
+    }
+
+    pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock) {
+        if cx.now < self.deadline() {
+            return;
+        }
+        let mut contents = lock(&self.tray.contents);
+        std::mem::swap(&mut contents.unread, &mut self.reading);
+        let (has_news, wants_visit) =
+            (std::mem::take(&mut contents.has_news), std::mem::take(&mut contents.wants_visit));
+        drop(contents);
+        // Read after the frames have arrived, so that a home that was paused adds none of them to a log that is lost.
+        let now = clock.now();
+        let mut ring = self.ring(now);
+        let mut reading = std::mem::take(&mut self.reading);
+        for way in reading.drain(..).filter(|way| !way.is_down()) {
+            way.read(|frame| self.on_frame(cx.endpoint(), now, &mut ring, &way, frame));
+        }
+        self.reading = reading;
+        if has_news {
+            for shard in self.shards() {
+                self.cluster
+                    .with_shard(shard, Some(&ring), |_, homes, scope| homes.serve_waiting(scope, cx.endpoint()));
+            }
+            if self.tray.partition == 0 {
+                self.next_probe = self.next_probe.min(now + PROBE_EVERY);
+            }
+        }
+        if has_news || wants_visit {
+            self.next_visit = self.next_visit.min(now + VISIT_EVERY);
+        }
+        if now >= self.next_visit {
+            self.next_visit = if self.visit(cx, &ring) { now + VISIT_EVERY } else { Instant::NEVER };
+        }
+        if now >= self.next_ask_review {
+            self.answer_asks(&ring);
+            self.next_ask_review = if self.asks.is_empty() { Instant::NEVER } else { now + ASK_REVIEW };
+        }
+        if now >= self.next_probe {
+            let has_ways = lock(&self.cluster.groups().siblings).probe_ways_in_use();
+            self.next_probe = if has_ways { now + PROBE_EVERY } else { Instant::NEVER };
+        }
+        if now >= self.next_flush {
+            self.flush(now);
+        }
+    }
+
+    fn ring(&self, now: Instant) -> Arc<Ring> {
+        lock(&self.cluster.groups().siblings).ring(&self.cluster, now)
+    }
+
+    fn flush(&mut self, now: Instant) {
+        self.flushing.append(&mut lock(&self.tray.contents).unsent);
+        if !self.flushing.is_empty() {
+            self.flushing.retain(|way| way.flush());
+            self.held.set(self.flushing.iter().map(|way| way.unsent()).sum());
+            self.next_flush = now + LINGER;
+        }
+    }
+
+    fn on_frame(&mut self, endpoint: &Endpoint, now: Instant, ring: &mut Arc<Ring>, way: &Arc<Way>, frame: Frame<'_>) {
+        let (cluster, siblings) = (&self.cluster, &self.cluster.groups().siblings);
+        let at = Arrival { cluster, ring, way };
+        match frame {
+            Frame::Status { term, is_leaving } => {
+                way.link.iter().for_each(|link| lock(siblings).on_status(link, term, is_leaving));
+                *ring = self.ring(now);
+            }
+            Frame::Clear { round } => {
+                way.link.iter().for_each(|link| lock(siblings).on_clear(link, round));
+                *ring = self.ring(now);
+            }
+            Frame::Ask { round, rivals } => {
+                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals) });
+                self.next_ask_review = now;
+            }
+            Frame::Attach { name, attempt, from } => at.home(name, |homes, scope| {
+                homes.on_attach(scope, endpoint, name, Request { way: way.clone(), attempt, from })
+            }),
+            Frame::Detach { name } => at.home(name, |homes, _| homes.on_detach(name, way)),
+            Frame::Publish { name, entries } => at.home(name, |homes, _| {
+                homes.ordered += homes.log(name).map_or(0, |log| log.on_publish(endpoint, way, entries));
+            }),
+            Frame::Ack { name, offset } => {
+                at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_ack(endpoint, way, offset)));
+            }
+            Frame::Log { name, log } => at.home(name, |homes, scope| homes.on_log(scope, endpoint, way, name, log)),
+            Frame::Taken { name } => at.home(name, |homes, scope| homes.on_taken(scope, way, name)),
+            Frame::Refused { name, gateway } => {
+                at.home(name, |homes, scope| homes.on_refused(scope, way, name, gateway))
+            }
+            Frame::Attached { name, attempt, from, forgotten } => {
+                at.replica(name, |it, cx| it.on_attached(cx, attempt, from, forgotten));
+            }
+            Frame::Elsewhere { name, attempt, gateway } => {
+                at.replica(name, |it, cx| it.on_elsewhere(cx.scope, attempt, gateway));
+            }
+            Frame::Entries { name, from, entries } => at.replica(name, |it, cx| it.on_entries(cx, from, entries)),
+            Frame::Repeated { name, sender, number } => at.replica(name, |it, cx| it.on_repeated(cx, sender, number)),
+        }
+    }
+
+    /// Every shard first follows a ring that has the asker, so none begins or takes one of its logs afterwards.
+    fn answer_asks(&mut self, ring: &Arc<Ring>) {
+        let cluster = &self.cluster;
+        self.asks.retain(|Ask { way, round, rivals }| {
+            let is_clear = |shard| cluster.with_shard(shard, Some(ring), |_, homes, _| homes.is_clear_for(rivals));
+            let is_clear = (0..cluster.groups().shards.len()).all(is_clear);
+            if is_clear {
+                way.send(&Frame::Clear { round: *round });
+            }
+            !is_clear && !way.is_down()
+        });
+    }
+
+    /// Returns whether another visit is needed.
+    fn visit(&mut self, cx: &Context, ring: &Arc<Ring>) -> bool {
+        let mut is_due = false;
+        for shard in self.shards() {
+            is_due |= self.cluster.with_shard(shard, Some(ring), |replicas, homes, scope| {
+                replicas.visit(scope);
+                homes.visit(scope, cx.endpoint());
+                replicas.is_due() || homes.is_due()
+            });
+        }
+        let figures = self.cluster.groups().shards[self.shards()].iter().map(|shard| lock(shard).figures());
+        let sums = figures.reduce(|sums, more| std::array::from_fn(|at| (sums[at].0, sums[at].1 + more[at].1)));
+        sums.into_iter().flatten().for_each(|(metric, sum)| cx.metrics.set(metric, sum));
+        is_due
+    }
+}
+
+impl Drop for Desk {
+    fn drop(&mut self) {
+        *lock(&self.tray.contents) = Contents { is_closed: true, ..Contents::default() };
+        for shard in self.shards() {
+            self.cluster.with_shard(shard, None, |replicas, homes, scope| {
+                *homes = Default::default();
+                replicas.stop(scope);
+            });
+        }
+    }
+}
+
+/// A frame's way to its log or replica.
+struct Arrival<'a> {
+    cluster: &'a Cluster,
+    ring: &'a Arc<Ring>,
+    way: &'a Arc<Way>,
+}
+
+impl Arrival<'_> {
+    fn home(&self, name: u64, work: impl FnOnce(&mut super::Homes, super::Scope<'_>)) {
+        self.cluster.with_shard(self.cluster.shard_of(name), Some(self.ring), |_, homes, scope| work(homes, scope));
+    }
+
+    fn replica(&self, name: u64, work: impl FnOnce(&mut Replica, &mut Cx<'_>)) {
+        self.cluster.with_shard(self.cluster.shard_of(name), Some(self.ring), |replicas, _, scope| {
+            replicas.with(scope, name, |replica, cx| replica.is_on(self.way).then(|| work(replica, cx)));
+        });
+    }
+}

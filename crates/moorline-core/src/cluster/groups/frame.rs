@@ -1,0 +1,210 @@
+//! What gateways say to each other about groups. A frame is its length (4), its kind (1) and its fields. A reader skips
+//! kinds that it does not know.
+
+use crate::take_over::put_bytes;
+use crate::wire::Reader;
+use bytes::BufMut;
+
+/// A part of a frame, or of what is saved.
+pub(super) trait Field<'a>: Sized {
+    fn put(&self, out: &mut Vec<u8>);
+    fn take(from: &mut Reader<'a>) -> Option<Self>;
+}
+
+macro_rules! integers {
+    ($($integer:ty),*) => {$(
+        impl Field<'_> for $integer {
+            fn put(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(&self.to_be_bytes());
+            }
+
+            fn take(from: &mut Reader<'_>) -> Option<Self> {
+                from.array().map(Self::from_be_bytes)
+            }
+        }
+    )*};
+}
+
+integers!(u8, u16, u32, u64);
+
+impl Field<'_> for bool {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.push((*self).into());
+    }
+
+    fn take(from: &mut Reader<'_>) -> Option<Self> {
+        Some(from.u8()? != 0)
+    }
+}
+
+impl<'a> Field<'a> for &'a [u8] {
+    fn put(&self, out: &mut Vec<u8>) {
+        put_bytes(out, |out| out.extend_from_slice(self));
+    }
+
+    fn take(from: &mut Reader<'a>) -> Option<Self> {
+        let len = from.u32()?;
+        from.bytes(len as usize)
+    }
+}
+
+impl<'a, T: Field<'a>> Field<'a> for Option<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.is_some().put(out);
+        self.iter().for_each(|it| it.put(out));
+    }
+
+    fn take(from: &mut Reader<'a>) -> Option<Self> {
+        if bool::take(from)? { T::take(from).map(Some) } else { Some(None) }
+    }
+}
+
+impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.len() as u32).put(out);
+        self.iter().for_each(|it| it.put(out));
+    }
+
+    fn take(from: &mut Reader<'a>) -> Option<Self> {
+        (0..from.u32()?).map(|_| T::take(from)).collect()
+    }
+}
+
+/// Defines a struct that is written as its fields, in order.
+macro_rules! fields {
+    ($(#[$meta:meta])* struct $name:ident $(<$life:lifetime>)? { $($(#[$doc:meta])* $field:ident: $kind:ty,)* }) => {
+        $(#[$meta])*
+        pub(super) struct $name $(<$life>)? { $($(#[$doc])* pub $field: $kind,)* }
+
+        impl<'a> $crate::cluster::groups::frame::Field<'a> for $name $(<$life>)? {
+            fn put(&self, out: &mut Vec<u8>) {
+                $($crate::cluster::groups::frame::Field::put(&self.$field, out);)*
+            }
+
+            fn take(from: &mut $crate::wire::Reader<'a>) -> Option<Self> {
+                Some(Self { $($field: $crate::cluster::groups::frame::Field::take(from)?,)* })
+            }
+        }
+    };
+}
+
+pub(super) use fields;
+
+macro_rules! frames {
+    ($($(#[$doc:meta])* $number:literal $name:ident { $($field:ident: $kind:ty),* },)*) => {
+        pub(super) enum Frame<'a> { $($(#[$doc])* $name { $($field: $kind),* },)* }
+
+        impl<'a> Frame<'a> {
+            pub fn put(&self, out: &mut Vec<u8>) {
+                put_bytes(out, |out| match self {
+                    $(Self::$name { $($field),* } => {
+                        out.push($number);
+                        $(Field::put($field, out);)*
+                    })*
+                });
+            }
+
+            /// Reads what follows the length.
+            pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+                let from = &mut Reader::new(bytes);
+                match from.u8()? {
+                    $($number => Some(Self::$name { $($field: Field::take(from)?),* }),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+frames! {
+    /// The first on a way, and again at each change. It has the count of the sender's latest term.
+    0 Status { term: Option<u32>, is_leaving: bool },
+    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those gateways.
+    1 Ask { round: u64, rivals: Vec<u16> },
+    2 Clear { round: u64 },
+    /// Asks for a group's entries from that mark on, or else from the head.
+    3 Attach { name: u64, attempt: u64, from: Option<Mark> },
+    /// Entries follow from that mark. The home may take a repeat of an entry before `forgotten` for a new one.
+    4 Attached { name: u64, attempt: u64, from: Mark, forgotten: u64 },
+    /// That attach has ended. The next should go to that gateway.
+    5 Elsewhere { name: u64, attempt: u64, gateway: u16 },
+    6 Detach { name: u64 },
+    7 Publish { name: u64, entries: &'a [u8] },
+    8 Entries { name: u64, from: Mark, entries: &'a [u8] },
+    /// That entry was in the log already.
+    9 Repeated { name: u64, sender: u64, number: u64 },
+    /// The replica needs nothing before that offset, and has room for more.
+    10 Ack { name: u64, offset: u64 },
+    11 Log { name: u64, log: SavedLog<'a> },
+    12 Taken { name: u64 },
+    /// The receiver of a `Log` has not used it and never will. It takes that gateway for the home.
+    13 Refused { name: u64, gateway: Option<u16> },
+}
+
+fields! {
+    /// A place in one log.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    struct Mark {
+        epoch: u64,
+        /// In bytes of entries.
+        offset: u64,
+    }
+}
+
+fields! {
+    /// A sender's latest entry in a log.
+    #[derive(Clone, Copy)]
+    struct Latest {
+        sender: u64,
+        number: u64,
+        offset: u64,
+    }
+}
+
+fields! {
+    struct SavedReader {
+        gateway: u16,
+        acked: u64,
+    }
+}
+
+fields! {
+    struct SavedLog<'a> {
+        start: Mark,
+        forgotten: u64,
+        senders: Vec<Latest>,
+        readers: Vec<SavedReader>,
+        entries: &'a [u8],
+    }
+}
+
+/// One message. An empty one says that its sender has finished.
+pub(super) struct Entry<'a> {
+    pub sender: u64,
+    /// Rises with each of the sender's entries.
+    pub number: u64,
+    pub message: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    const HEADER_LEN: usize = 20;
+
+    pub fn len(&self) -> usize {
+        Self::HEADER_LEN + self.message.len()
+    }
+
+    pub fn put(&self, out: &mut bytes::BytesMut) {
+        out.reserve(self.len());
+        out.put_u64(self.sender);
+        out.put_u64(self.number);
+        out.put_u32(self.message.len() as u32);
+        out.put_slice(self.message);
+    }
+
+    pub fn all_in(entries: &'a [u8]) -> impl Iterator<Item = Self> {
+        let mut from = Reader::new(entries);
+        std::iter::from_fn(move || {
+            Some(Self { sender: from.u64()?, number: from.u64()?, message: Field::take(&mut from)? })
+        })
+    }
+}

@@ -1,0 +1,225 @@
+//! The logs that a gateway holds: beginning them, serving them, and handing them to the gateway that ranks first.
+//!
+//! Whoever holds a log serves it, whatever the ring says.
+
+use super::Scope;
+use super::frame::{Frame, SavedLog};
+use super::inquiry::Rivals;
+use super::log::{Log, Request};
+use super::ring::Ring;
+use super::way::Way;
+use crate::Endpoint;
+use crate::cluster::lock;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+/// How many of a shard's logs may be on their way. Their groups wait meanwhile, so the others go on being served.
+const UNANSWERED_MAX: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Homes {
+    logs: HashMap<u64, Log>,
+    due: Vec<u64>,
+    /// Attaches that wait for their log, or for the inquiry.
+    waiting: BTreeMap<u64, Vec<Request>>,
+    /// The ring has changed since they were tried.
+    may_serve_waiting: bool,
+    /// Logs that another gateway ranks first for: those to send, those to try again later, and those that were sent.
+    misplaced: Vec<u64>,
+    deferred: Vec<u64>,
+    unanswered: BTreeSet<u64>,
+    pub ordered: u64,
+    pub handed_over: u64,
+    pub lost: u64,
+}
+
+impl Homes {
+    pub fn len(&self) -> usize {
+        self.logs.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.logs.is_empty()
+    }
+
+    pub fn is_due(&self) -> bool {
+        !self.due.is_empty() || !self.deferred.is_empty() || !self.misplaced.is_empty()
+    }
+
+    pub fn served(&self) -> impl Iterator<Item = u64> {
+        self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, _)| name)
+    }
+
+    /// It gets a visit, whatever is done to it.
+    pub fn log(&mut self, name: u64) -> Option<&mut Log> {
+        let log = self.logs.get_mut(&name)?;
+        if !std::mem::replace(&mut log.is_due, true) {
+            self.due.push(name);
+        }
+        Some(log)
+    }
+
+    pub fn insert(&mut self, name: u64, log: Log) {
+        self.logs.insert(name, log);
+        let waiting = self.waiting.remove(&name).unwrap_or_default();
+        if let Some(log) = self.log(name) {
+            waiting.into_iter().for_each(|request| log.attach(request));
+        }
+    }
+
+    pub fn on_attach(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {
+        self.forget_waiting(name, &request.way);
+        let (own, home) = (scope.cluster.gateway(), scope.ring.home(name));
+        match (self.log(name), home) {
+            (Some(log), _) if log.sent_by.is_none() => return log.attach(request),
+            (Some(_), _) | (None, None) => {}
+            (None, Some(home)) if home != own => {
+                // Its status may show that it is no home after all.
+                scope.way_to(home);
+                return request.send_to(name, home);
+            }
+            (None, Some(_)) if scope.ring.is_cleared(name) => {
+                self.insert(name, Log::new(endpoint, name, scope.unique()));
+                return self.on_attach(scope, endpoint, name, request);
+            }
+            (None, Some(_)) => lock(&scope.cluster.groups().siblings).inquire_about(scope.cluster, name),
+        }
+        self.waiting.entry(name).or_default().push(request);
+    }
+
+    fn forget_waiting(&mut self, name: u64, way: &Arc<Way>) {
+        if let Some(waiting) = self.waiting.get_mut(&name) {
+            waiting.retain(|request| !Arc::ptr_eq(&request.way, way));
+            if waiting.is_empty() {
+                self.waiting.remove(&name);
+            }
+        }
+    }
+
+    pub fn on_detach(&mut self, name: u64, way: &Arc<Way>) {
+        self.forget_waiting(name, way);
+        self.log(name).into_iter().for_each(|log| log.detach(way));
+    }
+
+    pub fn serve_waiting(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
+        if std::mem::take(&mut self.may_serve_waiting) {
+            for (name, requests) in std::mem::take(&mut self.waiting) {
+                let live = requests.into_iter().filter(|request| !request.way.is_down());
+                live.for_each(|request| self.on_attach(scope, endpoint, name, request));
+            }
+        }
+    }
+
+    /// A log of a group that is cleared was given up for lost by its sender, so another may have followed it.
+    pub fn on_log(&mut self, scope: Scope<'_>, endpoint: &Endpoint, way: &Arc<Way>, name: u64, log: SavedLog<'_>) {
+        let home = scope.ring.home(name);
+        if home != Some(scope.cluster.gateway()) || scope.ring.is_cleared(name) || self.logs.contains_key(&name) {
+            home.and_then(|home| scope.way_to(home));
+            return way.send(&Frame::Refused { name, gateway: home });
+        }
+        way.send(&Frame::Taken { name });
+        self.insert(name, Log::load(endpoint, name, log));
+    }
+
+    fn take_unanswered(&mut self, name: u64, way: &Arc<Way>) -> Option<Log> {
+        self.logs.get_mut(&name)?.sent_by.take_if(|sent_by| Arc::ptr_eq(sent_by, way))?;
+        self.unanswered.remove(&name);
+        self.logs.remove(&name)
+    }
+
+    /// Also for a way that went down before the answer. Only the target knows whether it has the log.
+    pub fn on_taken(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64) {
+        let Some(mut log) = self.take_unanswered(name, way) else { return };
+        log.send_readers_to(way.gateway);
+        self.waiting.remove(&name).into_iter().flatten().for_each(|request| request.send_to(name, way.gateway));
+        self.handed_over += 1;
+        self.hand_over(scope);
+    }
+
+    pub fn on_refused(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64, home: Option<u16>) {
+        let Some(mut log) = self.take_unanswered(name, way) else { return };
+        home.and_then(|home| scope.way_to(home));
+        log.send_readers_to(scope.cluster.gateway());
+        self.insert(name, log);
+        self.deferred.push(name);
+        self.hand_over(scope);
+    }
+
+    fn hand_over(&mut self, scope: Scope<'_>) {
+        while self.unanswered.len() < UNANSWERED_MAX
+            && let Some(name) = self.misplaced.pop()
+        {
+            let home = scope.ring.home(name);
+            let Some(log) = self.logs.get_mut(&name).filter(|_| home != Some(scope.cluster.gateway())) else {
+                continue;
+            };
+            match home.and_then(|home| scope.way_to(home)) {
+                Some(way) if way.is_congested() && !self.unanswered.is_empty() => return self.misplaced.push(name),
+                Some(way) => {
+                    way.send(&Frame::Log { name, log: log.save() });
+                    log.sent_by = Some(way);
+                    self.unanswered.insert(name);
+                }
+                None => self.deferred.push(name),
+            }
+        }
+    }
+
+    /// Whether it has no log that those rivals lose to their asker, who is among the ring's homes.
+    pub fn is_clear_for(&self, rivals: &Rivals) -> bool {
+        !self.unanswered.iter().chain(&self.misplaced).chain(&self.deferred).any(|&name| rivals.lose(name))
+    }
+
+    /// In order, so that a simulation can be replayed.
+    fn names(&mut self, mut is_wanted: impl FnMut(u64, &mut Log) -> bool) -> Vec<u64> {
+        let wanted = self.logs.iter_mut().filter_map(|(&name, log)| is_wanted(name, log).then_some(name));
+        BTreeSet::from_iter(wanted).into_iter().collect()
+    }
+
+    pub fn follow(&mut self, scope: Scope<'_>, last: &Ring) {
+        let (own, ring) = (scope.cluster.gateway(), scope.ring);
+        self.may_serve_waiting = true;
+        if ring.stay != last.stay {
+            self.lose_all(own);
+        }
+        self.misplaced.append(&mut self.deferred);
+        if ring.homes != last.homes {
+            self.misplaced = self.names(|name, log| log.sent_by.is_none() && ring.home(name) != Some(own));
+        }
+        if ring.breaks != last.breaks {
+            self.names(|_, log| log.note_breaks()).into_iter().for_each(|name| _ = self.log(name));
+            for name in self.unanswered.clone() {
+                let way = self.logs.get(&name).and_then(|log| log.sent_by.clone()).filter(|way| way.is_down());
+                way.into_iter().for_each(|way| self.on_taken(scope, &way, name));
+            }
+        }
+        // A newcomer says on a link when it is ready for its share.
+        for gateway in ring.view.iter().filter(|_| !self.is_empty()).flat_map(|view| view.gateways()) {
+            if ring.homes.binary_search(&gateway).is_err() {
+                scope.way_to(gateway);
+            }
+        }
+        self.hand_over(scope);
+    }
+
+    fn lose_all(&mut self, own: u16) {
+        for name in self.names(|_, _| true) {
+            self.logs.remove(&name).into_iter().for_each(|mut log| log.send_readers_to(own));
+            self.lost += 1;
+        }
+        (self.misplaced, self.deferred, self.unanswered) = Default::default();
+    }
+
+    pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
+        // A log that went away and came back may be listed twice.
+        self.due.sort_unstable();
+        self.due.dedup();
+        self.due.retain(|name| {
+            let Some(log) = self.logs.get_mut(name) else { return false };
+            log.is_due = log.visit(endpoint, scope.cluster.gateway());
+            if log.is_forsaken() { self.logs.remove(name).is_none() } else { log.is_due }
+        });
+        self.misplaced.append(&mut self.deferred);
+        self.hand_over(scope);
+    }
+}

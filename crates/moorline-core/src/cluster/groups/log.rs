@@ -1,0 +1,274 @@
+//! A group's log at its home: the order of its messages, and the replicas that read it.
+
+use super::Held;
+use super::frame::{Entry, Frame, Latest, Mark, SavedLog, SavedReader};
+use super::replica::ACK_EVERY;
+use super::way::Way;
+use crate::Endpoint;
+use bytes::{Buf, BytesMut};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// How far beyond the slowest replica's ack entries are sent. Later ones stay unconfirmed, which slows their publishers.
+const WINDOW: u64 = 256 << 10;
+/// What a reader may have in flight on a congested way. Its ack then brings more.
+const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
+/// The most that is kept, behind all acks, for members that are between gateways.
+const HISTORY_LEN_MAX: u64 = 4 << 20;
+const HISTORY_LEN_UNDER_PRESSURE: u64 = 16 << 10;
+const VISITS_A_SECOND: u32 = 10;
+/// How long a reader whose way has gone keeps its place, and a log without readers is kept: longer than members wait.
+const GRACE_VISITS: u8 = 40;
+/// A sender's number is remembered at least this long after its entry has gone, which is as long as a replica tries.
+const SENDER_VISITS: u32 = 60 * VISITS_A_SECOND;
+
+/// A replica's attach.
+pub(super) struct Request {
+    pub way: Arc<Way>,
+    pub attempt: u64,
+    pub from: Option<Mark>,
+}
+
+impl Request {
+    pub fn send_to(&self, name: u64, gateway: u16) {
+        self.way.send(&Frame::Elsewhere { name, attempt: self.attempt, gateway });
+    }
+}
+
+struct Reader {
+    gateway: u16,
+    /// With the attempt. `None` until its replica attaches again.
+    way: Option<(Arc<Way>, u64)>,
+    sent: u64,
+    acked: u64,
+    visits_away: u8,
+    /// An entry of its was dropped, so later ones must be too.
+    is_unheard: bool,
+}
+
+impl Reader {
+    fn new(gateway: u16, way: Option<(Arc<Way>, u64)>, offset: u64) -> Self {
+        Self { gateway, way, sent: offset, acked: offset, visits_away: 0, is_unheard: false }
+    }
+
+    fn is_on(&self, way: &Arc<Way>) -> bool {
+        self.way.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, way))
+    }
+
+    fn send_to(&mut self, name: u64, gateway: u16) {
+        if let Some((way, attempt)) = self.way.take() {
+            way.send(&Frame::Elsewhere { name, attempt, gateway });
+        }
+    }
+}
+
+pub(super) struct Log {
+    name: u64,
+    /// Of the first of `entries`.
+    start: Mark,
+    entries: BytesMut,
+    readers: Vec<Reader>,
+    /// Each sender's latest number, and that entry's offset.
+    senders: BTreeMap<u64, (u64, u64)>,
+    /// Senders whose latest entry is before the first offset are forgotten. The second comes next.
+    forgotten: [u64; 2],
+    /// The head at each of the last seconds' ends, oldest first. Entries are kept from the first.
+    history: [u64; 3],
+    visits: u32,
+    visits_unread: u8,
+    held: Held,
+    pub is_due: bool,
+    /// Where it has been sent. Nothing is added while that gateway's answer is awaited.
+    pub sent_by: Option<Arc<Way>>,
+}
+
+impl Log {
+    pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
+        let (start, senders, readers) = (Mark { epoch, offset: 0 }, Vec::new(), Vec::new());
+        Self::load(endpoint, name, SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
+    }
+
+    pub fn load(endpoint: &Endpoint, name: u64, saved: SavedLog<'_>) -> Self {
+        let SavedLog { start, forgotten, senders, readers, entries } = saved;
+        let mut held = Held::new(endpoint);
+        held.set(entries.len());
+        Self {
+            name,
+            start,
+            entries: entries.into(),
+            readers: readers.iter().map(|it| Reader::new(it.gateway, None, it.acked)).collect(),
+            senders: senders.iter().map(|it| (it.sender, (it.number, it.offset))).collect(),
+            forgotten: [forgotten; 2],
+            history: [start.offset; 3],
+            visits: 0,
+            visits_unread: 0,
+            held,
+            is_due: false,
+            sent_by: None,
+        }
+    }
+
+    pub fn save(&self) -> SavedLog<'_> {
+        SavedLog {
+            start: self.start,
+            forgotten: self.forgotten[0],
+            senders: self
+                .senders
+                .iter()
+                .map(|(&sender, &(number, offset))| Latest { sender, number, offset })
+                .collect(),
+            readers: self.readers.iter().map(|it| SavedReader { gateway: it.gateway, acked: it.acked }).collect(),
+            entries: &self.entries,
+        }
+    }
+
+    fn epoch(&self) -> u64 {
+        self.start.epoch
+    }
+
+    fn head(&self) -> u64 {
+        self.start.offset + self.entries.len() as u64
+    }
+
+    fn acked(&self) -> u64 {
+        self.readers.iter().map(|reader| reader.acked).min().unwrap_or(self.head())
+    }
+
+    /// The replica judges whether the mark that it gets leaves its members a gap.
+    pub fn attach(&mut self, Request { way, attempt, from }: Request) {
+        let wanted = from.filter(|from| from.epoch == self.epoch()).map_or(self.head(), |from| from.offset);
+        let from = Mark { offset: wanted.clamp(self.start.offset, self.head()), ..self.start };
+        way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.forgotten[0] });
+        // An attach on another way that is up may be the later one.
+        let is_away = |reader: &Reader| reader.way.as_ref().is_none_or(|(way, _)| way.is_down());
+        self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && is_away(it)));
+        self.readers.push(Reader::new(way.gateway, Some((way, attempt)), from.offset));
+        self.visits_unread = 0;
+        self.send();
+    }
+
+    pub fn detach(&mut self, way: &Arc<Way>) {
+        self.readers.retain(|reader| !reader.is_on(way));
+        self.send();
+    }
+
+    pub fn on_ack(&mut self, endpoint: &Endpoint, way: &Arc<Way>, offset: u64) {
+        let offset = offset.min(self.head());
+        for reader in self.readers.iter_mut().filter(|reader| reader.is_on(way)) {
+            (reader.acked, reader.sent) = (reader.acked.max(offset), reader.sent.max(offset));
+        }
+        self.send();
+        self.trim(endpoint);
+    }
+
+    /// Returns how many entries were new. Those that are dropped come again after their replica's next attach.
+    pub fn on_publish(&mut self, endpoint: &Endpoint, way: &Arc<Way>, entries: &[u8]) -> u64 {
+        let has_no_room = self.is_withholding() && endpoint.is_under_pressure();
+        let Some(reader) = self.readers.iter_mut().find(|reader| reader.is_on(way)) else { return 0 };
+        reader.is_unheard |= has_no_room || self.sent_by.is_some();
+        if reader.is_unheard {
+            return 0;
+        }
+        let mut count = 0;
+        for entry @ Entry { sender, number, .. } in Entry::all_in(entries) {
+            let head = self.head();
+            let latest = self.senders.entry(sender).or_default();
+            if number > latest.0 {
+                (*latest, count) = ((number, head), count + 1);
+                entry.put(&mut self.entries);
+            } else {
+                way.send(&Frame::Repeated { name: self.name, sender, number });
+            }
+        }
+        self.held.set(self.entries.len());
+        self.send();
+        count
+    }
+
+    fn is_withholding(&self) -> bool {
+        self.entries.len() as u64 > WINDOW && self.head() > self.acked() + WINDOW
+    }
+
+    fn send(&mut self) {
+        let (head, released) = (self.head(), self.acked() + WINDOW);
+        for reader in self.readers.iter_mut().filter(|reader| reader.sent < head) {
+            let Some((way, _)) = &reader.way else { continue };
+            let least = reader.acked + FLIGHT_MIN;
+            let limit = if head > least && way.is_congested() { released.min(least) } else { released };
+            let mut entries = &self.entries[(reader.sent - self.start.offset) as usize..];
+            if limit < head {
+                let (mut lens, mut len) = (Entry::all_in(entries).map(|entry| entry.len()), 0);
+                while reader.sent + (len as u64) < limit
+                    && let Some(next) = lens.next()
+                {
+                    len += next;
+                }
+                entries = &entries[..len];
+            }
+            if !entries.is_empty() {
+                way.send(&Frame::Entries {
+                    name: self.name,
+                    from: Mark { offset: reader.sent, ..self.start },
+                    entries,
+                });
+                reader.sent += entries.len() as u64;
+            }
+        }
+    }
+
+    fn trim(&mut self, endpoint: &Endpoint) {
+        let is_short = self.entries.len() as u64 > HISTORY_LEN_UNDER_PRESSURE && endpoint.is_under_pressure();
+        let (acked, most) = (self.acked(), if is_short { HISTORY_LEN_UNDER_PRESSURE } else { HISTORY_LEN_MAX });
+        let needed = self.history[0].max(acked.saturating_sub(most)).min(acked);
+        while let Some(len) = { Entry::all_in(&self.entries).next().map(|entry| entry.len()) }
+            && self.start.offset + len as u64 <= needed
+        {
+            self.entries.advance(len);
+            self.start.offset += len as u64;
+        }
+        self.held.set(self.entries.len());
+    }
+
+    /// Tells every replica to attach there. They keep their places meanwhile.
+    pub fn send_readers_to(&mut self, gateway: u16) {
+        self.readers.iter_mut().for_each(|reader| reader.send_to(self.name, gateway));
+    }
+
+    /// Returns whether any reader's way has gone down.
+    pub fn note_breaks(&mut self) -> bool {
+        self.readers.iter_mut().filter_map(|reader| reader.way.take_if(|(way, _)| way.is_down())).count() > 0
+    }
+
+    pub fn is_forsaken(&self) -> bool {
+        self.visits_unread > GRACE_VISITS
+    }
+
+    /// Returns whether it needs another visit.
+    pub fn visit(&mut self, endpoint: &Endpoint, own: u16) -> bool {
+        if self.sent_by.is_some() {
+            return true;
+        }
+        self.visits = self.visits.wrapping_add(1);
+        self.visits_unread += u8::from(self.readers.is_empty());
+        self.readers.iter_mut().for_each(|reader| reader.visits_away += u8::from(reader.way.is_none()));
+        self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
+        self.send();
+        if !self.is_withholding() {
+            self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
+        }
+        if self.visits.is_multiple_of(VISITS_A_SECOND) {
+            let len = self.entries.len();
+            self.history = [self.history[1], self.history[2], self.head()];
+            self.trim(endpoint);
+            // The buffer keeps the room of what has gone.
+            if self.entries.len() <= len / 4 {
+                self.entries = self.entries[..].into();
+            }
+        }
+        if self.visits.is_multiple_of(SENDER_VISITS) {
+            self.forgotten = [self.forgotten[1], self.start.offset];
+            self.senders.retain(|_, (_, offset)| *offset >= self.forgotten[0]);
+        }
+        !self.entries.is_empty() || self.readers.is_empty() || self.readers.iter().any(|reader| reader.way.is_none())
+    }
+}

@@ -1,0 +1,144 @@
+//! What the calls on a spanning [`Group`] and its members come to, on any thread.
+
+use super::replica::{Cx, Replica};
+use super::seat::{Feed, Handle, Seat, SeatIndex};
+use crate::cluster::{Cluster, lock};
+use crate::connection::Key;
+use crate::{Full, Group, StreamId};
+use std::sync::MutexGuard;
+use std::task::Waker;
+
+/// Several must fit a frame, whose length has 32 bits.
+const MESSAGE_LEN_MAX: usize = 1 << 28;
+
+impl Cluster {
+    /// `None` once the endpoint has stopped.
+    pub(super) fn with_replica<R>(&self, name: u64, work: impl FnOnce(&mut Replica, &mut Cx<'_>) -> R) -> Option<R> {
+        self.with_shard_of(name, |replicas, _, scope| replicas.with(scope, name, work))
+    }
+
+    fn seats(&self, connection: Key) -> MutexGuard<'_, super::Seats> {
+        lock(&self.groups().seats[connection.slot as usize % self.groups().seats.len()])
+    }
+
+    pub(super) fn note_seat(&self, connection: Key, name: u64, index: SeatIndex) {
+        self.seats(connection).insert((connection.slot, name, index));
+    }
+
+    pub(super) fn forget_seat(&self, connection: Key, name: u64, index: SeatIndex) {
+        self.seats(connection).remove(&(connection.slot, name, index));
+    }
+
+    pub(super) fn for_seats_of(
+        &self,
+        connection: Key,
+        mut work: impl FnMut(&mut Replica, &mut Cx<'_>, SeatIndex, StreamId),
+    ) {
+        let all = (connection.slot, 0, 0)..=(connection.slot, u64::MAX, SeatIndex::MAX);
+        let seats = Vec::from_iter(self.seats(connection).range(all).copied());
+        for (_, name, index) in seats {
+            self.with_replica(name, |replica, cx| {
+                let stream = replica.seats.get(index as usize).and_then(|seat| seat.stream);
+                stream.filter(|it| it.0 == connection).into_iter().for_each(|it| work(replica, cx, index, it.1));
+            });
+        }
+    }
+
+    /// A stream that is to be fed begins with a `greeting`, which may be empty.
+    pub(crate) fn join(&self, group: &Group, connection: Key, stream: StreamId, greeting: Option<&[u8]>) -> SeatIndex {
+        let feed = greeting.map_or(Feed::None, |greeting| Feed::Owed(greeting.to_vec()));
+        self.with_shard_of(group.name(), |replicas, _, scope| {
+            let seat = Seat::new(scope.unique(), Some((connection, stream)), feed);
+            replicas.open(group);
+            replicas.with(scope, group.name(), |replica, cx| replica.add(cx, seat, None, None)).unwrap_or_default()
+        })
+    }
+
+    /// Without a `seat` it is the group's own message. After [`Full`] the `task` is woken, or else the seat's stream is
+    /// read again.
+    pub(crate) fn publish(
+        &self,
+        group: &Group,
+        seat: Option<SeatIndex>,
+        message: &[u8],
+        task: Option<&Waker>,
+    ) -> Result<(), Full> {
+        assert!(message.len() <= MESSAGE_LEN_MAX, "a message to a cluster's group must not be over 256 MiB");
+        self.with_shard_of(group.name(), |replicas, _, scope| {
+            if seat.is_none() {
+                replicas.open(group);
+            }
+            let published = replicas.with(scope, group.name(), |replica, cx| {
+                let index = seat.unwrap_or_else(|| replica.publisher(cx));
+                if !(replica.has_room(index) || Group::admits_last_call(message.len())) {
+                    replica.await_room(index, task);
+                    return Err(Full);
+                }
+                replica.publish(cx, index, message);
+                Ok(())
+            });
+            published.unwrap_or_else(|| {
+                group.note_lost_message();
+                Ok(())
+            })
+        })
+    }
+
+    /// Returns whether any of the group's own messages is unconfirmed, and then wakes `task` when that may have changed.
+    pub(crate) fn await_confirmation(&self, name: u64, task: &Waker) -> bool {
+        self.with_replica(name, |replica, _| replica.await_publisher(task)).unwrap_or(false)
+    }
+
+    /// The stream's FIN waits for an empty entry to come back, and so confirms all before it.
+    pub(crate) fn finish(&self, name: u64, index: SeatIndex) -> Option<(Key, StreamId)> {
+        self.with_replica(name, |replica, cx| {
+            let seat = replica.seat(index);
+            let stream = seat.stream;
+            seat.handle = Handle::Gone;
+            if let Feed::Shared(member) = &seat.feed {
+                member.end_later();
+            }
+            if seat.is_fed() {
+                replica.publish(cx, index, &[]);
+            }
+            replica.free_if_unused(cx, index);
+            stream
+        })?
+    }
+
+    /// What the member has published is still delivered.
+    pub(crate) fn abandon(&self, name: u64, index: SeatIndex, code: u64) {
+        self.with_replica(name, |replica, cx| replica.abandon(cx, index, code));
+    }
+
+    /// Whether the application holds a member of the connection.
+    pub(crate) fn has_member(&self, connection: Key) -> bool {
+        let mut has_one = false;
+        self.for_seats_of(connection, |replica, _, index, _| has_one |= replica.seat(index).handle == Handle::Held);
+        has_one
+    }
+
+    /// Whether a member of the connection must wait to publish.
+    pub(crate) fn holds_up(&self, connection: Key) -> bool {
+        let mut waits = false;
+        self.for_seats_of(connection, |replica, _, index, _| waits |= !replica.has_room(index));
+        waits
+    }
+
+    /// The connection's streams that are owed something, and that no local group feeds yet.
+    pub(crate) fn unseated_streams(&self, connection: Key) -> Vec<StreamId> {
+        let mut streams = Vec::new();
+        self.for_seats_of(connection, |replica, _, index, stream| {
+            streams.extend(matches!(replica.seat(index).feed, Feed::Owed(_)).then_some(stream));
+        });
+        streams
+    }
+}
+
+impl Replica {
+    pub(super) fn abandon(&mut self, cx: &mut Cx<'_>, index: SeatIndex, code: u64) {
+        let seat = &mut self.seats[index as usize];
+        seat.abandon(&self.group, code);
+        self.free_if_unused(cx, index);
+    }
+}

@@ -1,0 +1,116 @@
+//! Members' places, which pass with their connection to another gateway.
+
+use super::frame::{Field, Mark, fields};
+use super::replica::Replica;
+use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
+use crate::cluster::Cluster;
+use crate::connection::{Connection, Key};
+use crate::endpoint::Seating;
+use crate::wire::Reader;
+use crate::{Endpoint, StreamId};
+
+fields! {
+    /// A seat.
+    struct Place<'a> {
+        name: u64,
+        stream: u64,
+        home: Option<u16>,
+        at: Option<Mark>,
+        /// What its stream has yet to take of the entries before that. `None` if it gets no more.
+        owed: Option<&'a [u8]>,
+        unconfirmed: &'a [u8],
+        has_handle: bool,
+        is_lost: bool,
+    }
+}
+
+impl Replica {
+    fn save_place(&self, seat: &Seat, owed: Option<&[u8]>, has_handle: bool, out: &mut Vec<u8>) {
+        let at = match seat.position {
+            Position::New => None,
+            Position::At(offset) => self.head.map(|head| Mark { offset, ..head }),
+            Position::Head => self.head,
+        };
+        let (name, home, stream) = (self.group.name(), self.home(), seat.stream.map_or(0, |(_, stream)| stream.0));
+        Place { name, stream, home, at, owed, unconfirmed: &seat.unconfirmed, has_handle, is_lost: seat.is_lost }
+            .put(out);
+    }
+}
+
+impl Cluster {
+    /// The places stay good for as long as the connection has no turn. The seats here go on, and once the connection
+    /// has gone they still deliver what it published.
+    ///
+    /// Returns whether they may go to another gateway. Not so with a member that has published and is in no log yet: it
+    /// could begin there amid its own messages, which this gateway sends too.
+    pub(crate) fn save_places(&self, connection: Key, out: &mut Vec<u8>) -> bool {
+        let mut may_move = true;
+        self.for_seats_of(connection, |replica, _, index, _| {
+            let seat = &replica.seats[index as usize];
+            may_move &= seat.position != Position::New || !seat.is_fed() || seat.unconfirmed.is_empty();
+            let owed = match &seat.feed {
+                Feed::Owed(owed) => Some(owed.clone()),
+                Feed::Shared(member) => member.owed(),
+                Feed::None => None,
+            };
+            if owed.is_some() || seat.handle != Handle::Gone {
+                replica.save_place(seat, owed.as_deref(), seat.handle != Handle::Gone, out);
+            }
+        });
+        may_move
+    }
+
+    /// Call it before the handler is restored, and [`Self::settle_places`] after. `None` if they cannot be read.
+    pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
+        let from = &mut Reader::new(saved);
+        while !from.is_empty() {
+            let Place { name, stream, home, at, owed, unconfirmed, has_handle, is_lost } = Field::take(from)?;
+            let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
+            let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
+            self.with_shard_of(name, |replicas, _, scope| {
+                let new = Seat::new(scope.unique(), Some((connection, StreamId(stream))), feed);
+                let mut seat = Seat { unconfirmed: unconfirmed.into(), handle, is_lost, ..new };
+                if seat.handle == Handle::Gone && seat.is_fed() {
+                    seat.tell(&group, |stream| Seating::Joined { by_writer: false }.of(stream));
+                    if unconfirmed.is_empty() {
+                        return seat.finish(&group);
+                    }
+                }
+                replicas.open(&group);
+                replicas.with(scope, name, |replica, cx| replica.add(cx, seat, at, home));
+            });
+        }
+        Some(())
+    }
+
+    /// The seat that the stream had in the group of that name, if that spans the cluster.
+    pub(crate) fn claim_place(&self, connection: Key, stream: StreamId, name: u64) -> Option<SeatIndex> {
+        let mut claimed = None;
+        self.for_seats_of(connection, |replica, _, index, own| {
+            if (replica.group.name(), own, claimed) == (name, stream, None)
+                && replica.seat(index).handle == Handle::Unclaimed
+            {
+                (replica.seat(index).handle, claimed) = (Handle::Held, Some(index));
+            }
+        });
+        claimed
+    }
+
+    /// For a connection that may also live on another gateway, which would publish its unread bytes too.
+    pub(crate) fn mute_places(&self, connection: Key) {
+        self.for_seats_of(connection, |replica, cx, index, _| {
+            replica.seat(index).is_lost = true;
+            replica.seat(index).forget_feed();
+            replica.free_if_unused(cx, index);
+        });
+    }
+
+    /// A member that the handler has not asked for counts as dropped.
+    pub(crate) fn settle_places(&self, connection: &Connection) {
+        self.for_seats_of(connection.key, |replica, cx, index, _| {
+            if replica.seat(index).handle == Handle::Unclaimed {
+                replica.abandon(cx, index, connection.config.dropped_code);
+            }
+        });
+    }
+}

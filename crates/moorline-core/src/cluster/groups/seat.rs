@@ -1,0 +1,124 @@
+//! One publisher's place in a replica, and its stream's if it is a member.
+
+use super::frame::Entry;
+use crate::connection::Key;
+use crate::endpoint::{Operation, Seating};
+use crate::{Group, Member, StreamId};
+use bytes::BytesMut;
+
+/// A seat's place in its replica.
+pub(crate) type SeatIndex = u32;
+
+/// Which entry a seat takes next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Position {
+    /// It is in no log yet, and has sent nothing.
+    New,
+    /// It has come from another gateway, whose replica was at that offset.
+    At(u64),
+    /// The replica's next.
+    Head,
+}
+
+/// How entries reach the stream.
+pub(super) enum Feed {
+    /// They gather here until it is at the head.
+    Owed(Vec<u8>),
+    /// Through this member of the replica's local group.
+    Shared(Member),
+    None,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Handle {
+    Held,
+    /// It was held on another gateway, and the restored handler has yet to ask for it.
+    Unclaimed,
+    Gone,
+}
+
+pub(super) struct Seat {
+    /// `None` for the group's own publisher.
+    pub stream: Option<(Key, StreamId)>,
+    /// Every gateway gives it another, since a handle that stays behind in a move can still publish.
+    pub sender: u64,
+    pub number: u64,
+    /// Its entries that have not come back.
+    pub unconfirmed: BytesMut,
+    pub position: Position,
+    pub feed: Feed,
+    pub handle: Handle,
+    /// What it publishes is dropped, since it could follow a gap.
+    pub is_lost: bool,
+}
+
+impl Seat {
+    pub fn new(sender: u64, stream: Option<(Key, StreamId)>, feed: Feed) -> Self {
+        let (unconfirmed, position, handle) = (BytesMut::new(), Position::New, Handle::Held);
+        Self { stream, sender, number: 0, unconfirmed, position, feed, handle, is_lost: false }
+    }
+
+    pub fn is_fed(&self) -> bool {
+        !matches!(self.feed, Feed::None)
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.handle == Handle::Gone && !self.is_fed() && self.unconfirmed.is_empty()
+    }
+
+    pub fn oldest(&self) -> Option<Entry<'_>> {
+        Entry::all_in(&self.unconfirmed).next()
+    }
+
+    pub fn awaits(&self, sender: u64, number: u64) -> bool {
+        self.oldest().is_some_and(|entry| (entry.sender, entry.number) == (sender, number))
+    }
+
+    pub fn tell(&self, group: &Group, operation: impl FnOnce(StreamId) -> Operation) {
+        if let Some((connection, stream)) = self.stream {
+            group.tell(connection, operation(stream));
+        }
+    }
+
+    /// From now on the local group feeds it, after what it is owed.
+    pub fn reach_head(&mut self, group: &Group) {
+        self.position = Position::Head;
+        if let (Feed::Owed(owed), Some((connection, stream))) = (&mut self.feed, self.stream) {
+            self.feed = Feed::Shared(group.seat(connection, stream, std::mem::take(owed), self.handle == Handle::Gone));
+        }
+    }
+
+    /// Its stream's FIN follows the entries so far.
+    pub fn finish(&mut self, group: &Group) {
+        match &self.feed {
+            Feed::Shared(member) => member.end_now(),
+            Feed::Owed(_) | Feed::None => self.end_feed(group, true),
+        }
+    }
+
+    pub fn abandon(&mut self, group: &Group, code: u64) {
+        self.handle = Handle::Gone;
+        self.tell(group, |stream| Operation::ResetStream(stream, code));
+        // A closing connection ignores the reset, and waits for what the stream is owed.
+        self.end_feed(group, false);
+    }
+
+    pub fn lose_feed(&mut self, group: &Group) {
+        self.tell(group, |stream| Seating::Lost.of(stream));
+        self.forget_feed();
+    }
+
+    fn end_feed(&mut self, group: &Group, fin: bool) {
+        self.forget_feed().into_iter().for_each(|owed| self.tell(group, |it| Seating::Ended { owed, fin }.of(it)));
+    }
+
+    /// Returns what has gathered.
+    pub fn forget_feed(&mut self) -> Option<Vec<u8>> {
+        match std::mem::replace(&mut self.feed, Feed::None) {
+            Feed::Owed(owed) => return Some(owed),
+            Feed::Shared(member) => member.forget(),
+            Feed::None => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,153 @@
+//! Where a group that spans the cluster meets its local roster. Applications' calls go to `cluster/groups`, which feeds
+//! the roster in the home's order, through a local [`Member`] that it keeps for each of theirs.
+
+use super::limits::LOG_LEN_MIN;
+use super::roster::Place;
+use super::{Group, LastCall, Member, Subscription};
+use crate::cluster::Cluster;
+use crate::connection::{Connection, Context, Key, Source};
+use crate::endpoint::Operation;
+use crate::sync::lock;
+use crate::{Endpoint, SendError, StreamId};
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+
+/// What the cluster tells a member's stream.
+pub(crate) enum Seating {
+    /// The stream is a group's from now on, though nothing feeds it yet.
+    Joined {
+        by_writer: bool,
+    },
+    /// It gets these bytes, and then what the roster has.
+    Seated(Vec<u8>, Subscription),
+    Ended {
+        owed: Vec<u8>,
+        fin: bool,
+    },
+    Lost,
+}
+
+impl Seating {
+    pub fn of(self, stream: StreamId) -> Operation {
+        Operation::Seating(stream, Box::new(self))
+    }
+
+    pub(in crate::endpoint) fn apply(self, connection: &mut Connection, cx: &Context, stream: StreamId) {
+        if let Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
+            && !owed.is_empty()
+            && connection.streams.post_from_group(stream, &Source::Borrowed(owed), connection.room()).is_err()
+        {
+            connection.streams.forgo_if_stopped(stream);
+        }
+        match self {
+            Self::Joined { by_writer } => _ = connection.streams.join_group(stream, by_writer),
+            Self::Seated(_, subscription) => _ = subscription.supply(connection, cx),
+            Self::Ended { fin, .. } => connection.streams.leave_group(stream, fin),
+            Self::Lost => _ = connection.streams.reset(stream, connection.config.group_lost_code, SendError::GroupLost),
+        }
+    }
+}
+
+impl Group {
+    /// Whether it is one group with those of its name on the cluster's other gateways.
+    pub fn spans_cluster(&self) -> bool {
+        self.0.spans_cluster
+    }
+
+    /// Waits until the home has ordered all that this gateway has given to [`Self::publish`]. Every member then gets
+    /// those messages, or an error. A local group never waits.
+    ///
+    /// It gives [`SendError::GroupLost`], once, if any was given up since the last call: its log was lost, or its home
+    /// could not be reached for a minute. Some members may have had it. Keep a clone of the group between calls.
+    pub async fn confirmed(&self) -> Result<(), SendError> {
+        std::future::poll_fn(|context| self.poll_confirmed(context)).await
+    }
+
+    /// [`Self::confirmed`] for hand-written futures.
+    pub fn poll_confirmed(&self, context: &mut std::task::Context<'_>) -> Poll<Result<(), SendError>> {
+        if self.cluster().is_some_and(|cluster| cluster.await_confirmation(self.name(), context.waker())) {
+            return Poll::Pending;
+        }
+        Poll::Ready(if self.0.has_lost_message.swap(false, Relaxed) { Err(SendError::GroupLost) } else { Ok(()) })
+    }
+
+    #[inline]
+    pub(in crate::endpoint) fn cluster(&self) -> Option<&Cluster> {
+        if self.0.spans_cluster { self.0.endpoint.cluster() } else { None }
+    }
+
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
+    }
+
+    pub(crate) fn note_lost_message(&self) {
+        self.0.has_lost_message.store(true, Relaxed);
+    }
+
+    pub(crate) fn admits_last_call(len: usize) -> bool {
+        LastCall::admits(len)
+    }
+
+    /// Whether a log of that length is full, with the memory that is left.
+    pub(crate) fn is_too_much(&self, len: u64) -> bool {
+        len >= LOG_LEN_MIN && len >= self.limits().log_max
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.change(|roster, effects| self.is_too_much(roster.log.len()).then(|| roster.watch(effects))).is_some()
+    }
+
+    /// Gives the stream `owed`, and then all that is delivered from now on.
+    pub(crate) fn seat(&self, connection: Key, stream: StreamId, owed: Vec<u8>, has_finished: bool) -> Member {
+        let (member, subscription) = Member::join(self, connection, stream);
+        if has_finished {
+            member.end_later();
+        }
+        self.tell(connection, Operation::Seating(stream, Box::new(Seating::Seated(owed, subscription))));
+        member
+    }
+
+    /// The home has ordered the message, so there is room for it. At most one of its `senders` still has a stream.
+    pub(crate) fn deliver<'a>(&self, senders: impl Iterator<Item = &'a Member>, message: &[u8]) {
+        self.change(|roster, effects| {
+            let is_open = |index| self.0.endpoint.directory().is_open(roster.entries[index as usize].connection);
+            let sender = senders.map(|it| it.index).reduce(|one, other| if is_open(one) { one } else { other });
+            if roster.log.len() > self.bound() && roster.is_small() {
+                super::slow_members::suspect_those_without_credit(roster, self.bound(), effects);
+            }
+            roster.append(sender, message, effects);
+            if roster.log.len() > self.bound() {
+                roster.watch(effects);
+            }
+        });
+    }
+}
+
+/// For the local member that stands for a member of the cluster's group.
+impl Member {
+    /// The application has finished, so a close waits for [`Self::end_now`].
+    pub(crate) fn end_later(&self) {
+        self.group().change(|roster, _| roster.set_awaits_end(self.index, true));
+    }
+
+    pub(crate) fn end_now(&self) {
+        self.group().change(|roster, effects| {
+            roster.set_awaits_end(self.index, false);
+            roster.end_at_head(self.index, true, effects);
+        });
+    }
+
+    /// Leaves with no word to the stream.
+    pub(crate) fn forget(mut self) {
+        self.abandon(|_, _| None);
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        lock(&self.group().0.roster).entry(self.index).place == Place::Ended
+    }
+
+    /// What its stream has yet to take. `None` if that gets no more.
+    pub(crate) fn owed(&self) -> Option<Vec<u8>> {
+        lock(&self.group().0.roster).bytes_owed(self.index)
+    }
+}

@@ -1,0 +1,298 @@
+//! Rooms that span a cluster: a [`Scene`] for scripted tests, and seeds that put one through faults.
+//!
+//! Every seed is judged by the `rules`, on one log for each group, and on what is left once everybody has gone. A mild
+//! one has only what must lose no member.
+
+mod gateway;
+mod message;
+mod phone;
+mod record;
+mod rules;
+mod scene;
+
+pub use record::{Ending, Party, PhoneRecord, Plan, Record};
+pub use scene::Scene;
+
+use crate::Report;
+use crate::check::{Verdict, demand};
+use crate::choice::{Weighted, pick};
+use crate::run::panics;
+use crate::world::{HostId, MS, SECOND};
+use moorline_core::{Metric, Micros};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use std::fmt::Write;
+use std::time::Duration;
+
+const STORM: Micros = 15 * SECOND;
+/// docs/cluster.md promises it.
+const IN_WITHIN: Micros = 5 * SECOND;
+const PHONES_AT_ONCE: usize = 6;
+const PHONES_MAX: usize = 60;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    ShortPause,
+    ShortCut,
+    Loss,
+    FarApart,
+    Refusals,
+    /// Gateways hand their logs over, are emptied by moves or a drain, and exit. Other processes follow.
+    Replace,
+    AbortLink,
+    Pause,
+    Kill,
+    Restart,
+    Split,
+    OneWaySplit,
+    CutLink,
+    SlowWires,
+    /// A gateway hands its logs over, and stays.
+    Abdicate,
+    Drain,
+    Mend,
+}
+
+const MILD: [(Fault, usize); 5] =
+    [(Fault::ShortPause, 3), (Fault::ShortCut, 2), (Fault::Loss, 2), (Fault::FarApart, 2), (Fault::Refusals, 2)];
+
+const HARSH: [(Fault, usize); 12] = [
+    (Fault::Replace, 2),
+    (Fault::AbortLink, 3),
+    (Fault::Pause, 3),
+    (Fault::Kill, 2),
+    (Fault::Restart, 5),
+    (Fault::Split, 2),
+    (Fault::OneWaySplit, 1),
+    (Fault::CutLink, 4),
+    (Fault::SlowWires, 4),
+    (Fault::Abdicate, 1),
+    (Fault::Drain, 1),
+    (Fault::Mend, 6),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Weather {
+    /// Mild, with moves and hand-overs.
+    Planned,
+    /// Mild, with links that end. That could take a connection or a log that is on its way, so none is.
+    Breaks,
+    Harsh,
+}
+
+/// Runs one seed of a cluster's groups. The same seed always gives the same report.
+pub fn run_groups(seed: u64) -> Report {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
+    let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
+    let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
+    let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
+    let trace = format!("seed {seed}: {weather:?}, moves {has_moves}, {gateways} gateways, {workers} workers\n");
+    let mut run =
+        Run { scene: Scene::new(seed, gateways, workers), rng, weather, has_moves, abdicated: Vec::new(), trace };
+    let (verdict, panic) = panics::watch(|| run.play());
+    let mut reached = std::mem::take(&mut run.scene.record().reached);
+    reached.insert("a log went to a newcomer", run.scene.count(Metric::ClusterLogsHandedOver));
+    reached.insert("a log was dropped by a home that was out", run.scene.count(Metric::ClusterLogsLost));
+    Report { violation: panic.or(verdict.and_then(Result::err)), reached, trace: run.trace }
+}
+
+struct Run {
+    scene: Scene,
+    rng: StdRng,
+    weather: Weather,
+    has_moves: bool,
+    abdicated: Vec<HostId>,
+    trace: String,
+}
+
+impl Run {
+    fn play(&mut self) -> Verdict {
+        self.scene.site.machines.iter_mut().for_each(|machine| machine.haste = pick(&mut self.rng, &[0, 0, 80]));
+        // Two phones of a hall make a large group on their gateway.
+        let (is_hall, churn) = (self.rng.random_ratio(1, 25), pick(&mut self.rng, &[0.003, 0.03, 0.15]));
+        let (streams, bursts) = if is_hall { (35, 0.0) } else { (4, pick(&mut self.rng, &[0.0, 0.0, 0.003, 0.02])) };
+        self.scene.record().plan = Plan { streams, churn, bursts, ..Plan::default() };
+        let rooms = if is_hall { 1 } else { pick(&mut self.rng, &[2, 6, 16]) };
+        self.scene.record().plan.rooms = (0..rooms).map(|_| self.rng.random::<u32>().into()).collect();
+        self.serve_on_all_but(&[]);
+        self.scene.run_for(if self.rng.random() { 3 * SECOND } else { 0 })?;
+        let own: &[_] = match self.weather {
+            Weather::Planned => &[(Fault::Replace, 4)],
+            Weather::Breaks => &[(Fault::AbortLink, 8)],
+            Weather::Harsh => &HARSH,
+        };
+        let faults = Weighted::<Fault>::subset(&mut self.rng, 0.7, &[&MILD, own].concat());
+        self.add_phones();
+        self.scene.run_until(IN_WITHIN, |scene| scene.site.are_the_cluster(&scene.gateways))?;
+        self.scene.run_for(300 * MS)?;
+        let end = self.scene.site.world.now() + STORM;
+        while self.scene.site.world.now() < end {
+            if let Some(fault) = faults.draw(&mut self.rng) {
+                self.cause(fault)?;
+            }
+            self.add_phones();
+            let span = pick(&mut self.rng, &[20 * MS, 200 * MS, 600 * MS, 2 * SECOND]);
+            let span = self.rng.random_range(0..span);
+            self.pass(span)?;
+        }
+        self.finish()
+    }
+
+    /// Lets time pass, with a new room now and then, whose log must be begun amid whatever goes on.
+    fn pass(&mut self, span: Micros) -> Verdict {
+        for step in (0..span).step_by(100 * MS as usize) {
+            if let [_, .., last] = &mut self.scene.record().plan.rooms[..] {
+                *last = self.rng.random::<u32>().into();
+            }
+            self.scene.run_for((span - step).min(100 * MS))?;
+        }
+        Ok(())
+    }
+
+    fn serve_on_all_but(&mut self, but: &[HostId]) {
+        let pool = Vec::from_iter(self.scene.gateways.iter().copied().filter(|host| !but.contains(host)));
+        self.scene.record().plan.targets = pool.iter().filter(|_| self.has_moves).map(|host| host.0.into()).collect();
+        self.scene.set_pool(pool);
+    }
+
+    fn add_phones(&mut self) {
+        let record = self.scene.record();
+        let (all, live) = (record.phones.len(), record.phones.values().filter(|it| it.end.is_none()).count());
+        drop(record);
+        (live..PHONES_AT_ONCE).take(PHONES_MAX - all).for_each(|_| _ = self.scene.dial());
+    }
+
+    fn cause(&mut self, fault: Fault) -> Verdict {
+        let mut hosts = self.scene.gateways.clone();
+        hosts.shuffle(&mut self.rng);
+        let (host, (one, other)) = (hosts[0], hosts.split_at(self.rng.random_range(1..hosts.len())));
+        let (now, wires) = (self.scene.site.world.now(), self.scene.site.wires.clone());
+        _ = writeln!(self.trace, "{now:?} {fault:?} {one:?} {other:?}");
+        let pairs = hosts.iter().flat_map(|&from| hosts.iter().map(move |&to| (from, to)));
+        match fault {
+            Fault::ShortPause => {
+                self.scene.site.world[host].paused = true;
+                self.scene.run_for(200 * MS)?;
+                self.scene.site.world[host].paused = false;
+                self.scene.run_for(20 * MS)?;
+            }
+            Fault::ShortCut => {
+                let before = wires.borrow().faults.clone();
+                wires.borrow_mut().cut(&[host], &other[..1]);
+                self.scene.run_for(400 * MS)?;
+                wires.borrow_mut().faults = before;
+                self.scene.run_for(400 * MS)?;
+            }
+            Fault::Loss => wires.borrow_mut().loss = pick(&mut self.rng, &[0.0, 0.01, 0.02]),
+            Fault::FarApart => {
+                wires.borrow_mut().faults.extend(pairs.map(|it| (it, Some(self.rng.random_range(0..20 * MS)))))
+            }
+            Fault::Refusals => self.scene.record().plan.refusals = pick(&mut self.rng, &[0.0, 0.1, 0.5]),
+            Fault::Replace => self.replace(&one[..one.len().min((hosts.len() - 1) / 2)])?,
+            Fault::AbortLink => self.scene.site.cluster(host).link(other[0].0.into()).iter().for_each(|it| it.abort()),
+            Fault::Pause => self.scene.site.world[host].paused ^= true,
+            Fault::Kill => self.scene.kill(host),
+            Fault::Restart => {
+                one.iter().take(pick(&mut self.rng, &[1, 1, 2])).for_each(|&it| self.scene.restart(it, |_| {}))
+            }
+            Fault::Split => wires.borrow_mut().cut(one, other),
+            Fault::OneWaySplit => wires.borrow_mut().cut_one_way(one, other),
+            Fault::CutLink => wires.borrow_mut().cut(&[host], &other[..1]),
+            Fault::SlowWires => {
+                let delay = Some(self.rng.random_range(50 * MS..700 * MS));
+                wires.borrow_mut().faults.extend(pairs.filter(|_| self.rng.random_ratio(1, 5)).map(|it| (it, delay)));
+            }
+            Fault::Abdicate => {
+                self.scene.site.cluster(host).hand_over_logs();
+                self.abdicated.push(host);
+            }
+            Fault::Drain => {
+                self.drain(host);
+                self.scene.run_for(400 * MS)?;
+                self.scene.restart(host, |_| {});
+            }
+            Fault::Mend => self.mend(),
+        }
+        Ok(())
+    }
+
+    fn drain(&self, host: HostId) {
+        self.scene.site.world[host].endpoint.drain(100, Duration::from_millis(300), 0);
+    }
+
+    fn mend(&mut self) {
+        self.scene.site.wires.borrow_mut().faults.clear();
+        let abdicated = std::mem::take(&mut self.abdicated);
+        for host in self.scene.gateways.clone() {
+            self.scene.site.world[host].paused = false;
+            if !self.scene.site.machine(host).is_alive || abdicated.contains(&host) {
+                self.scene.restart(host, |_| {});
+            }
+        }
+    }
+
+    fn replace(&mut self, hosts: &[HostId]) -> Verdict {
+        let is_mild = self.weather != Weather::Harsh;
+        // Until the handshakes have ended.
+        self.scene.run_until(IN_WITHIN * u64::from(is_mild), |scene| {
+            scene.record().phones.values().all(|it| it.holder.is_some() || it.end.is_some())
+        })?;
+        self.serve_on_all_but(hosts);
+        for &host in hosts {
+            self.scene.site.cluster(host).hand_over_logs();
+            self.scene.run_for(self.rng.random_range(0..10 * MS))?;
+        }
+        self.pass(700 * MS)?;
+        for &host in hosts {
+            let is_empty = |scene: &Scene| scene.site.world[host].endpoint.connections() == 0;
+            self.scene.run_until(SECOND * u64::from(self.has_moves), is_empty)?;
+            self.scene
+                .record()
+                .phones
+                .values_mut()
+                .for_each(|it| it.is_closed |= it.holder.is_none_or(|it| it == host));
+            self.drain(host);
+            let is_done = self.scene.run_until(if is_mild { IN_WITHIN } else { SECOND }, |scene| {
+                let cluster = scene.site.cluster(host);
+                is_empty(scene) && cluster.has_handed_over_logs() && cluster.has_confirmed_all()
+            })?;
+            demand!(is_done || !is_mild, "group stall", "{host:?} cannot leave");
+            if self.rng.random() {
+                self.scene.site.world[host].endpoint.shut_down();
+                self.scene.run_for(5 * MS)?;
+            }
+            self.scene.kill(host);
+            self.scene.record().reach("a gateway left with its logs handed over");
+        }
+        hosts.iter().for_each(|&host| self.scene.restart(host, |_| {}));
+        self.pass(IN_WITHIN * u64::from(is_mild))?;
+        self.serve_on_all_but(&[]);
+        Ok(())
+    }
+
+    fn lost(&self) -> usize {
+        self.scene.record().parties.iter().filter(|it| it.is_lost || it.ending == Some(Ending::Lost)).count()
+    }
+
+    fn finish(&mut self) -> Verdict {
+        self.mend();
+        self.scene.site.wires.borrow_mut().loss = 0.0;
+        // Members of a log that is lost may only now have their 3 s.
+        self.pass(if self.weather == Weather::Harsh { IN_WITHIN + 3 * SECOND } else { 0 })?;
+        let excused = if self.weather == Weather::Harsh { self.lost() } else { 0 };
+        self.add_phones();
+        self.pass(SECOND)?;
+        self.scene.settle()?;
+        demand!(self.lost() == excused, "needless loss", "{} parties have lost their groups", self.lost() - excused);
+        for (host, phone) in self.scene.record().phones.iter().filter(|_| self.weather != Weather::Harsh) {
+            demand!(phone.is_closed || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
+        }
+        self.scene.gateways.iter().for_each(|&host| self.drain(host));
+        self.scene.run_for(8 * SECOND)?;
+        let left = [Metric::ClusterGroups, Metric::ClusterLogs, Metric::HeldBytes].map(|it| self.scene.count(it));
+        demand!(left == [0; 3], "group leak", "these groups, logs and bytes are left: {left:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! What the phones, handlers and game servers of a scene are told to do, and what they have seen.
+
+use crate::Violation;
+use crate::world::HostId;
+use moorline_core::ConnectionError;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// Orders all that is noted.
+pub(super) type Moment = u64;
+/// A message: its sender's place among the parties, and its number there.
+pub(super) type MessageId = (usize, usize);
+
+/// What the applications do. It may be changed at any time.
+#[derive(Default)]
+pub struct Plan {
+    /// A handler asks for one of these gateways about three times a second.
+    pub targets: Vec<u16>,
+    /// The share of other gateways' connections that a service does not restore.
+    pub refusals: f64,
+    /// Phones join these, and game servers publish to them.
+    pub rooms: Vec<u64>,
+    /// How many of them a phone is in at once.
+    pub streams: usize,
+    /// The share of a phone's actions that leave a room or close the connection.
+    pub churn: f64,
+    /// The share of its sends that are bursts.
+    pub bursts: f64,
+    /// Nobody joins, leaves or sends.
+    pub is_quiet: bool,
+}
+
+/// How a member's stream ended at its phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// With the answering FIN.
+    Fin,
+    /// With the code for `GroupLost`.
+    Lost,
+    /// With any other reset, or with its connection.
+    Other,
+}
+
+/// A message that a gateway has accepted.
+pub(super) struct Accepted {
+    pub at: Moment,
+    pub process: u64,
+    /// When any member first had it.
+    pub heard_at: Option<Moment>,
+    /// Its publisher has been told that it is safe.
+    pub is_confirmed: bool,
+}
+
+/// A stream in a room, or a game server's publications to one.
+#[derive(Default)]
+pub struct Party {
+    /// The room's name.
+    pub room: u64,
+    /// `None` for a game server.
+    pub phone: Option<HostId>,
+    /// `None` while its stream lasts.
+    pub ending: Option<Ending>,
+    pub(super) greeted_at: Option<Moment>,
+    pub(super) finished_at: Option<Moment>,
+    /// Its handler has had `GroupLost`.
+    pub(super) is_lost: bool,
+    pub(super) sent: usize,
+    pub(super) accepted: Vec<Accepted>,
+    pub(super) heard: Vec<MessageId>,
+}
+
+/// What is known of a phone's one connection.
+#[derive(Default)]
+pub struct PhoneRecord {
+    /// The machine that has its handler.
+    pub holder: Option<HostId>,
+    /// How it ended at the phone.
+    pub end: Option<ConnectionError>,
+    /// One of its ends has chosen to close it.
+    pub is_closed: bool,
+}
+
+/// The plan, and what has come of it.
+pub struct Record {
+    /// What the applications do.
+    pub plan: Plan,
+    /// By their hosts.
+    pub phones: BTreeMap<HostId, PhoneRecord>,
+    /// In the order in which they began.
+    pub parties: Vec<Party>,
+    /// The processes that were ended without waiting for confirmations.
+    pub(super) killed: BTreeSet<u64>,
+    pub(super) rng: StdRng,
+    pub(super) violation: Option<Violation>,
+    pub(super) reached: BTreeMap<&'static str, u64>,
+    moment: Moment,
+}
+
+impl Record {
+    pub(super) fn phone(&mut self, host: HostId) -> &mut PhoneRecord {
+        self.phones.entry(host).or_default()
+    }
+
+    pub(super) fn moment(&mut self) -> Moment {
+        self.moment += 1;
+        self.moment
+    }
+
+    pub(super) fn add_party(&mut self, room: u64, phone: Option<HostId>) -> usize {
+        self.parties.push(Party { room, phone, ..Party::default() });
+        self.parties.len() - 1
+    }
+
+    pub(super) fn note_accepted(&mut self, party: usize, process: u64) {
+        let accepted = Accepted { at: self.moment(), process, heard_at: None, is_confirmed: false };
+        self.parties[party].accepted.push(accepted);
+    }
+
+    pub(super) fn note_heard(&mut self, party: usize, id @ (sender, number): MessageId) {
+        let (now, room) = (self.moment(), self.parties[party].room);
+        let other = self.parties.get_mut(sender).filter(|it| it.room == room && sender != party);
+        match other.and_then(|it| it.accepted.get_mut(number)) {
+            Some(message) => _ = message.heard_at.get_or_insert(now),
+            None => return self.violate("group content", format!("{party} heard {id:?}, which is not for it")),
+        }
+        self.parties[party].heard.push(id);
+    }
+
+    pub(super) fn note_ending(&mut self, party: usize, ending: Ending) {
+        self.parties[party].ending.get_or_insert(ending);
+        self.parties[party].accepted.iter_mut().for_each(|message| message.is_confirmed |= ending == Ending::Fin);
+        self.reach(match ending {
+            Ending::Fin => "an answering FIN",
+            Ending::Lost => "a member was lost",
+            Ending::Other => "a stream was cut",
+        });
+    }
+
+    pub(super) fn violate(&mut self, rule: &'static str, detail: String) {
+        self.violation.get_or_insert(Violation { rule, detail });
+    }
+
+    pub(super) fn reach(&mut self, event: &'static str) {
+        *self.reached.entry(event).or_default() += 1;
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Journal(Arc<Mutex<Record>>);
+
+impl Journal {
+    pub fn new(seed: u64) -> Self {
+        let (plan, phones, parties, killed, reached) = Default::default();
+        let rng = StdRng::seed_from_u64(seed);
+        Self(Arc::new(Mutex::new(Record { plan, phones, parties, killed, rng, violation: None, reached, moment: 0 })))
+    }
+
+    pub fn open(&self) -> MutexGuard<'_, Record> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,172 @@
+//! A cluster behind one address, whose phones and game servers share rooms.
+
+use super::gateway::{GameServer, Gateway};
+use super::phone::Phone;
+use super::record::{Journal, Record};
+use crate::check::{Verdict, demand};
+use crate::cluster::moves::FLEET;
+use crate::cluster::{Site, Wires};
+use crate::world::{Credentials, Datagram, HostId, MS, Network, SECOND};
+use moorline_core::driver::EndpointSetup;
+use moorline_core::{Dial, Instant, Metric, Micros};
+use rand::Rng;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::{Arc, MutexGuard};
+use std::time::Duration;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
+const TICK: Micros = 5 * MS;
+/// The least delay between a phone and a gateway.
+const ONE_WAY: Micros = 5 * MS;
+
+/// Keeps each phone to one machine for as long as that is in the pool.
+struct Balancer {
+    pool: Vec<HostId>,
+    flows: BTreeMap<HostId, HostId>,
+    wires: Rc<RefCell<Wires>>,
+}
+
+impl Network for Balancer {
+    fn carry(&mut self, now: Instant, mut datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
+        if let Some(phone) = HostId::owning(datagram.from.ip()).filter(|_| datagram.to == FLEET) {
+            let known = self.flows.get(&phone).copied().filter(|it| self.pool.contains(it));
+            let via = known.unwrap_or(self.pool[usize::from(phone.0) % self.pool.len()]);
+            self.flows.insert(phone, via);
+            datagram.via = Some(via);
+        }
+        let extra = if datagram.to == FLEET || datagram.from == FLEET { ONE_WAY } else { 0 };
+        self.wires.carry(now, datagram, &mut |delay, copy| deliver(extra + delay, copy));
+    }
+}
+
+/// Gateways, and phones that dial them.
+pub struct Scene {
+    /// Use [`Scene::run_for`] to let time pass.
+    pub site: Site,
+    /// The gateways' machines, whose numbers are their places here.
+    pub gateways: Vec<HostId>,
+    balancer: Rc<RefCell<Balancer>>,
+    /// Of each live machine: its process's number, and that one's game server.
+    processes: BTreeMap<HostId, (u64, GameServer)>,
+    journal: Journal,
+}
+
+impl Scene {
+    /// The gateways have just started.
+    pub fn new(seed: u64, gateways: u16, workers: usize) -> Self {
+        let (mut site, journal) = (Site::new(seed), Journal::new(seed));
+        site.workers = workers;
+        let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
+        let balancer = Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone() };
+        let balancer = Rc::new(RefCell::new(balancer));
+        site.world.set_network(balancer.clone());
+        let mut scene = Self { site, gateways, balancer, processes: BTreeMap::new(), journal };
+        for host in scene.gateways.clone() {
+            scene.site.set_list(host, &scene.gateways);
+            scene.restart(host, |_| {});
+        }
+        scene
+    }
+
+    /// The plan, and what has come of it.
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.journal.open()
+    }
+
+    /// Has the balancer use those machines.
+    pub fn set_pool(&self, pool: Vec<HostId>) {
+        self.balancer.borrow_mut().pool = pool;
+    }
+
+    /// Ends a machine's process without a packet. If it says that all is confirmed, it is held to that.
+    pub fn kill(&mut self, host: HostId) {
+        let process = self.processes.remove(&host).filter(|_| !self.site.cluster(host).has_confirmed_all());
+        self.record().killed.extend(process.map(|(number, _)| number));
+        self.site.kill(host);
+    }
+
+    /// Kills a machine's process, and starts another with an empty disk.
+    pub fn restart(&mut self, host: HostId, adjust: impl FnOnce(&mut EndpointSetup)) {
+        self.kill(host);
+        let (journal, process) = (self.journal.clone(), self.record().moment());
+        self.site.restart(host, |setup| {
+            setup.server.as_mut().expect("it is a server").1 = Arc::new(Gateway { journal, host, process });
+            setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip()];
+            setup.config.transport.idle_timeout = IDLE_TIMEOUT;
+            adjust(setup);
+        });
+        self.processes.insert(host, (process, GameServer::default()));
+    }
+
+    /// Adds a phone, which dials once.
+    pub fn dial(&mut self) -> HostId {
+        let mut setup = EndpointSetup::new(1);
+        (setup.config.transport.idle_timeout, setup.config.transport.keep_alive) =
+            (IDLE_TIMEOUT, Some(IDLE_TIMEOUT / 6));
+        let host = self.site.world.add_host(setup);
+        self.record().phone(host);
+        let dial = Dial::new(Site::credentials().client().build().expect("it is sound"), FLEET, Credentials::NAME);
+        self.site.world[host]
+            .endpoint
+            .dial(dial, Box::new(Phone::new(self.journal.clone(), host)))
+            .expect("it is the first");
+        host
+    }
+
+    /// A metric of the gateways' latest processes.
+    pub fn count(&self, metric: Metric) -> u64 {
+        self.gateways.iter().map(|&host| self.site.world[host].count(metric)).sum()
+    }
+
+    /// The machine that serves each log, by the group's name.
+    pub fn homes(&self) -> Result<BTreeMap<u64, HostId>, crate::Violation> {
+        let (mut homes, now) = (BTreeMap::new(), self.site.world.now());
+        for &host in self.processes.keys() {
+            for name in self.site.cluster(host).logs_served(Instant(now.0 - self.site.world[host].clock_lag)) {
+                let other = homes.insert(name, host);
+                demand!(other.is_none(), "two logs", "at {now:?} {host:?} and {other:?} serve room {name}");
+            }
+        }
+        Ok(homes)
+    }
+
+    /// Lets `span` pass, and returns the first rule that is broken.
+    pub fn run_for(&mut self, span: Micros) -> Verdict {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `is_done`. False if `limit` passes first.
+    pub fn run_until(&mut self, limit: Micros, is_done: impl Fn(&Self) -> bool) -> Result<bool, crate::Violation> {
+        let end = self.site.world.now() + limit;
+        while self.site.world.now() < end && !is_done(self) {
+            self.run_game_servers();
+            self.site.run_for(TICK.min(end - self.site.world.now()))?;
+            self.record().violation.clone().map_or(Ok(()), Err)?;
+            self.homes()?;
+        }
+        Ok(is_done(self))
+    }
+
+    /// Those of machines that the balancer has dropped publish no more.
+    fn run_game_servers(&mut self) {
+        let record = &mut *self.journal.open();
+        for (&host, (process, server)) in self.processes.iter_mut().filter(|(host, _)| !self.site.world[**host].paused)
+        {
+            server.note_outcomes(record);
+            if !record.plan.is_quiet && self.balancer.borrow().pool.contains(&host) && record.rng.random_ratio(1, 15) {
+                server.publish(&self.site.world[host].endpoint, *process, record);
+            }
+        }
+    }
+
+    /// Has everybody fall quiet, waits, and judges the whole record. Faults must have been mended.
+    pub fn settle(&mut self) -> Verdict {
+        self.record().plan.is_quiet = true;
+        self.run_for(5 * SECOND)?;
+        self.record().plan.targets.clear();
+        self.run_for(SECOND)?;
+        self.record().judge()
+    }
+}
