@@ -38,11 +38,11 @@ impl Health {
         })
     }
 
-    /// Whether new connections should be sent here: no longer after a stop, a drain or a shutdown has begun.
+    /// Whether new connections should be sent here: no longer after a stop, a drain, an evacuation or a shutdown has begun.
     ///
     /// Load does not count, since a whole fleet under a surge would then leave its balancer at once.
     pub fn is_ready(&self) -> bool {
-        self.endpoint.is_accepting()
+        self.endpoint.is_accepting() && !self.endpoint.is_evacuating()
     }
 }
 

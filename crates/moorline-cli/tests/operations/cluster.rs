@@ -26,7 +26,7 @@ fn await_members(gateways: &[&Gateway], count: u64) {
 }
 
 #[test]
-fn gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_take_over_and_one_that_is_alone_serves() {
+fn gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_restart_and_one_that_is_alone_serves() {
     let site = Site::new();
     let addresses = list::<3>(&site);
     let [first, second, third] = [0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster"));
@@ -41,8 +41,9 @@ fn gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_take_over_and_one_th
     await_members(&[&first, &second, &third], 3);
 
     let mut predecessor = second;
-    let second = start(&site, &addresses, 1, "--cluster --take-over");
+    predecessor.signal(Signal::TERM);
     assert!(predecessor.await_exit().success());
+    let second = start(&site, &addresses, 1, "--cluster");
     await_members(&[&first, &second, &third], 3);
 
     drop((second, third));

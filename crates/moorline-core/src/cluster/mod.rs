@@ -15,6 +15,7 @@ mod beat;
 mod bench;
 mod clerk;
 pub(crate) mod groups;
+mod evacuation;
 mod judge;
 mod link;
 mod link_handler;
@@ -95,6 +96,7 @@ struct Shared {
     link_endpoint: Endpoint,
     link_tls: ClientTls,
     moves: Option<moves::Moves>,
+    evacuation: std::sync::OnceLock<evacuation::Evacuation>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

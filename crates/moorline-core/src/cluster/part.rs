@@ -157,6 +157,7 @@ impl Share {
             view: Mutex::default(),
             inbox: Mutex::default(),
             moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses)),
+            evacuation: OnceLock::new(),
             keys: Mutex::new(settings.keys),
             links: Mutex::default(),
             groups: Groups::new(gateway, &link_endpoint, rng.random()),

@@ -7,7 +7,7 @@ use moorline_sim::world::{HostId, MS, SECOND, World};
 use rayon::prelude::*;
 
 /// Three gateways that are in, and a phone on the first.
-fn scene() -> (Scene, [HostId; 3], HostId) {
+pub fn scene() -> (Scene, [HostId; 3], HostId) {
     let mut scene = Scene::new(1, 3, 2);
     let gateways: [HostId; 3] = scene.gateways[..].try_into().unwrap();
     scene.balancer.borrow_mut().pool = vec![gateways[0]];
@@ -19,11 +19,11 @@ fn scene() -> (Scene, [HostId; 3], HostId) {
 }
 
 #[track_caller]
-fn run(scene: &mut Scene, span: Micros) {
+pub fn run(scene: &mut Scene, span: Micros) {
     scene.run_for(span).unwrap();
 }
 
-fn ask_for(scene: &mut Scene, gateway: HostId) {
+pub fn ask_for(scene: &mut Scene, gateway: HostId) {
     scene.record().plan.targets = vec![gateway.0.into()];
     run(scene, 400 * MS);
 }
@@ -35,13 +35,13 @@ fn send_to(scene: &mut Scene, source: HostId, target: HostId) {
     scene.record().plan.targets.clear();
 }
 
-fn enter_tunnel(scene: &mut Scene, phone: HostId) {
+pub fn enter_tunnel(scene: &mut Scene, phone: HostId) {
     scene.balancer.borrow_mut().tunnels.insert(phone, Instant::NEVER);
     run(scene, 30 * MS);
 }
 
 #[track_caller]
-fn assert_served(scene: &mut Scene, phone: HostId, holder: HostId) {
+pub fn assert_served(scene: &mut Scene, phone: HostId, holder: HostId) {
     scene.balancer.borrow_mut().tunnels.clear();
     run(scene, 3 * SECOND);
     scene.record().plan.is_quiet = true;
@@ -290,7 +290,14 @@ fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     for (seed, report) in seeds.iter().zip(&reports) {
         assert_eq!(report.violation, None, "replay with `moorline-sim --moves --seed {seed}`");
     }
-    for event in ["adopted", "restored after a refusal", "a reset", "a move was lost", "a gateway was replaced"] {
+    for event in [
+        "adopted",
+        "restored after a refusal",
+        "a reset",
+        "a move was lost",
+        "a gateway was replaced",
+        "a gateway was evacuated",
+    ] {
         assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no seed reached {event:?}");
     }
     assert_eq!(run_moves(3), reports[3]);

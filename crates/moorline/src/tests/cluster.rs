@@ -69,17 +69,18 @@ fn a_link_carries_messages_in_order_and_its_packets_reach_the_right_workers() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_successor_has_neither_its_predecessors_links_nor_its_term() {
-    let (list, replaceable) = (free_addresses(), || server().take_over(true).hand_over(|_| {}));
-    let [(sibling, _), (old, old_inbox)] = [0, 1].map(|id| start(replaceable(), id, &list));
-    let term = |server: &Server| Some(server.endpoint().cluster()?.view(now())?.own().term);
-    eventually(|| term(&old).is_some());
-    let (old_link, old_term) = (assert_carries(&sibling, &old_inbox), term(&old).unwrap());
-
-    let (new, new_inbox) = start(replaceable(), 1, &list);
-    eventually(|| term(&new).is_some());
-    assert_eq!(term(&old), None);
-    eventually(|| old_link.send(PURPOSE, &[0; 4]) == Err(LinkError::Down));
-    let new_link = assert_carries(&sibling, &new_inbox);
-    assert!(old_link.reaches(old_term) && !new_link.reaches(old_term));
+fn a_take_over_is_refused_if_either_server_is_in_a_cluster() {
+    for old_is_in_cluster in [false, true] {
+        let list = free_addresses();
+        let serve = |is_in_cluster| {
+            let builder = server().take_over(true).hand_over(|_| {}).keyring(Keyring::single([1; 32]));
+            let builder = builder.restart_hints(false).gateway_id(0);
+            if is_in_cluster { builder.cluster(list.clone()) } else { builder }.serve(list[&0], echo)
+        };
+        let (old, client) = (serve(old_is_in_cluster).unwrap(), client().bind(ANY_PORT).unwrap());
+        let phone = Phone::connect(&client, old.local_addr());
+        let error = serve(!old_is_in_cluster).unwrap_err();
+        assert!(error.to_string().contains("there is no take-over in a cluster"), "{error}");
+        phone.expect_echo(1_000);
+    }
 }

@@ -52,7 +52,7 @@ fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> SocketAddr 
 
 fn serve(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>, wanted: &Arc<AtomicU16>) -> Server {
     let builder = builder.workers(2).keyring(Keyring::single([1; 32])).restart_hints(false).gateway_id(id);
-    let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]).hand_over(drop);
+    let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]);
     builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
 }
 
@@ -67,28 +67,29 @@ fn cluster() -> (HashMap<u16, SocketAddr>, Arc<AtomicU16>, [Server; 3]) {
 }
 
 #[test]
-fn a_connection_is_not_sent_to_a_process_that_has_handed_over_or_drained() {
+fn a_connection_is_not_sent_to_a_process_that_has_drained() {
     let (list, wanted, servers) = cluster();
     let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
     let phone = Phone::connect(&client, balance(&list, port.clone()));
     let move_to = |gateway: u16, target: &Server| {
+        let before = target.endpoint().total(Metric::ClusterMovesAdopted);
         wanted.store(gateway, Relaxed);
         eventually(|| {
             phone.expect_echo(1_000);
-            target.endpoint().total(Metric::ClusterMovesAdopted) > 0
+            target.endpoint().total(Metric::ClusterMovesAdopted) > before
         });
     };
     // Now the link is up, and has a pass.
     move_to(1, &servers[1]);
     move_to(0, &servers[0]);
-    let successor = serve(server().take_over(true), 1, &list, &wanted);
-    move_to(1, &successor);
+    move_to(1, &servers[1]);
 
     // It may exit at any time from then on.
     servers[0].drain(1, Duration::from_secs(30));
+    let sent = servers[1].endpoint().total(Metric::ClusterMovesSent);
     wanted.store(0, Relaxed);
     (0..20).for_each(|_| phone.expect_echo(1_000));
-    assert_eq!(successor.endpoint().total(Metric::ClusterMovesSent), 0);
+    assert_eq!(servers[1].endpoint().total(Metric::ClusterMovesSent), sent);
     port.store(0, Relaxed);
 }
 

@@ -39,7 +39,7 @@ impl Handler for Overloaded {
 async fn a_slow_members_messages_are_all_relayed_although_they_are_offered_in_pieces() {
     let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let (cert, key, any) = (identity.cert.pem(), identity.signing_key.serialize_pem(), "127.0.0.1:0".parse().unwrap());
-    let ticker = Arc::new(Ticker::spawn().unwrap());
+    let ticker = Arc::new(Ticker::spawn(false).unwrap());
     let accept = move |turn: &mut Turn<'_>| Overloaded(Phone::new(turn.handle(), ticker.clone()));
     let tls = ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap().alpn(["harbor/1"]).build().unwrap();
     let server = Server::builder(tls).workers(1).serve(any, accept).unwrap();

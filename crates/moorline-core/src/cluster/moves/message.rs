@@ -46,6 +46,8 @@ pub(crate) struct Record<'a> {
     pub moves: u64,
     /// Oldest first.
     pub names: Vec<OldName>,
+    /// Its handler has chosen the target, so it does not follow its packets.
+    pub is_placed: bool,
     /// The allowance that its handler has stated.
     pub allowance: u16,
     /// The version of `connection`.
@@ -73,6 +75,7 @@ impl Record<'_> {
         [number, oldest_awaited, self.pass, self.moves].into_iter().for_each(|it| out.put_u64(it));
         out.put_u32(self.names.len() as u32);
         self.names.iter().for_each(|old| put_name(&mut out, old));
+        out.put_u8(self.is_placed.into());
         out.put_u16(self.allowance);
         out.put_u32(self.version);
         for bytes in [self.application, self.connection, self.places] {
@@ -128,6 +131,7 @@ impl<'a> Message<'a> {
                     pass: from.u64()?,
                     moves: from.u64()?,
                     names: (0..from.u32()?).map(|_| take_name(from)).collect::<Option<_>>()?,
+                    is_placed: from.u8()? != 0,
                     allowance: from.u16()?,
                     version: from.u32()?,
                     application: take_bytes(from)?,

@@ -10,7 +10,7 @@
 //! are another's only during one term, and only for the names' lifetime. journal/moves-between-gateways.md has the argument.
 //!
 //! This is what a gateway's partitions share. The links only mail them [`Note`]s, so all happens where there is a
-//! clock. `partition/moves.rs` seals and adopts.
+//! clock. `partition/moves` seals and adopts.
 
 mod answers;
 mod inquiry;
@@ -21,14 +21,14 @@ pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
 pub(crate) use names::{Name, OldName, Place};
 
-use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, Term, lock};
+use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, Term, View, lock};
 use crate::connection::Key;
 use crate::endpoint::Mail;
 use crate::{Endpoint, Incoming, Instant, Metric, Micros};
 use answers::{Answers, Departures};
 use inquiry::Inquiry;
 use names::Places;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::{Mutex, MutexGuard};
 
@@ -76,6 +76,13 @@ pub(crate) struct Arrival {
     pub at: Instant,
     pub term: Term,
     pub moves: u64,
+    pub is_placed: bool,
+}
+
+impl Arrival {
+    fn claims(&self, gateway: u16) -> impl Iterator<Item = names::Claim> {
+        self.names.iter().map(move |&old| names::Claim { old, gateway, moves: self.moves })
+    }
 }
 
 struct Channel {
@@ -140,13 +147,17 @@ pub(crate) struct Ledger {
     pub arrivals: BTreeMap<Name, Arrival>,
     channels: Vec<Channel>,
     departures: Departures,
+    /// The arrivals whose names every link has been told.
+    announced: BTreeSet<Name>,
+    /// By slot, the tag of the last connection whose handler chose its gateway.
+    placed: BTreeMap<u32, u64>,
     /// By the source's incarnation. Nothing tells that a process is gone for good, so its few numbers are kept.
     answers: BTreeMap<u64, Answers>,
     /// The term that `pass` is good in.
     term: Option<Term>,
     /// It changes with the term and with each answer to an inquiry, so that no record is in flight across either.
     pass: u64,
-    /// This process drains or is about to hand over, and gives no pass.
+    /// This process drains or evacuates, and gives no pass.
     is_leaving: bool,
     /// `None` once this process may send resets.
     inquiry: Option<Inquiry>,
@@ -162,16 +173,24 @@ impl Ledger {
     }
 
     /// A record that is sent to a process that has gone is lost, so the siblings must stop first.
-    pub fn set_leaving(&mut self, is_leaving: bool) {
-        if std::mem::replace(&mut self.is_leaving, is_leaving) != is_leaving {
+    pub fn leave(&mut self) {
+        if !std::mem::replace(&mut self.is_leaving, true) {
             self.change_pass();
-            self.channels.iter_mut().filter(|_| is_leaving).for_each(Channel::sync);
+            self.channels.iter_mut().for_each(Channel::sync);
         }
     }
 
-    /// While it is leaving: whether a record or an answer may be in flight, or an arrival is unsettled.
-    pub fn has_moves_under_way(&self) -> bool {
-        self.awaits_answers() || !self.arrivals.is_empty()
+    pub fn place(&mut self, key: Key) {
+        self.placed.insert(key.slot, key.tag);
+    }
+
+    pub fn is_placed(&self, key: Key) -> bool {
+        self.placed.get(&key.slot) == Some(&key.tag)
+    }
+
+    /// Whether that gateway takes records. It is dialled if need be.
+    pub fn is_open(&mut self, cluster: &Cluster, gateway: u16) -> bool {
+        cluster.link(gateway).ok().and_then(|link| self.channel(&link)?.pass).is_some()
     }
 
     /// Whether [`Self::review`] has anything to do.
@@ -201,7 +220,22 @@ impl Ledger {
         if std::mem::replace(&mut self.term, term) != term {
             self.change_pass();
         }
+        view.iter().for_each(|view| self.announce_orphans(cluster, view));
         self.inquiry.take_if(|inquiry| inquiry.go_on(cluster, view, &mut self.channels, now, lifetime));
+    }
+
+    /// A packet with an old ID is forwarded to its issuer. Once that has gone, whoever gets the packet must know better.
+    fn announce_orphans(&mut self, cluster: &Cluster, view: &View) {
+        let is_orphan =
+            |old: &OldName| view.members().binary_search_by_key(&old.name.gateway, |it| it.gateway).is_err();
+        self.announced.retain(|name| self.arrivals.contains_key(name));
+        let news =
+            self.arrivals.iter().filter(|&(&name, it)| it.names.iter().any(is_orphan) && self.announced.insert(name));
+        let claims = Vec::from_iter(news.flat_map(|(_, arrival)| arrival.claims(self.gateway)));
+        self.channels.iter_mut().for_each(|channel| channel.claim(&claims));
+        if !self.announced.is_empty() {
+            view.gateways().for_each(|gateway| _ = cluster.link(gateway));
+        }
     }
 
     /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has
@@ -232,6 +266,8 @@ impl Ledger {
                     Channel { link: link.clone(), pass: None, synced_at: now, backlog: VecDeque::new(), syncs: 0 };
                 channel.tell(&self.open());
                 channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
+                let orphans = self.announced.iter().filter_map(|name| self.arrivals.get(name));
+                channel.claim(&Vec::from_iter(orphans.flat_map(|arrival| arrival.claims(self.gateway))));
                 self.channels.push(channel);
             }
             Event::LinkDown(link) => self.channels.retain(|it| it.link != *link),
@@ -330,10 +366,12 @@ impl Ledger {
 
     /// From now on its names lead to the connection with that key. Their issuers are told, if a link is up or once one is.
     pub fn note_arrival(&mut self, cluster: &Cluster, key: Key, arrival: Arrival) {
-        for old in &arrival.names {
-            self.places.note(old, Place::Here(key), arrival.moves, arrival.at);
-            let claim = names::Claim { old: *old, gateway: self.gateway, moves: arrival.moves };
-            if let Some(channel) = cluster.link(old.name.gateway).ok().and_then(|link| self.channel(&link)) {
+        if arrival.is_placed {
+            self.place(key);
+        }
+        for claim in arrival.claims(self.gateway) {
+            self.places.note(&claim.old, Place::Here(key), arrival.moves, arrival.at);
+            if let Some(channel) = cluster.link(claim.old.name.gateway).ok().and_then(|link| self.channel(&link)) {
                 channel.claim(&[claim]);
             }
         }

@@ -19,7 +19,7 @@ impl Partition {
         number: u64,
         record: &Record<'_>,
     ) {
-        let is_welcome = self.endpoint.is_accepting() && self.export.is_none() && !self.endpoint.is_short_of_memory();
+        let is_welcome = self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory();
         let mut ledger = moves.ledger();
         let term = ledger.admits(cluster, record.pass, self.cx.now).filter(|_| is_welcome);
         let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {
@@ -45,7 +45,7 @@ impl Partition {
     }
 
     pub(super) fn arrival_of(&self, record: &Record<'_>, term: Term) -> Arrival {
-        Arrival { names: record.names.clone(), at: self.cx.now, term, moves: record.moves }
+        Arrival { names: record.names.clone(), at: self.cx.now, term, moves: record.moves, is_placed: record.is_placed }
     }
 
     /// It has sent nothing.

@@ -9,13 +9,33 @@ use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECON
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// How long a connection that cannot go yet is tried again.
-const WISH_LASTS: Micros = 5 * SECOND;
-/// A larger one would hold up the link, and the packets that follow it.
-const RECORD_LEN_MAX: usize = 256 << 10;
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    Handler,
+    Packets,
+    Evacuation,
+}
+
+impl Cause {
+    /// How long a connection that cannot go yet is tried again. Further packets renew a wish, and so does an
+    /// evacuation, with another target.
+    fn lasts(self) -> Micros {
+        match self {
+            Self::Handler => 5 * SECOND,
+            Self::Packets => SECOND / 10,
+            Self::Evacuation => SECOND,
+        }
+    }
+
+    /// A long record holds up the link, and the packets that follow it. That is still better than to end its connection.
+    fn record_len_max(self) -> usize {
+        if self == Self::Evacuation { Link::MESSAGE_LEN_MAX } else { 256 << 10 }
+    }
+}
 
 pub(super) struct Wish {
     gateway: u16,
+    cause: Cause,
     until: Instant,
     /// It is among the untried.
     is_queued: bool,
@@ -23,9 +43,17 @@ pub(super) struct Wish {
 
 impl Partition {
     pub(in crate::partition) fn on_wish(&mut self, key: Key, gateway: u16) {
+        // A handler's choice may be this gateway, or one that takes nobody.
+        let Some(moves) = self.moves().filter(|_| self.endpoint.evacuation().is_none()) else { return };
+        moves.ledger().place(key);
+        self.wish(key, gateway, Cause::Handler);
+    }
+
+    pub(super) fn wish(&mut self, key: Key, gateway: u16, cause: Cause) {
         let (name, now) = (self.name_of(key), self.cx.now);
-        let wish = Wish { gateway, until: now + WISH_LASTS, is_queued: true };
-        if self.moves().is_none() || gateway == name.gateway {
+        let wish = Wish { gateway, cause, until: now + cause.lasts(), is_queued: true };
+        self.moving.has_wished = true;
+        if gateway == name.gateway {
             self.moving.wishes.remove(&name);
         } else if self.moving.wishes.insert(name, wish).is_none_or(|last| last.gateway != gateway || !last.is_queued) {
             self.moving.untried.entry(gateway).or_default().push_back((name, now));
@@ -38,7 +66,9 @@ impl Partition {
         wishes.retain(|&name, wish| match directory.owner(name.key()) {
             Some(owner) if self.cx.now < wish.until => {
                 if owner != self.cx.partition {
-                    _ = directory.send(owner, Mail::MoveToGateway(name.key(), wish.gateway));
+                    if wish.cause == Cause::Handler {
+                        _ = directory.send(owner, Mail::MoveToGateway(name.key(), wish.gateway));
+                    }
                 } else if !std::mem::replace(&mut wish.is_queued, true) {
                     untried.entry(wish.gateway).or_default().push_back((name, self.cx.now));
                 }
@@ -59,7 +89,8 @@ impl Partition {
                 names.pop_front();
                 let Some(wish) = self.moving.wishes.get_mut(&name).filter(|it| it.gateway == gateway) else { continue };
                 wish.is_queued = false;
-                if self.depart(cluster, moves, name, &link, pass).is_some() {
+                let cause = wish.cause;
+                if self.depart(cluster, moves, name, cause, &link, pass).is_some() {
                     self.moving.wishes.remove(&name);
                 }
             }
@@ -69,9 +100,17 @@ impl Partition {
     }
 
     /// `None` if the connection stays, as it was.
-    fn depart(&mut self, cluster: &Cluster, moves: &Moves, name: Name, link: &Link, pass: u64) -> Option<()> {
+    fn depart(
+        &mut self,
+        cluster: &Cluster,
+        moves: &Moves,
+        name: Name,
+        cause: Cause,
+        link: &Link,
+        pass: u64,
+    ) -> Option<()> {
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
-        let is_ending = self.export.is_some() || endpoint.drain_code().is_some() || endpoint.is_shut_down();
+        let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
         let term = cluster.view(now).filter(|_| !is_ending && self.connections.holds(key))?.own().term;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
@@ -79,7 +118,7 @@ impl Partition {
         let (position, cx) = (self.connections.find(key)?, &self.cx);
         let connection = self.connections.get(key.slot).filter(|it| it.may_change_gateway(cx))?;
         let (mut application, mut saved) = (Vec::new(), Vec::new());
-        let may_fit = connection.streams.bytes_held() <= RECORD_LEN_MAX as u64;
+        let may_fit = connection.streams.bytes_held() <= cause.record_len_max() as u64;
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
             .then_some(())?;
         let mut places = Vec::new();
@@ -87,7 +126,7 @@ impl Partition {
         connection
             .save(cx, VERSION, None, &mut saved)
             .ok()
-            .filter(|()| application.len() + saved.len() + places.len() <= RECORD_LEN_MAX)?;
+            .filter(|()| application.len() + saved.len() + places.len() <= cause.record_len_max())?;
 
         let mut ledger = moves.ledger();
         let (mut names, count) = match ledger.arrivals.get(&name) {
@@ -101,8 +140,17 @@ impl Partition {
         }
         let allowance = self.connections.stated_allowance(position);
         let (application, connection, places) = (&application[..], &saved[..], &places[..]);
-        let record =
-            Record { pass, moves: count + 1, names, allowance, version: VERSION, application, connection, places };
+        let record = Record {
+            pass,
+            moves: count + 1,
+            names,
+            is_placed: cause == Cause::Handler,
+            allowance,
+            version: VERSION,
+            application,
+            connection,
+            places,
+        };
         endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term)).then_some(())?;
         ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition));
         drop(ledger);

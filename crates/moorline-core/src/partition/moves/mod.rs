@@ -2,6 +2,7 @@
 
 mod arrival;
 mod departure;
+mod evacuation;
 
 use super::Partition;
 use crate::cluster::moves::{Message, Moves, Name, Note, Place};
@@ -23,6 +24,9 @@ pub(super) struct Moving {
     /// By target, those that wait for their next try, and since when.
     untried: BTreeMap<u16, VecDeque<(Name, Instant)>>,
     next_review: Instant,
+    pace: evacuation::Pace,
+    /// Since an evacuation's last step.
+    has_wished: bool,
 }
 
 impl Partition {
@@ -46,7 +50,7 @@ impl Partition {
     }
 
     pub(super) fn moves_deadline(&self) -> Instant {
-        self.moves().filter(|_| !self.is_disowned).map_or(Instant::NEVER, |_| self.moving.next_review)
+        self.moves().map_or(Instant::NEVER, |_| self.moving.next_review).min(self.moving.pace.deadline())
     }
 
     fn review_soon(&mut self) {
@@ -54,7 +58,8 @@ impl Partition {
     }
 
     pub(super) fn continue_moves(&mut self) {
-        if self.cx.now >= self.moves_deadline() {
+        self.continue_evacuation();
+        if self.cx.now >= self.moving.next_review {
             self.with_moves(Self::review_moves);
         }
         if !self.moving.untried.is_empty() {
@@ -140,13 +145,7 @@ impl Partition {
     }
 
     pub(super) fn note_leaving(&self) {
-        let is_leaving = self.export.is_some() || self.endpoint.drain_code().is_some();
-        self.moves().into_iter().for_each(|moves| moves.ledger().set_leaving(is_leaving));
-    }
-
-    /// Whether a hand-over now could cost a connection that is moving.
-    pub(super) fn has_moves_under_way(&self) -> bool {
-        self.moves().is_some_and(|moves| moves.ledger().has_moves_under_way())
+        self.moves().into_iter().for_each(|moves| moves.ledger().leave());
     }
 
     /// Whether a connection that has left may yet be refused, or one may be on its way to this process as it leaves.

@@ -22,6 +22,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use std::fmt::Write;
+use std::time::Duration;
 
 const STORM: Micros = 15 * SECOND;
 const IN_WITHIN: Micros = 5 * SECOND;
@@ -38,6 +39,8 @@ enum Fault {
     Tunnel,
     /// A gateway is emptied, and exits or is killed. Another process follows.
     Replace,
+    /// The same by an evacuation, before or after the balancer has dropped it. Its number may stay away for a while.
+    Evacuate,
     Pause,
     Kill,
     Restart,
@@ -55,7 +58,7 @@ enum Fault {
     Mend,
 }
 
-const MILD: [(Fault, usize); 7] = [
+const MILD: [(Fault, usize); 8] = [
     (Fault::ShortPause, 3),
     (Fault::Loss, 2),
     (Fault::FarApart, 2),
@@ -63,6 +66,7 @@ const MILD: [(Fault, usize); 7] = [
     (Fault::Rehash, 3),
     (Fault::Tunnel, 5),
     (Fault::Replace, 2),
+    (Fault::Evacuate, 3),
 ];
 
 const HARSH: [(Fault, usize); 12] = [
@@ -86,7 +90,8 @@ pub fn run_moves(seed: u64) -> Report {
     let (gateways, workers, is_mild) =
         (pick(&mut rng, &[3, 3, 4, 5]), pick(&mut rng, &[1, 2, 3]), rng.random_ratio(1, 3));
     let trace = format!("seed {seed}: mild {is_mild}, {gateways} gateways, {workers} workers\n");
-    let mut run = Run { scene: Scene::new(seed, gateways, workers), rng, is_mild, trace };
+    let handlers_ask = rng.random_ratio(3, 4);
+    let mut run = Run { scene: Scene::new(seed, gateways, workers), rng, is_mild, handlers_ask, trace };
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
     reached.insert("a move was lost", run.scene.count(Metric::ClusterMovesLost));
@@ -98,6 +103,8 @@ struct Run {
     scene: Scene,
     rng: StdRng,
     is_mild: bool,
+    /// Otherwise connections only follow their packets, and are evacuated.
+    handlers_ask: bool,
     trace: String,
 }
 
@@ -130,7 +137,8 @@ impl Run {
     /// Has the handlers and the balancer use every gateway but that one.
     fn serve_on(&mut self, but: Option<HostId>) {
         let pool = Vec::from_iter(self.scene.gateways.iter().copied().filter(|&host| Some(host) != but));
-        self.scene.record().plan.targets = pool.iter().map(|host| host.0.into()).collect();
+        self.scene.record().plan.targets =
+            pool.iter().filter(|_| self.handlers_ask).map(|host| host.0.into()).collect();
         self.scene.balancer.borrow_mut().pool = pool;
     }
 
@@ -177,7 +185,8 @@ impl Run {
                     }
                 }
             }
-            Fault::Replace => self.replace(host)?,
+            Fault::Replace if self.handlers_ask => self.replace(host)?,
+            Fault::Replace | Fault::Evacuate => self.evacuate(host)?,
             Fault::Pause => self.scene.site.world[host].paused ^= true,
             Fault::Kill => self.scene.site.kill(host),
             Fault::Restart => {
@@ -194,7 +203,7 @@ impl Run {
             }
             Fault::AbortLink => self.scene.site.cluster(host).link(other[0].0.into()).iter().for_each(|it| it.abort()),
             Fault::Drain => {
-                self.scene.site.world[host].endpoint.drain(100, std::time::Duration::from_millis(300), 0);
+                self.scene.site.world[host].endpoint.drain(100, Duration::from_millis(300), 0);
                 self.scene.run_for(400 * MS)?;
                 self.scene.restart(host, |_| {});
             }
@@ -258,6 +267,32 @@ impl Run {
         }
         self.scene.restart(host, |_| {});
         self.scene.record().reach("a gateway was replaced");
+        self.scene.run_for(if self.is_mild { IN_WITHIN } else { 0 })?;
+        self.serve_on(None);
+        Ok(())
+    }
+
+    fn evacuate(&mut self, host: HostId) -> Verdict {
+        // A harsh seed's other faults go on meanwhile, and a short deadline cuts moves short.
+        let deadline = if self.is_mild { 25 * SECOND } else { pick(&mut self.rng, &[20 * MS, SECOND, 8 * SECOND]) };
+        self.scene.site.world[host].endpoint.evacuate(100, Duration::from_micros(deadline), 0);
+        self.scene.run_for(pick(&mut self.rng, &[0, 10 * MS, SECOND]))?;
+        self.serve_on(Some(host));
+        if !self.is_mild && self.rng.random() {
+            let (fault, _) = pick(&mut self.rng, &HARSH);
+            self.cause(fault)?;
+        }
+        let end = self.scene.site.world.now() + deadline;
+        while self.scene.site.world[host].endpoint.is_evacuating() && self.scene.site.world.now() < end {
+            self.scene.run_for(5 * MS)?;
+        }
+        demand!(self.scene.site.world.now() < end || !self.is_mild, "moves happen", "{host:?} took all of its time");
+        self.scene.site.world[host].endpoint.shut_down();
+        self.scene.run_for(5 * MS)?;
+        self.scene.site.kill(host);
+        self.scene.record().reach("a gateway was evacuated");
+        self.scene.run_for(pick(&mut self.rng, &[0, 0, IDLE_TIMEOUT + SECOND]))?;
+        self.scene.restart(host, |_| {});
         self.scene.run_for(if self.is_mild { IN_WITHIN } else { 0 })?;
         self.serve_on(None);
         Ok(())

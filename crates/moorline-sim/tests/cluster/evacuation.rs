@@ -1,0 +1,100 @@
+//! Gateways that leave, and connections that follow their packets.
+
+use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene};
+use moorline_core::{ConnectionError, Metric};
+use moorline_sim::cluster::moves::Scene;
+use moorline_sim::world::{HostId, MS, SECOND};
+use std::time::Duration;
+
+fn evacuate(scene: &Scene, gateway: HostId, deadline_s: u64) {
+    scene.site.world[gateway].endpoint.evacuate(100, Duration::from_secs(deadline_s), 7);
+}
+
+fn is_evacuating(scene: &Scene, gateway: HostId) -> bool {
+    scene.site.world[gateway].endpoint.is_evacuating()
+}
+
+fn is_drained(scene: &Scene, phone: HostId) -> bool {
+    matches!(scene.record().phone(phone).end, Some(ConnectionError::PeerClosed { code: 7, .. }))
+}
+
+#[test]
+fn a_gateway_moves_newcomers_too_and_forwards_until_the_balancer_has_dropped_it() {
+    let (mut scene, [leaving, _, last], early) = scene();
+    evacuate(&scene, leaving, 25);
+    run(&mut scene, 4 * SECOND);
+    let late = scene.dial();
+    run(&mut scene, SECOND);
+    assert_eq!(scene.site.world[leaving].endpoint.connections(), 0);
+    assert!(is_evacuating(&scene, leaving));
+
+    scene.balancer.borrow_mut().pool = vec![last];
+    run(&mut scene, 1100 * MS);
+    assert!(!is_evacuating(&scene, leaving));
+    scene.site.kill(leaving);
+    run(&mut scene, 8 * SECOND);
+    [early, late].into_iter().for_each(|phone| assert_served(&mut scene, phone, last));
+}
+
+#[test]
+fn a_balancer_that_never_drops_it_holds_it_only_until_the_deadline() {
+    let (mut scene, [leaving, ..], phone) = scene();
+    evacuate(&scene, leaving, 4);
+    run(&mut scene, 3900 * MS);
+    assert!(is_evacuating(&scene, leaving));
+    run(&mut scene, 200 * MS);
+    assert!(!is_evacuating(&scene, leaving));
+    assert_eq!(scene.record().phone(phone).end, None);
+}
+
+#[test]
+fn a_phone_in_a_tunnel_is_found_by_any_sibling_after_its_gateway_has_gone_for_good() {
+    let (mut scene, [leaving, one, other], phone) = scene();
+    enter_tunnel(&mut scene, phone);
+    evacuate(&scene, leaving, 25);
+    run(&mut scene, 1200 * MS);
+    assert!(!is_evacuating(&scene, leaving));
+    scene.site.kill(leaving);
+    let holder = scene.holder(phone).unwrap();
+    ask_for(&mut scene, holder);
+    scene.balancer.borrow_mut().pool = vec![if holder == one { other } else { one }];
+    run(&mut scene, SECOND);
+    assert_served(&mut scene, phone, holder);
+}
+
+#[test]
+fn what_cannot_move_is_served_until_half_time_and_then_drained() {
+    let (mut scene, [leaving, ..], phone) = scene();
+    scene.record().plan.not_yet = 1.0;
+    evacuate(&scene, leaving, 10);
+    run(&mut scene, 4900 * MS);
+    assert!(scene.site.world[leaving].endpoint.is_accepting());
+    run(&mut scene, 200 * MS);
+    assert!(!scene.site.world[leaving].endpoint.is_accepting());
+    run(&mut scene, 5 * SECOND);
+    assert!(is_drained(&scene, phone) && !is_evacuating(&scene, leaving));
+}
+
+#[test]
+fn a_fleet_that_leaves_all_at_once_drains_without_waiting_for_half_time() {
+    let (mut scene, gateways, phone) = scene();
+    gateways.into_iter().for_each(|gateway| evacuate(&scene, gateway, 20));
+    run(&mut scene, 3500 * MS);
+    assert!(gateways.iter().all(|&gateway| !scene.site.world[gateway].endpoint.is_accepting()));
+    run(&mut scene, 17 * SECOND);
+    assert!(is_drained(&scene, phone));
+}
+
+#[test]
+fn connections_follow_their_packets_once_unless_their_handlers_have_placed_them() {
+    let (mut scene, [first, _, new], placed) = scene();
+    ask_for(&mut scene, first);
+    scene.record().plan.targets.clear();
+    (0..10).for_each(|_| _ = scene.dial());
+    run(&mut scene, SECOND);
+    scene.balancer.borrow_mut().pool = vec![new];
+    run(&mut scene, 8 * SECOND);
+    assert_eq!(scene.site.world[new].endpoint.connections(), 10);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 10);
+    assert_served(&mut scene, placed, first);
+}
