@@ -52,8 +52,8 @@ fn a_phone_in_a_tunnel_is_found_by_any_sibling_after_its_gateway_has_gone_for_go
     let (mut scene, [leaving, one, other], phone) = scene();
     enter_tunnel(&mut scene, phone);
     evacuate(&scene, leaving, 25);
-    run(&mut scene, 1200 * MS);
-    assert!(!is_evacuating(&scene, leaving));
+    run(&mut scene, 200 * MS);
+    assert_eq!(scene.site.world[leaving].endpoint.connections(), 0);
     scene.site.kill(leaving);
     let holder = scene.holder(phone).unwrap();
     ask_for(&mut scene, holder);

@@ -1,6 +1,7 @@
 //! What gateways say to each other about moves. A reader ignores kinds that it does not know.
 
 use super::names::{Claim, Name, OldName};
+use crate::connection::Key;
 use crate::wire::Reader;
 use crate::{Ecn, Route};
 use bytes::BufMut;
@@ -29,6 +30,8 @@ pub(crate) enum Message<'a> {
         ecn: Ecn,
         bytes: &'a [u8],
     },
+    /// The sender gets that connection's packets, and would take it.
+    Invitation(Key),
     Claims(Vec<Claim>),
     /// Asks for all that is known of the sender's names, in that round of its inquiry.
     Ask(u64),
@@ -68,6 +71,7 @@ const TOLD: u8 = 6;
 const SYNC: u8 = 7;
 const SYNCED: u8 = 8;
 const RECALL: u8 = 9;
+const INVITATION: u8 = 10;
 
 impl Record<'_> {
     pub(super) fn encode(&self, number: u64, oldest_awaited: u64) -> Vec<u8> {
@@ -113,6 +117,7 @@ impl<'a> Message<'a> {
                 }
                 out
             }
+            Self::Invitation(Key { slot, tag }) => [numbered(INVITATION, tag), slot.to_be_bytes().into()].concat(),
             Self::Ask(round) => numbered(ASK, round),
             Self::Told(round) => numbered(TOLD, round),
             Self::Sync => vec![SYNC],
@@ -153,6 +158,7 @@ impl<'a> Message<'a> {
                 let claim = |_| Some(Claim { old: take_name(from)?, gateway: from.u16()?, moves: from.u64()? });
                 Self::Claims((0..count).map(claim).collect::<Option<_>>()?)
             }
+            INVITATION => Self::Invitation(Key { tag: from.u64()?, slot: from.u32()? }),
             ASK => Self::Ask(from.u64()?),
             TOLD => Self::Told(from.u64()?),
             SYNC => Self::Sync,

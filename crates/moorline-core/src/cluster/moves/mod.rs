@@ -42,6 +42,8 @@ const CLAIMS_IN_A_MESSAGE: usize = 1024;
 pub(crate) enum Note {
     Event(Event),
     Message(Link, Vec<u8>),
+    /// From that gateway, for the partition that has the connection.
+    Invitation(Key, u16),
 }
 
 /// Mails each link's notes to one partition, which keeps them in order.
@@ -188,6 +190,14 @@ impl Ledger {
         self.placed.get(&key.slot) == Some(&key.tag)
     }
 
+    /// Asks for a sibling's connection, if the lot `is_drawn` or that sibling is leaving.
+    pub fn invite(&mut self, cluster: &Cluster, name: Name, is_drawn: bool) {
+        let link = (self.term.is_some() && !self.is_leaving).then(|| cluster.link(name.gateway).ok()).flatten();
+        if let Some(link) = link.filter(|link| is_drawn || self.channel(link).is_some_and(|it| it.pass.is_none())) {
+            _ = link.send(PURPOSE, &Message::Invitation(name.key()).encode());
+        }
+    }
+
     /// Whether that gateway takes records. It is dialled if need be.
     pub fn is_open(&mut self, cluster: &Cluster, gateway: u16) -> bool {
         cluster.link(gateway).ok().and_then(|link| self.channel(&link)?.pass).is_some()
@@ -298,7 +308,7 @@ impl Ledger {
                 .into_iter()
                 .for_each(|it| (it.syncs, it.synced_at) = (it.syncs.saturating_sub(1), now)),
             Message::Recall(number) => self.answer(link, number, false),
-            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } => {}
+            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } | Message::Invitation(_) => {}
         }
     }
 

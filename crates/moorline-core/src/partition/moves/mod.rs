@@ -8,6 +8,7 @@ use super::Partition;
 use crate::cluster::moves::{Message, Moves, Name, Note, Place};
 use crate::cluster::{Cluster, Link};
 use crate::connection::Key;
+use crate::endpoint::Mail;
 use crate::keys::IdContents;
 use crate::{Incoming, Instant, MILLISECOND, Metric, Micros, SECOND, micros};
 use std::collections::{BTreeMap, VecDeque};
@@ -24,7 +25,8 @@ pub(super) struct Moving {
     /// By target, those that wait for their next try, and since when.
     untried: BTreeMap<u16, VecDeque<(Name, Instant)>>,
     next_review: Instant,
-    pace: evacuation::Pace,
+    invited: evacuation::Pace,
+    sweep: Option<evacuation::Sweep>,
     /// Since an evacuation's last step.
     has_wished: bool,
 }
@@ -50,7 +52,8 @@ impl Partition {
     }
 
     pub(super) fn moves_deadline(&self) -> Instant {
-        self.moves().map_or(Instant::NEVER, |_| self.moving.next_review).min(self.moving.pace.deadline())
+        let sweep = self.moving.sweep.as_ref().map_or(Instant::NEVER, |sweep| sweep.next_step);
+        self.moves().map_or(sweep, |_| self.moving.next_review.min(sweep))
     }
 
     fn review_soon(&mut self) {
@@ -90,6 +93,7 @@ impl Partition {
                 moves.ledger().on_event(&event, this.cx.now);
                 moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
             }
+            Note::Invitation(key, gateway) => this.on_invitation(moves, key, gateway),
             Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes),
         });
     }
@@ -111,6 +115,10 @@ impl Partition {
                 if !self.decode(datagram.bytes).is_some_and(|id| self.follow_connection(id, datagram, moves + 1)) {
                     self.cx.metrics.count(Metric::DroppedUnroutable);
                 }
+            }
+            Message::Invitation(key) => {
+                let (directory, note) = (self.endpoint.directory(), Box::new(Note::Invitation(key, link.gateway())));
+                _ = directory.owner(key).map(|owner| directory.send(owner, Mail::Moves(note)));
             }
             message => moves.ledger().on_message(link, message, self.cx.now),
         }
