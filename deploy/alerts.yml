@@ -58,3 +58,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The gateways' lists name different judges. Give all the same list." }
+      - alert: MoorlineMovesFail
+        expr: increase(moorline_cluster_moves_lost_total[10m]) + increase(moorline_cluster_moves_unsettled_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Moves at {{ $labels.instance }} have cost connections. Look for pauses and loss between gateways." }

@@ -113,7 +113,12 @@ fn cluster(fleet: &[Watched<'_>]) -> Vec<String> {
     let summary = all(Metric::ClusterMembers).max().map(|members| {
         let links: u64 = all(Metric::ClusterLinks).sum();
         let lists = if all(Metric::ClusterListsDiffer).any(|it| it > 0) { ", and their lists differ" } else { "" };
-        format!("CLUSTER of {members}: {} of these in, {out} out, {links} links{lists}", clustered.len() - out)
+        let moved: u64 = all(Metric::ClusterMovesAdopted).sum();
+        let lost: u64 = all(Metric::ClusterMovesLost).chain(all(Metric::ClusterMovesUnsettled)).sum();
+        format!(
+            "CLUSTER of {members}: {} of these in, {out} out, {links} links, {moved} moves, {lost} lost{lists}",
+            clustered.len() - out
+        )
     });
     summary.map(|summary| vec![String::new(), summary]).unwrap_or_default()
 }

@@ -117,7 +117,7 @@ fn a_connection_goes_to_and_fro_and_outlives_the_server_that_accepted_it() {
 }
 
 #[test]
-fn shared_addresses_need_a_cluster_on_the_wildcard_address() {
+fn shared_addresses_need_a_cluster() {
     let error = server().shared_addresses([ANY_PORT.ip()]).socket_options(ANY_PORT).map(drop).unwrap_err();
     assert!(error.to_string().contains("shared addresses need a cluster"), "{error}");
 }
