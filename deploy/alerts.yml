@@ -62,3 +62,7 @@ groups:
         expr: increase(moorline_cluster_moves_lost_total[10m]) + increase(moorline_cluster_moves_unsettled_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "Moves at {{ $labels.instance }} have cost connections. Look for pauses and loss between gateways." }
+      - alert: MoorlineGroupsLost
+        expr: increase(moorline_cluster_group_members_lost_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Phones of {{ $labels.instance }} had to join their rooms again. A gateway died, paused or was cut off." }

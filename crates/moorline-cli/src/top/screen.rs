@@ -113,10 +113,12 @@ fn cluster(fleet: &[Watched<'_>]) -> Vec<String> {
     let summary = all(Metric::ClusterMembers).max().map(|members| {
         let links: u64 = all(Metric::ClusterLinks).sum();
         let lists = if all(Metric::ClusterListsDiffer).any(|it| it > 0) { ", and their lists differ" } else { "" };
+        let members_lost: u64 = all(Metric::ClusterMembersLost).sum();
         let moved: u64 = all(Metric::ClusterMovesAdopted).sum();
         let lost: u64 = all(Metric::ClusterMovesLost).chain(all(Metric::ClusterMovesUnsettled)).sum();
         format!(
-            "CLUSTER of {members}: {} of these in, {out} out, {links} links, {moved} moves, {lost} lost{lists}",
+            "CLUSTER of {members}: {} of these in, {out} out, {links} links, {moved} moves ({lost} lost), \
+             {members_lost} group members lost{lists}",
             clustered.len() - out
         )
     });

@@ -47,7 +47,8 @@ impl Evacuation {
         let drains = is_unneeded || left <= self.period / 2 || !may_move;
         // Only once it drains can no connection come after the look.
         let is_draining = endpoint.drain_code().is_some();
-        progress.is_over |= is_draining && (is_unneeded || left == 0) || endpoint.is_shut_down();
+        let owes_nothing = || endpoint.cluster().is_none_or(|it| it.has_handed_over_logs() && it.has_confirmed_all());
+        progress.is_over |= is_draining && (is_unneeded && owes_nothing() || left == 0) || endpoint.is_shut_down();
         let is_over = progress.is_over;
         drop(guard);
         if drains && !is_draining {
@@ -72,11 +73,13 @@ impl Endpoint {
             code,
             progress: Mutex::default(),
         });
+        cluster.hand_over_logs();
         self.wake_all();
     }
 
     /// Whether [`Self::evacuate`] has begun in a cluster, and the process should not exit yet. That lasts until the
-    /// deadline, or until no connection is left and the balancer has sent nothing for a second.
+    /// deadline, or until no connection is left, the balancer has sent nothing for a second, the groups' logs are handed
+    /// over, and their homes have confirmed all that was published here.
     pub fn is_evacuating(&self) -> bool {
         self.evacuation().is_some_and(|it| !lock(&it.progress).as_ref().is_some_and(|progress| progress.is_over))
     }

@@ -14,8 +14,8 @@
 mod beat;
 mod bench;
 mod clerk;
-pub(crate) mod groups;
 mod evacuation;
+pub(crate) mod groups;
 mod judge;
 mod link;
 mod link_handler;

@@ -240,8 +240,13 @@ impl Run {
             scene.record().phones.values().all(|it| it.holder.is_some() || it.end.is_some())
         })?;
         self.serve_on_all_but(hosts);
+        let evacuates = self.rng.random();
         for &host in hosts {
-            self.scene.site.cluster(host).hand_over_logs();
+            if evacuates {
+                self.scene.site.world[host].endpoint.evacuate(100, Duration::from_secs(25), 0);
+            } else {
+                self.scene.site.cluster(host).hand_over_logs();
+            }
             self.scene.run_for(self.rng.random_range(0..10 * MS))?;
         }
         self.pass(700 * MS)?;
@@ -256,7 +261,10 @@ impl Run {
             self.drain(host);
             let is_done = self.scene.run_until(if is_mild { IN_WITHIN } else { SECOND }, |scene| {
                 let cluster = scene.site.cluster(host);
-                is_empty(scene) && cluster.has_handed_over_logs() && cluster.has_confirmed_all()
+                match evacuates {
+                    true => !scene.site.world[host].endpoint.is_evacuating(),
+                    false => is_empty(scene) && cluster.has_handed_over_logs() && cluster.has_confirmed_all(),
+                }
             })?;
             demand!(is_done || !is_mild, "group stall", "{host:?} cannot leave");
             if self.rng.random() {
