@@ -186,8 +186,10 @@ impl Homes {
         if ring.homes != last.homes {
             self.misplaced = self.names(|name, log| log.sent_by.is_none() && ring.home(name) != Some(own));
         }
-        if ring.breaks != last.breaks {
-            self.names(|_, log| log.note_breaks()).into_iter().for_each(|name| _ = self.log(name));
+        if ring.breaks != last.breaks || ring.view != last.view {
+            for name in self.names(|_, log| log.follow(ring)) {
+                self.log(name).into_iter().for_each(|log| log.dismiss_unreachable(ring, own));
+            }
             for name in self.unanswered.clone() {
                 let way = self.logs.get(&name).and_then(|log| log.sent_by.clone()).filter(|way| way.is_down());
                 way.into_iter().for_each(|way| self.on_taken(scope, &way, name));

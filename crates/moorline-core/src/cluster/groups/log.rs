@@ -3,6 +3,7 @@
 use super::Held;
 use super::frame::{Entry, Frame, Latest, Mark, SavedLog, SavedReader};
 use super::replica::ACK_EVERY;
+use super::ring::Ring;
 use super::way::Way;
 use crate::Endpoint;
 use bytes::{Buf, BytesMut};
@@ -11,14 +12,17 @@ use std::sync::Arc;
 
 /// How far beyond the slowest replica's ack entries are sent. Later ones stay unconfirmed, which slows their publishers.
 const WINDOW: u64 = 256 << 10;
-/// What a reader may have in flight on a congested way. Its ack then brings more.
+/// The same under memory pressure, and what a reader may have in flight on a congested way. Its ack then brings more.
 const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
 /// The most that is kept, behind all acks, for members that are between gateways.
 const HISTORY_LEN_MAX: u64 = 4 << 20;
-const HISTORY_LEN_UNDER_PRESSURE: u64 = 16 << 10;
+/// The same past a quarter of the memory budget, so that histories never put connections under pressure.
+const HISTORY_LEN_MIN: u64 = 16 << 10;
 const VISITS_A_SECOND: u32 = 10;
 /// How long a reader whose way has gone keeps its place, and a log without readers is kept: longer than members wait.
 const GRACE_VISITS: u8 = 40;
+/// How long it also holds the window, unless its gateway is out. After that it has only the history.
+const HOLD_VISITS: u8 = 10;
 /// A sender's number is remembered at least this long after its entry has gone, which is as long as a replica tries.
 const SENDER_VISITS: u32 = 60 * VISITS_A_SECOND;
 
@@ -74,6 +78,7 @@ pub(super) struct Log {
     forgotten: [u64; 2],
     /// The head at each of the last seconds' ends, oldest first. Entries are kept from the first.
     history: [u64; 3],
+    window: u64,
     visits: u32,
     visits_unread: u8,
     held: Held,
@@ -100,6 +105,7 @@ impl Log {
             senders: senders.iter().map(|it| (it.sender, (it.number, it.offset))).collect(),
             forgotten: [forgotten; 2],
             history: [start.offset; 3],
+            window: WINDOW,
             visits: 0,
             visits_unread: 0,
             held,
@@ -131,7 +137,8 @@ impl Log {
     }
 
     fn acked(&self) -> u64 {
-        self.readers.iter().map(|reader| reader.acked).min().unwrap_or(self.head())
+        let holding = self.readers.iter().filter(|reader| reader.visits_away < HOLD_VISITS);
+        holding.map(|reader| reader.acked).min().unwrap_or(self.head())
     }
 
     /// The replica judges whether the mark that it gets leaves its members a gap.
@@ -163,7 +170,7 @@ impl Log {
 
     /// Returns how many entries were new. Those that are dropped come again after their replica's next attach.
     pub fn on_publish(&mut self, endpoint: &Endpoint, way: &Arc<Way>, entries: &[u8]) -> u64 {
-        let has_no_room = self.is_withholding() && endpoint.is_under_pressure();
+        let has_no_room = self.has_no_room(endpoint);
         let Some(reader) = self.readers.iter_mut().find(|reader| reader.is_on(way)) else { return 0 };
         reader.is_unheard |= has_no_room || self.sent_by.is_some();
         if reader.is_unheard {
@@ -181,16 +188,23 @@ impl Log {
             }
         }
         self.held.set(self.entries.len());
+        if self.is_backed_up() {
+            self.window = if endpoint.is_under_pressure() { FLIGHT_MIN } else { WINDOW };
+        }
         self.send();
         count
     }
 
-    fn is_withholding(&self) -> bool {
-        self.entries.len() as u64 > WINDOW && self.head() > self.acked() + WINDOW
+    fn is_backed_up(&self) -> bool {
+        self.entries.len() as u64 > FLIGHT_MIN && self.head() > self.acked() + FLIGHT_MIN
+    }
+
+    fn has_no_room(&self, endpoint: &Endpoint) -> bool {
+        self.is_backed_up() && endpoint.is_short_of_memory()
     }
 
     fn send(&mut self) {
-        let (head, released) = (self.head(), self.acked() + WINDOW);
+        let (head, released) = (self.head(), self.acked() + self.window);
         for reader in self.readers.iter_mut().filter(|reader| reader.sent < head) {
             let Some((way, _)) = &reader.way else { continue };
             let least = reader.acked + FLIGHT_MIN;
@@ -217,9 +231,11 @@ impl Log {
     }
 
     fn trim(&mut self, endpoint: &Endpoint) {
-        let is_short = self.entries.len() as u64 > HISTORY_LEN_UNDER_PRESSURE && endpoint.is_under_pressure();
-        let (acked, most) = (self.acked(), if is_short { HISTORY_LEN_UNDER_PRESSURE } else { HISTORY_LEN_MAX });
-        let needed = self.history[0].max(acked.saturating_sub(most)).min(acked);
+        let is_short =
+            self.entries.len() as u64 > HISTORY_LEN_MIN && endpoint.held() > endpoint.config().memory_budget / 4;
+        let (acked, most) = (self.acked(), if is_short { HISTORY_LEN_MIN } else { HISTORY_LEN_MAX });
+        let wanted = self.readers.iter().map(|reader| reader.acked).fold(self.history[0], u64::min);
+        let needed = wanted.max(acked.saturating_sub(most)).min(acked);
         while let Some(len) = { Entry::all_in(&self.entries).next().map(|entry| entry.len()) }
             && self.start.offset + len as u64 <= needed
         {
@@ -234,9 +250,22 @@ impl Log {
         self.readers.iter_mut().for_each(|reader| reader.send_to(self.name, gateway));
     }
 
-    /// Returns whether any reader's way has gone down.
-    pub fn note_breaks(&mut self) -> bool {
-        self.readers.iter_mut().filter_map(|reader| reader.way.take_if(|(way, _)| way.is_down())).count() > 0
+    /// Returns whether any reader's way has gone down, or its gateway out.
+    pub fn follow(&mut self, ring: &Ring) -> bool {
+        let mut has_changed = false;
+        for reader in &mut self.readers {
+            if !ring.has(reader.gateway) {
+                reader.visits_away = reader.visits_away.max(HOLD_VISITS);
+            }
+            has_changed |= reader.way.as_ref().is_some_and(|(way, _)| !ring.is_open(way));
+        }
+        has_changed
+    }
+
+    pub fn dismiss_unreachable(&mut self, ring: &Ring, own: u16) {
+        let is_unreachable = |reader: &&mut Reader| reader.way.as_ref().is_some_and(|(way, _)| !ring.is_open(way));
+        self.readers.iter_mut().filter(is_unreachable).for_each(|reader| reader.send_to(self.name, own));
+        self.send();
     }
 
     pub fn is_forsaken(&self) -> bool {
@@ -253,7 +282,7 @@ impl Log {
         self.readers.iter_mut().for_each(|reader| reader.visits_away += u8::from(reader.way.is_none()));
         self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
         self.send();
-        if !self.is_withholding() {
+        if !self.has_no_room(endpoint) {
             self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
         }
         if self.visits.is_multiple_of(VISITS_A_SECOND) {

@@ -282,7 +282,7 @@ impl Replica {
     }
 
     fn attach(&mut self, scope: Scope<'_>, next: Option<u16>) {
-        let next = next.filter(|&next| scope.ring.view.as_ref().is_some_and(|it| it.gateways().any(|it| it == next)));
+        let next = next.filter(|&next| scope.ring.has(next));
         let way = next.or_else(|| scope.ring.home(self.group.name())).and_then(|home| scope.way_to(home));
         match way.filter(|way| scope.ring.is_open(way)) {
             Some(way) => self.attach_by(scope, way),
@@ -451,8 +451,10 @@ impl Replica {
     /// Returns whether it needs another visit.
     fn visit(&mut self, cx: &mut Cx<'_>) -> bool {
         (self.visits, self.hops) = (self.visits % MESSAGE_VISITS + 1, 0);
+        let is_in = cx.scope.ring.view.is_some();
         match self.tie {
-            Tie::Attached(..) => {
+            // A gateway that is out would not hear that the home is.
+            Tie::Attached(..) if is_in => {
                 let unacked = self.head.map_or(0, |head| head.offset.saturating_sub(self.acked));
                 if self.visits >= ACK_VISITS || unacked >= ACK_EVERY {
                     self.visits = 0;
@@ -463,7 +465,7 @@ impl Replica {
                 self.for_each_seat(cx, |this, cx, index| this.lose(cx, index, this.visits == MESSAGE_VISITS));
             }
             Tie::Loose(_) => self.attach(cx.scope, None),
-            Tie::Asked(..) => {}
+            Tie::Asked(..) | Tie::Attached(..) => {}
         }
         self.free_idle_seats(cx);
         self.wake_those_with_room(cx);
@@ -474,7 +476,7 @@ impl Replica {
         self.held.set(self.unconfirmed + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.waiting.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
-        let is_busy = !is_settled || self.unconfirmed > 0 || self.publisher.is_some() || has_waiters;
+        let is_busy = !is_in || !is_settled || self.unconfirmed > 0 || self.publisher.is_some() || has_waiters;
         if !is_busy {
             // Each keeps a node when it is empty.
             (self.awaiting, self.unseated, self.waiting) = Default::default();
@@ -557,7 +559,11 @@ impl Replicas {
         if scope.ring.breaks != last.breaks || scope.ring.view != last.view {
             let cut = self.all.iter().filter(|(_, replica)| replica.way().is_some_and(|way| !scope.ring.is_open(way)));
             for name in BTreeSet::from_iter(cut.map(|(&name, _)| name)) {
-                self.with(scope, name, |replica, _| replica.detach());
+                self.with(scope, name, |replica, _| {
+                    if scope.ring.view.is_some() || replica.way().is_some_and(|way| way.is_down()) {
+                        replica.detach();
+                    }
+                });
             }
         }
         for name in &self.due {

@@ -39,6 +39,10 @@ impl Ring {
         self.cleared.as_ref().is_some_and(|rivals| rivals.lose(name))
     }
 
+    pub fn has(&self, gateway: u16) -> bool {
+        self.view.as_ref().is_some_and(|view| view.members().binary_search_by_key(&gateway, |it| it.gateway).is_ok())
+    }
+
     /// Whether the way is up, and leads to a member.
     pub fn is_open(&self, way: &Way) -> bool {
         let members = self.view.as_ref().map_or(&[][..], |view| view.members());

@@ -231,6 +231,7 @@ fn lag_to_judge(entry: &Entry, head: u64, limits: Limits) -> Option<u64> {
 fn without_credit(roster: &Roster, bound: u64) -> impl Fn(&Entry) -> bool + use<> {
     let entries = if roster.is_small() { &roster.entries[..] } else { &[] };
     let (head, leader) = (roster.log.head(), entries.iter().filter_map(|entry| entry.cursor).max().unwrap_or(0));
+    let leader = if roster.spans_cluster { head } else { leader };
     move |entry| {
         let lag = |(since, cursor): (u64, u64)| (head - since).min(leader.saturating_sub(cursor)).min(entry.owed(head));
         entry.out_of_credit_at().zip(entry.cursor).map_or(0, lag) > bound
@@ -287,7 +288,8 @@ impl Leaders {
             *leader = cursor.max(*leader);
             *is_late |= entry.place == Place::Parked && roster.log.head() - cursor > bound;
         }
-        Self { overall: by_partition.values().map(|&(leader, _)| leader).max().unwrap_or(0), by_partition }
+        let furthest = by_partition.values().map(|&(leader, _)| leader).max().unwrap_or(0);
+        Self { overall: if roster.spans_cluster { roster.log.head() } else { furthest }, by_partition }
     }
 
     /// On a partition that is late, all members trail those of the other partitions through no fault of their own.

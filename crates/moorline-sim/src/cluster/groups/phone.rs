@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::BTreeMap;
 
 const BURST: usize = 8;
+const SLOW_READ: usize = 8000;
 
 #[derive(Default)]
 struct Stay {
@@ -99,6 +100,9 @@ impl Handler for Phone {
         if turn.now() < self.deaf_until && !data.is_empty() {
             return 0;
         }
+        let is_slow = self.journal.open().plan.slow_reader == Some(self.host);
+        let (data, fin) = if is_slow && data.len() > SLOW_READ { (&data[..SLOW_READ], false) } else { (data, fin) };
+        self.deaf_until = turn.now() + if is_slow { 20 * MS } else { 0 };
         stay.unparsed.extend_from_slice(data);
         let (mut record, mut rest) = (self.journal.open(), &stay.unparsed[..]);
         let mut is_right = true;

@@ -28,6 +28,8 @@ pub struct Plan {
     pub churn: f64,
     /// The share of its sends that are bursts.
     pub bursts: f64,
+    /// This phone reads a little at a time.
+    pub slow_reader: Option<HostId>,
     /// Nobody joins, leaves or sends.
     pub is_quiet: bool,
 }
@@ -69,6 +71,18 @@ pub struct Party {
     pub(super) sent: usize,
     pub(super) accepted: Vec<Accepted>,
     pub(super) heard: Vec<MessageId>,
+}
+
+impl Party {
+    /// Whether its phone knows that it is in the room.
+    pub fn is_greeted(&self) -> bool {
+        self.greeted_at.is_some()
+    }
+
+    /// How many messages it has had.
+    pub fn heard(&self) -> usize {
+        self.heard.len()
+    }
 }
 
 /// What is known of a phone's one connection.

@@ -1,0 +1,177 @@
+//! Groups that span the cluster. The scene checks that each has one log whenever time passes.
+
+use moorline_core::Metric;
+use moorline_sim::cluster::groups::{Ending, Plan, Scene};
+use moorline_sim::run_groups;
+use moorline_sim::world::{HostId, MS, SECOND};
+use rayon::prelude::*;
+use std::task::{Context, Poll, Waker};
+
+/// Four gateways that are in, each with a phone that is once in a room whose home is the first.
+fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
+    room_with_budget(1 << 30)
+}
+
+fn room_with_budget(memory_budget: u64) -> (Scene, u64, [HostId; 4], [HostId; 4]) {
+    let mut scene = Scene::new(1, 4, 2);
+    let gateways: [_; 4] = scene.gateways[..].try_into().unwrap();
+    gateways.into_iter().for_each(|host| scene.restart(host, |setup| setup.config.memory_budget = memory_budget));
+    scene.run_for(3 * SECOND).unwrap();
+    let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    let phones = gateways.map(|_| scene.dial());
+    scene.run_for(SECOND).unwrap();
+    assert_eq!(phones.map(|phone| scene.record().phones[&phone].holder), gateways.map(Some));
+    (scene, room, gateways, phones)
+}
+
+/// How each of a phone's streams has ended.
+fn endings(scene: &Scene, phone: HostId) -> Vec<Option<Ending>> {
+    scene.record().parties.iter().filter(|party| party.phone == Some(phone)).map(|party| party.ending).collect()
+}
+
+fn is_in(scene: &Scene, phone: HostId) -> bool {
+    scene.record().parties.iter().any(|it| it.phone == Some(phone) && it.ending.is_none() && it.is_greeted())
+}
+
+fn heard(scene: &Scene, phone: HostId) -> usize {
+    scene.record().parties.iter().filter(|party| party.phone == Some(phone)).map(|party| party.heard()).sum()
+}
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
+    let reports: Vec<_> = (0..24).into_par_iter().map(run_groups).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "replay with `moorline-sim --groups --seed {seed}`");
+    }
+    for event in ["a member moved", "a member was full", "a member was lost", "a log went to a newcomer"] {
+        assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no seed reached {event:?}");
+    }
+    assert_eq!(run_groups(3), reports[3]);
+}
+
+#[test]
+fn a_room_whose_home_is_lost_works_again_within_two_seconds() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.kill(gateways[0]);
+    scene.run_for(2 * SECOND).unwrap();
+    for &phone in &phones[1..] {
+        assert_eq!(endings(&scene, phone), [Some(Ending::Lost), None]);
+        assert!(is_in(&scene, phone));
+    }
+    scene.settle().unwrap();
+}
+
+#[test]
+fn a_cut_link_loses_only_that_gateways_members_even_if_the_room_is_silent() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.record().plan.is_quiet = true;
+    scene.run_for(SECOND).unwrap();
+    scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[3..]);
+    scene.run_for(7 * SECOND).unwrap();
+    assert_eq!(phones.map(|phone| endings(&scene, phone)), [[None], [None], [None], [Some(Ending::Lost)]]);
+}
+
+#[test]
+fn what_was_published_behind_a_cut_link_arrives_once_when_it_heals() {
+    let (mut scene, _, gateways, _) = room();
+    scene.site.wires.borrow_mut().cut_one_way(&gateways[..1], &gateways[3..]);
+    scene.run_for(SECOND).unwrap();
+    scene.site.world[gateways[3]].endpoint.drain(100, std::time::Duration::from_millis(100), 0);
+    scene.run_for(15 * SECOND).unwrap();
+    assert!(!scene.site.cluster(gateways[3]).has_confirmed_all());
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+    assert!(scene.site.cluster(gateways[3]).has_confirmed_all());
+    assert_eq!(scene.count(Metric::ClusterMessagesLost), 0);
+}
+
+#[test]
+fn a_gateway_that_was_paused_until_it_was_out_gives_its_members_what_they_missed() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.site.world[gateways[3]].paused = true;
+    scene.run_for(1800 * MS).unwrap();
+    scene.site.world[gateways[3]].paused = false;
+    scene.run_for(3 * SECOND).unwrap();
+    scene.settle().unwrap();
+    assert_eq!((scene.site.terms_ended(gateways[3]), endings(&scene, phones[3])), (1, vec![None]));
+}
+
+#[test]
+fn a_lost_gateway_holds_up_a_busy_room_only_until_it_is_out() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.record().plan.bursts = 0.1;
+    scene.kill(gateways[3]);
+    scene.run_for(2 * SECOND).unwrap();
+    let before = heard(&scene, phones[1]);
+    scene.run_for(500 * MS).unwrap();
+    assert!(heard(&scene, phones[1]) > before);
+}
+
+#[test]
+fn a_slow_member_that_is_alone_on_its_gateway_is_reset_and_holds_nobody_up() {
+    let (mut scene, _, _, phones) = room();
+    scene.record().plan.bursts = 0.1;
+    scene.record().plan.slow_reader = Some(phones[3]);
+    assert!(scene.run_until(12 * SECOND, |scene| scene.count(Metric::StreamOverflows) == 1).unwrap());
+    scene.record().plan.slow_reader = None;
+    scene.settle().unwrap();
+    assert_eq!(phones.map(|phone| endings(&scene, phone)[0]), [None, None, None, Some(Ending::Other)]);
+}
+
+#[test]
+fn a_gateway_that_takes_nothing_slows_publishers_on_the_others_within_their_budgets() {
+    const BUDGET: u64 = 4 << 20;
+    let (mut scene, _, gateways, _) = room_with_budget(BUDGET);
+    scene.record().plan.is_quiet = true;
+    let view = scene.site.view(gateways[0]).unwrap();
+    let names = Vec::from_iter((1000..).filter(|&name| view.home(name) == 0).take(16));
+    let groups =
+        gateways.map(|host| Vec::from_iter(names.iter().map(|&it| scene.site.world[host].endpoint.cluster_group(it))));
+    groups[3].iter().for_each(|group| group.publish(b"attach").unwrap());
+    scene.run_for(100 * MS).unwrap();
+    scene.site.world[gateways[3]].paused = true;
+    let flood = |scene: &mut Scene| {
+        let taken = groups[..3].iter().flatten().filter(|group| group.publish(&[0; 8000]).is_ok()).count();
+        scene.run_for(5 * MS).unwrap();
+        let held = gateways.map(|host| scene.site.world[host].endpoint.total(Metric::HeldBytes));
+        assert!(held.iter().all(|&held| held <= BUDGET), "{held:?}");
+        taken
+    };
+    assert_eq!((0..140).fold(0, |_, _| flood(&mut scene)), 0);
+    scene.site.world[gateways[3]].paused = false;
+    assert!((0..100).map(|_| flood(&mut scene)).sum::<usize>() > 0);
+    scene.run_for(3 * SECOND).unwrap();
+    for group in groups.iter().flatten() {
+        assert_eq!(group.poll_confirmed(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())));
+    }
+}
+
+#[test]
+fn a_game_server_is_told_once_that_its_messages_were_lost_with_their_log() {
+    let (mut scene, room, gateways, _) = room();
+    scene.record().plan.is_quiet = true;
+    scene.run_for(100 * MS).unwrap();
+    scene.kill(gateways[0]);
+    let group = scene.site.world[gateways[1]].endpoint.cluster_group(room);
+    let outcome = || group.poll_confirmed(&mut Context::from_waker(Waker::noop()));
+    group.publish(b"late").unwrap();
+    assert_eq!(outcome(), Poll::Pending);
+    scene.run_for(2 * SECOND).unwrap();
+    assert_eq!([outcome(), outcome()], [Err(moorline_core::SendError::GroupLost), Ok(())].map(Poll::Ready));
+}
+
+#[test]
+fn a_gateway_gets_one_copy_however_many_members_it_has() {
+    let link_bytes_for_each_message = |streams| {
+        let (mut scene, ..) = room();
+        scene.record().plan.streams = streams;
+        scene.run_for(2 * SECOND).unwrap();
+        let counts =
+            |scene: &Scene| [Metric::ClusterLinkBytesSent, Metric::ClusterMessagesOrdered].map(|it| scene.count(it));
+        let before = counts(&scene);
+        scene.run_for(3 * SECOND).unwrap();
+        (counts(&scene)[0] - before[0]) / (counts(&scene)[1] - before[1])
+    };
+    assert!(link_bytes_for_each_message(20) < link_bytes_for_each_message(1) * 5 / 4);
+}
