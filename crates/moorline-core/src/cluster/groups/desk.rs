@@ -163,18 +163,12 @@ impl Desk {
             return;
         }
         let mut contents = lock(&self.tray.contents);
-        std::mem::swap(&mut contents.unread, &mut self.reading);
         let (has_news, wants_visit) =
             (std::mem::take(&mut contents.has_news), std::mem::take(&mut contents.wants_visit));
         drop(contents);
-        // Read after the frames have arrived, so that a home that was paused adds none of them to a log that is lost.
-        let now = clock.now();
-        let mut ring = self.ring(now);
-        let mut reading = std::mem::take(&mut self.reading);
-        for way in reading.drain(..).filter(|way| !way.is_down()) {
-            way.read(|frame| self.on_frame(cx.endpoint(), now, &mut ring, &way, frame));
-        }
-        self.reading = reading;
+        self.read(cx, clock);
+        // Again, for the answers of the logs that are here.
+        let (now, ring) = self.read(cx, clock);
         if has_news {
             for shard in self.shards() {
                 self.cluster
@@ -201,6 +195,21 @@ impl Desk {
         if now >= self.next_flush {
             self.flush(now);
         }
+    }
+
+    /// What this gateway says to itself costs no packet, so it does not linger.
+    fn read(&mut self, cx: &Context, clock: &mut dyn Clock) -> (Instant, Arc<Ring>) {
+        self.cluster.groups().own_ways[self.tray.partition].flush();
+        let mut reading = std::mem::take(&mut self.reading);
+        std::mem::swap(&mut lock(&self.tray.contents).unread, &mut reading);
+        // Read after the frames have arrived, so that a home that was paused adds none of them to a log that is lost.
+        let now = clock.now();
+        let mut ring = self.ring(now);
+        for way in reading.drain(..).filter(|way| !way.is_down()) {
+            way.read(|frame| self.on_frame(cx.endpoint(), now, &mut ring, &way, frame));
+        }
+        self.reading = reading;
+        (now, ring)
     }
 
     fn ring(&self, now: Instant) -> Arc<Ring> {
