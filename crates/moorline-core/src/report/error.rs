@@ -128,8 +128,8 @@ pub enum ConnectionError {
     /// This end's endpoint was shut down.
     #[error("the endpoint was shut down")]
     EndpointStopped,
-    /// It goes on in a successor. Only the handles are told so, and the peer notices nothing.
-    #[error("the connection has moved to a successor")]
+    /// It goes on in a successor or on another gateway. Only the handles are told so, and the peer notices nothing.
+    #[error("the connection has moved to another process")]
     Moved,
     /// It was [sent to another gateway](crate::Turn::move_to_gateway), which has not said that it has it. Its handler was
     /// restored here only for its last calls, and may have been restored there too.

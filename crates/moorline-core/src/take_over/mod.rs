@@ -10,6 +10,7 @@ pub(crate) mod record;
 mod sorter;
 mod terms;
 
+pub use crate::connection::Consent;
 pub use crate::endpoint::Late;
 pub use crate::partition::worker::Owed;
 pub use handles::{Handles, HandlesStream, Unread};

@@ -11,6 +11,7 @@ use crate::framing::{REQUEST, control_stream};
 use crate::request_stream::{self, RequestStream};
 use bytes::Bytes;
 use incoming::Roles;
+use moorline_core::take_over::Consent;
 use moorline_core::wire::Reader;
 use moorline_core::{
     Code, ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, Side, StreamId, Turn,
@@ -165,6 +166,11 @@ impl Handler for Session {
 
     fn save(&self, out: &mut Vec<u8>) -> bool {
         self.save_with_application(out)
+    }
+
+    fn consent_to_move(&mut self, turn: &mut Turn<'_>, is_urgent: bool) -> Consent {
+        let Stage::Open(application) = &mut self.stage else { return Consent::Unasked };
+        application.consent_to_move(turn, is_urgent)
     }
 
     fn moves_unread(&self) -> bool {

@@ -34,7 +34,7 @@ impl Handler for Roamer {
 }
 
 /// Gives one client's datagrams to the server on `port`, and all servers' to the client, until `port` is 0.
-fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> SocketAddr {
+pub(super) fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> SocketAddr {
     let (socket, servers) = (UdpSocket::bind(ANY_PORT).unwrap(), Vec::from_iter(list.values().copied()));
     socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
     let address = socket.local_addr().unwrap();

@@ -16,6 +16,8 @@ pub(crate) struct Departure {
     pub key: Key,
     /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.
     pub reserved: Option<Key>,
+    /// Its handler's [`Consent`](crate::connection::Consent), which must not be dropped under the ledger's lock.
+    pub(super) seal: Option<Box<dyn Send>>,
     /// The link on which its answer was last asked for.
     pub(super) link: Link,
     /// When the record's own link ended.

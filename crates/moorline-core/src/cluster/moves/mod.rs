@@ -340,7 +340,7 @@ impl Ledger {
             return false;
         }
         let (key, link) = (name.key(), link.clone());
-        let departure = Departure { message, at, term, key, reserved: None, link, cut_off_at: None };
+        let departure = Departure { message, at, term, key, reserved: None, seal: None, link, cut_off_at: None };
         self.departures.awaited.insert((gateway, number), departure);
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
@@ -349,9 +349,9 @@ impl Ledger {
     }
 
     /// For the record that has just been sent.
-    pub fn reserve(&mut self, link: &Link, key: Option<Key>) {
+    pub fn reserve(&mut self, link: &Link, key: Option<Key>, seal: Option<Box<dyn Send>>) {
         let last = (link.gateway(), self.departures.next_number - 1);
-        self.departures.awaited.entry(last).and_modify(|it| it.reserved = key);
+        self.departures.awaited.entry(last).and_modify(|it| (it.reserved, it.seal) = (key, seal));
     }
 
     pub fn take_departures(&mut self) -> Vec<Departure> {

@@ -72,6 +72,7 @@ impl Partition {
                 Loaded::Whole(connection) => (connection, true),
                 Loaded::NotUnderstood(connection) => (connection, false),
             };
+        connection.accounting.has_changed_gateway = true;
         if !(is_understood && is_fit(self, &connection) && self.restore_with_places(&mut connection, record)) {
             self.cx.stated_allowance = None;
             connection.leave_tables(&mut self.cx);

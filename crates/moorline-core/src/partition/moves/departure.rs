@@ -2,7 +2,7 @@
 
 use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
-use crate::connection::{Connection, Key};
+use crate::connection::{Consent, Key};
 use crate::endpoint::Mail;
 use crate::snapshot::{Clock, VERSION};
 use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND};
@@ -114,9 +114,17 @@ impl Partition {
         let term = cluster.view(now).filter(|_| !is_ending && self.connections.holds(key))?.own().term;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
-        self.connections.with(&mut self.cx, key.slot, Connection::offer_before_move);
+        let mut consent = Consent::NotYet;
+        self.connections
+            .with(&mut self.cx, key.slot, |it, cx| consent = it.prepare_move(cx, cause == Cause::Evacuation));
+        let seal = match consent {
+            Consent::Unasked => None,
+            Consent::NotYet => return None,
+            Consent::Sealed(seal) => Some(seal),
+        };
+        let is_sealed = seal.is_some();
         let (position, cx) = (self.connections.find(key)?, &self.cx);
-        let connection = self.connections.get(key.slot).filter(|it| it.may_change_gateway(cx))?;
+        let connection = self.connections.get(key.slot).filter(|it| it.may_change_gateway(cx, is_sealed))?;
         let (mut application, mut saved) = (Vec::new(), Vec::new());
         let may_fit = connection.streams.bytes_held() <= cause.record_len_max() as u64;
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
@@ -152,11 +160,11 @@ impl Partition {
             places,
         };
         endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term)).then_some(())?;
-        ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition));
+        ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition), seal);
         drop(ledger);
 
         self.cx.metrics.count(Metric::ClusterMovesSent);
-        for mut it in self.connections.give_up(&mut self.cx, position) {
+        for mut it in self.connections.give_up(&mut self.cx, position, is_sealed) {
             let datagram = Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn };
             self.cx.metrics.count(cluster.relay(link.gateway(), record.moves, &datagram));
         }

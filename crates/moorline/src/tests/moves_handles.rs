@@ -1,0 +1,184 @@
+//! The handles' connections move between gateways by the calls of a take-over.
+
+use super::loopback::{patiently, until};
+use super::moves::balance;
+use super::support::*;
+use crate::*;
+use bytes::Buf;
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::sleep;
+
+/// Three gateways, and a phone that the first has accepted.
+struct Scene {
+    listeners: [Arc<Listener>; 3],
+    phone: Connection,
+    /// Where the balancer sends.
+    port: Arc<AtomicU16>,
+    _client: Client,
+}
+
+fn carrying(_: u16) -> ListenerOptions {
+    ListenerOptions::default().carry_over(())
+}
+
+impl Scene {
+    async fn new(options: fn(u16) -> ListenerOptions) -> (Self, Connection) {
+        let sockets = [(); 3].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
+        let list: HashMap<u16, _> = (0..).zip(sockets.map(|socket| socket.local_addr().unwrap())).collect();
+        let listeners = [0, 1, 2].map(|id| {
+            let builder = server().own_threads(true).keyring(Keyring::single([1; 32])).restart_hints(false);
+            let builder = builder.gateway_id(id).cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]);
+            Arc::new(builder.listen_with((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), options(id)).unwrap())
+        });
+        until(async || listeners.iter().all(|it| it.cluster_members() == Some(vec![0, 1, 2]))).await;
+        let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
+        let phone = patiently(client.connect(balance(&list, port.clone()), "localhost")).await.unwrap();
+        let connection = patiently(listeners[0].accept()).await.unwrap();
+        (Self { listeners, phone, port, _client: client }, connection)
+    }
+
+    async fn accept(&self, gateway: usize) -> Connection {
+        patiently(self.listeners[gateway].accept()).await.unwrap()
+    }
+
+    /// The phone's halves and the server's, of a stream whose "ab" waits in the server's inbox.
+    async fn stream(&self, connection: &Connection) -> [(SendStream, RecvStream); 2] {
+        let mut phone = self.phone.open_bi().await.unwrap();
+        phone.0.send_all(b"ab").await.unwrap();
+        let accepted = patiently(connection.accept_bi()).await.unwrap();
+        [phone, patiently(accepted.park("").when_readable(2)).await.unwrap()]
+    }
+
+    /// Asks for a move, and sees that several tries leave the connection here.
+    async fn expect_stay(&self, connection: &Connection) {
+        connection.move_to_gateway(1);
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!(self.listeners[0].endpoint().total(Metric::ClusterMovesSent), 0);
+    }
+}
+
+impl Drop for Scene {
+    fn drop(&mut self) {
+        self.port.store(0, Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn a_connection_moves_once_it_is_parked_and_read_and_has_no_poster() {
+    let (scene, connection) = Scene::new(carrying).await;
+    let [(mut upload, mut answer), halves] = scene.stream(&connection).await;
+    let parked = halves.park("unread");
+    scene.expect_stay(&connection).await;
+    let (send, mut recv) = parked.resume().await.unwrap();
+    recv.read_u16().await.unwrap();
+    connection.stay().await.unwrap().save("player");
+    scene.expect_stay(&connection).await;
+    let (poster, parked) = (send.poster(), (send, recv).park("read"));
+    scene.expect_stay(&connection).await;
+    poster.post("12".into()).unwrap();
+
+    let poster = poster.unanchored();
+    let moved = scene.accept(1).await;
+    assert_eq!(patiently(parked.when_readable(1)).await.err(), Some(Moved));
+    assert_eq!(poster.post("lost".into()), Err(Gone));
+    let (mut send, mut recv) = moved.accept_bi().await.unwrap();
+    assert_eq!([moved.saved(), recv.saved()], ["player", "read"]);
+    upload.send_last(&b"cd"[..]).await.unwrap();
+    send.send_last(&b"34"[..]).await.unwrap();
+    assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cd");
+    assert_eq!(patiently(answer.recv_to_end(9)).await.unwrap(), b"1234");
+}
+
+#[tokio::test]
+async fn one_that_is_refused_is_accepted_again_with_its_unread_bytes_although_the_listener_has_stopped() {
+    let options = |id| if id == 1 { ListenerOptions::default() } else { carrying(id).moves_unread(true) };
+    let (scene, connection) = Scene::new(options).await;
+    let [(mut upload, _answer), halves] = scene.stream(&connection).await;
+    let _parked = halves.park("");
+    connection.move_to_gateway(1);
+    assert_eq!(patiently(connection.closed()).await, ConnectionError::Moved);
+    scene.listeners[0].stop();
+    let (_send, mut recv) = scene.accept(0).await.accept_bi().await.unwrap();
+    upload.send_last(&b"cd"[..]).await.unwrap();
+    assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"abcd");
+    assert_eq!(patiently(scene.listeners[0].accept()).await, Err(Stopped));
+}
+
+#[tokio::test]
+async fn a_member_of_a_cluster_group_moves_and_misses_nothing() {
+    let (scene, connection) = Scene::new(|id| carrying(id).moves_unread(true)).await;
+    let [(_upload, mut heard), (mut send, recv)] = scene.stream(&connection).await;
+    let member = send.join_with(&connection.cluster_group(7), b"!").unwrap();
+    assert_eq!(patiently(heard.read_u8()).await.unwrap(), b'!');
+    let (_parked, room) = ((send, recv, member).park(""), scene.listeners[2].endpoint().cluster_group(7));
+    room.publish(b"a").unwrap();
+    connection.move_to_gateway(1);
+    let moved = scene.accept(1).await;
+    room.publish(b"b").unwrap();
+    let (mut send, _recv) = moved.accept_bi().await.unwrap();
+    let _member = send.join_with(&moved.cluster_group(7), b"!").unwrap();
+    room.publish(b"cd").unwrap();
+    assert_eq!(patiently(heard.read_u32()).await.unwrap().to_be_bytes(), *b"abcd");
+}
+
+#[tokio::test]
+async fn none_moves_without_carry_over() {
+    let (scene, connection) = Scene::new(|_| ListenerOptions::default()).await;
+    scene.expect_stay(&connection).await;
+}
+
+/// Counts on each stream. It parks only for an instant, so several streams are never at rest together by themselves.
+async fn count(connection: Connection) {
+    while let Ok((mut send, mut recv)) = connection.accept_bi().await {
+        tokio::spawn(async move {
+            if send.saved().is_empty() {
+                recv.read_u8().await?;
+            }
+            for number in send.saved().try_get_u32().unwrap_or(0).. {
+                (send, recv) = (send, recv).park(number.to_be_bytes()).resume().await?;
+                sleep(Duration::from_millis(5)).await;
+                send.write_u32(number).await?;
+            }
+            anyhow::Ok(())
+        });
+    }
+}
+
+#[tokio::test]
+async fn tasks_that_always_overlap_survive_an_evacuation() {
+    let (scene, connection) = Scene::new(carrying).await;
+    tokio::spawn(count(connection));
+    for listener in scene.listeners.clone() {
+        tokio::spawn(async move {
+            while let Ok(connection) = listener.accept().await {
+                tokio::spawn(count(connection));
+            }
+        });
+    }
+    let mut streams = [(); 3].map(|()| scene.phone.try_open_bi().unwrap().unwrap());
+    streams.iter_mut().for_each(|(send, _)| send.post("x".into()).unwrap());
+    let mut numbers = 0..;
+    let mut read = async |count| {
+        for number in numbers.by_ref().take(count) {
+            for (_, recv) in &mut streams {
+                assert_eq!(patiently(recv.read_u32()).await.unwrap(), number);
+            }
+        }
+    };
+    read(10).await;
+    let first = scene.listeners[0].clone();
+    let evacuation = tokio::spawn(async move { first.evacuate(100, Duration::from_secs(20)).await });
+    while scene.listeners[0].endpoint().connections() > 0 {
+        read(1).await;
+    }
+    read(10).await;
+    scene.port.store(scene.listeners[1].local_addr().port(), Relaxed);
+    patiently(evacuation).await.unwrap();
+    scene.listeners[0].endpoint().shut_down();
+    read(500).await;
+}
