@@ -1,6 +1,6 @@
 """Runs gateways behind a real address-hashing balancer, does things to them, and checks the outcome.
 
-It needs Linux, root, iproute2, faketime and a C compiler, and touches no network but the namespaces that it makes.
+It needs Linux, root, iproute2, nftables, PyYAML, faketime and a C compiler, and touches no network but its own namespaces.
 """
 
 import argparse

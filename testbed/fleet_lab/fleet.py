@@ -174,7 +174,11 @@ class Fleet(contextlib.ExitStack):
     def spawn(
         self, namespace: str, words: str, log: Path, wrapper: Iterable[str] = (), stdin: int = subprocess.DEVNULL
     ) -> subprocess.Popen[bytes]:
-        command = [*network.inside(namespace), *wrapper, self.moorline, *words.split()]
+        return self.spawn_command(
+            [*network.inside(namespace), *wrapper, str(self.moorline), *words.split()], log, stdin
+        )
+
+    def spawn_command(self, command: list[str], log: Path, stdin: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
         with log.open("ab") as output:
             process = subprocess.Popen(command, cwd=self.directory, stdin=stdin, stdout=output, stderr=output)
         self.callback(process.wait)
@@ -213,14 +217,21 @@ class Fleet(contextlib.ExitStack):
 class Phones:
     """`moorline phones` at the fleet's address. No phone leaves, so every lost connection is accounted for.
 
-    There are no rooms, since a room is on one gateway and the balancer would split its members.
+    Only a cluster gets rooms, since the balancer splits their members.
     """
 
     def __init__(
-        self, fleet: Fleet, duration_s: int, rebind_every_s: float = 10, ticks: bool = True, outages: bool = False
+        self,
+        fleet: Fleet,
+        duration_s: int,
+        rebind_every_s: float = 10,
+        ticks: bool = True,
+        outages: bool = False,
+        cluster: bool = False,
     ) -> None:
         count = fleet.options.phones
         tick = '{ kind = "tick", period_ms = 1000, bytes = [32, 96] },' if ticks else ""
+        room = '{ kind = "room", hz = 1, bytes = [32, 200], room_size = [2, 6] },' if cluster else ""
         (fleet.directory / "workload.toml").write_text(f"""
             phones = {count}
             duration_s = {duration_s}
@@ -232,6 +243,7 @@ class Phones:
               {{ kind = "echo", hz = 0.1, bytes = [64, 4096], fresh = true }},
               {{ kind = "download", bytes = [20000, 200000], every_s = 300 }},
               {tick}
+              {room}
             ]
             [churn]
             rebinds_per_s = {count / rebind_every_s}
@@ -242,7 +254,7 @@ class Phones:
             f"phones workload.toml --connect {FLEET_IP}:{PORT} --ca cert.pem --source-range {network.PHONE_RANGE} "
             f"--threads {max(2, len(os.sched_getaffinity(0)) // 2)} --json {self.json.name} {'--expect-outages' if outages else ''}"
         )
-        self.process = fleet.spawn(network.PHONES, words, self.log)
+        self.process = fleet.spawn(network.PHONES, words + " --cluster" * cluster, self.log)
         fleet.wait_for_phones()
         # Before its phones dial, the program makes and closes connections to see that the fleet is up.
         for gateway in fleet.gateways:

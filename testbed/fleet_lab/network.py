@@ -69,3 +69,11 @@ def balance_over(numbers: list[int]) -> None:
     """Plain ECMP: any change of members also rehashes many phones of the gateways that stay."""
     hops = " ".join(f"nexthop via {own_ip(number)}" for number in numbers)
     shell(f"ip route replace {FLEET_IP}/32 {hops}")
+
+
+def rewrite_to(numbers: list[int]) -> None:
+    """A NAT in place of ECMP, as a Kubernetes Service is. Flows keep their gateways. With no numbers, it ends."""
+    targets = ", ".join(f"{index} : {own_ip(number)}" for index, number in enumerate(numbers))
+    rule = f"ip daddr {FLEET_IP} dnat to numgen random mod {len(numbers)} map {{ {targets} }};" if numbers else ""
+    table = f"table ip service {{ chain balance {{ type nat hook prerouting priority dstnat; {rule} }}; }}"
+    subprocess.run(["nft", f"add table ip service; flush table ip service; {table}"], check=True)

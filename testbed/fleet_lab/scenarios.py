@@ -4,12 +4,14 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
 import network
+import pods
 from fleet import Fleet, Gateway, Phones, wait_until
 
 HOUR_APART_S = (0, 3600, 0, 3600)
@@ -335,6 +337,42 @@ def frozen_disk(fleet: Fleet, verdict: Verdict) -> None:
         network.shell(f"fsfreeze --unfreeze {state}")
 
 
+def roll_out(fleet: Fleet, verdict: Verdict) -> None:
+    """Each pod of the Kubernetes manifest is replaced, behind a balancer that takes 2 s to drop it. Nothing ends."""
+    all_pods, rest_s = pods.apply(fleet), pods.DAEMON_SET["minReadySeconds"]
+    phones = Phones(fleet, duration_s=(rest_s + 6) * len(all_pods), cluster=True)
+    for pod in all_pods:
+        health_check = threading.Timer(2, fleet.balance_without, [pod])
+        health_check.start()
+        status, took_s = pod.delete()
+        health_check.join()
+        verdict.equal(f"gateway {pod.number}'s exit status, after {took_s:.1f} s", status, 0)
+        pod.start()
+        time.sleep(2)
+        fleet.balance_without(None)
+        time.sleep(rest_s - 2)
+        adopted = pod.count("cluster_moves_adopted_total")
+        verdict.check(adopted > 0, f"its replacement has taken {adopted} phones")
+    verdict.finish(fleet, phones, {})
+
+
+def rewriting(fleet: Fleet, verdict: Verdict) -> None:
+    """A pod leaves from behind a NAT. Each of its phones is told before its close, and dials another."""
+    leaving = pods.apply(fleet)[0]
+    network.rewrite_to(fleet.numbers)
+    fleet.callback(network.rewrite_to, [])
+    phones = Phones(fleet, duration_s=12, rebind_every_s=float("inf"), outages=True, cluster=True)
+    time.sleep(2)
+    held = leaving.phones()
+    network.rewrite_to(fleet.numbers[1:])
+    status, took_s = leaving.delete()
+    verdict.equal(f"its exit status, after {took_s:.1f} s", status, 0)
+    fleet.gateways.remove(leaving)
+    fleet.wait_for_phones()
+    verdict.finish(fleet, phones, {"gateway_application_close_0": held})
+    verdict.equal("phones that were told first", phones.finish()["activity"]["drain_notices"], held)
+
+
 ALL: list[Callable[[Fleet, Verdict], None]] = [
     still,
     forwarding,
@@ -350,4 +388,6 @@ ALL: list[Callable[[Fleet, Verdict], None]] = [
     roll_and_kill,
     deploy,
     take_over,
+    roll_out,
+    rewriting,
 ]

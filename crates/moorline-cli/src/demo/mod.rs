@@ -24,9 +24,9 @@ pub fn run() -> Result<ExitCode> {
     let workload = Workload::parse(include_str!("workload.toml"))?;
     let network = &workload.network;
     println!(
-        "Starting {GATEWAYS} gateways as separate processes, and {} phones for each, over real UDP on loopback.\n\
+        "Starting a cluster of {GATEWAYS} gateways as separate processes, and {} phones for each, over real UDP on loopback.\n\
          The phones' network loses {}% of packets, reorders and duplicates some, and has a {} ms round trip.\n\
-         One gateway will be killed, and all will be flooded with handshakes. Every byte is checked.\n",
+         One gateway will be killed, another will leave, and all will be flooded with handshakes. Every byte is checked.\n",
         workload.phones,
         network.loss * 100.0,
         network.delay_ms * 2.0,
@@ -36,10 +36,11 @@ pub fn run() -> Result<ExitCode> {
         workers: 2,
         flags: GATEWAY_FLAGS.map(Into::into).into(),
         placement: Placement::default(),
-        tuning: Tuning { threads: NonZeroUsize::new(1), ..Tuning::default() },
+        tuning: Tuning { threads: NonZeroUsize::new(1), cluster: true, ..Tuning::default() },
     };
-    let kill = Outage { gateway: 1, event: Event::outage(Action::Kill, 4.2, 1.0) };
-    let (results, counters) = fleet.play(workload, vec![kill], show_progress)?;
+    let kill = Outage { gateway: 1, event: Event::outage(Action::Kill, 1.2, 1.0) };
+    let leave = Outage { gateway: 2, event: Event::outage(Action::Leave, 8.2, 9.8) };
+    let (results, counters) = fleet.play(workload, vec![kill, leave], show_progress)?;
     println!();
     Ok(promises::print(&results, &counters))
 }

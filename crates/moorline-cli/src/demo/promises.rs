@@ -1,6 +1,7 @@
 //! The demo's last lines: one for each promise, with the evidence.
 
 use crate::fleet::counters::Counters;
+use crate::phones::clock::{NEVER, to_secs};
 use crate::phones::results::Results;
 use crate::phones::results::stats::{FAULTS, Group};
 use crate::phones::workload::Action;
@@ -15,7 +16,7 @@ struct Line {
     evidence: String,
 }
 
-fn lines(results: &Results, counters: &Counters) -> [Line; 5] {
+fn lines(results: &Results, counters: &Counters) -> [Line; 6] {
     let Results { world, stats, verdict, .. } = results;
     let [wrong, stalled, hung, closes, stream_resets, failed] = FAULTS.map(|(group, _)| stats.total(group));
     let [rotations, updates, moves, rebinds, repairs] = [
@@ -33,6 +34,9 @@ fn lines(results: &Results, counters: &Counters) -> [Line; 5] {
     let floods = world.workload.events.iter().filter(|event| event.action == Action::Flood);
     let flooded = floods.flat_map(|flood| stats.seconds().iter().skip(flood.at_s as usize).take(flood.for_s as usize));
     let during_flood: u64 = flooded.map(|second| second.delay.count()).sum();
+    let (moved, left) =
+        (counters.total(Metric::ClusterMovesAdopted), results.record.leaves.iter().find(|it| it.end != NEVER));
+    let left_s = left.map_or(f64::INFINITY, |span| to_secs(span.end - span.start));
     [
         Line {
             promise: "P1 bytes arrive in order, exactly once",
@@ -63,6 +67,12 @@ fn lines(results: &Results, counters: &Counters) -> [Line; 5] {
             was_tested: during_flood > 0,
             faults: stalled,
             evidence: format!("{during_flood} messages delivered during it, {refused} incoming connections refused"),
+        },
+        Line {
+            promise: "A gateway leaves, nobody is cut off",
+            was_tested: left.is_some() && moved > 0,
+            faults: closes + stream_resets,
+            evidence: format!("gone in {left_s:.1} s, {closes} disconnected; {moved} moves between gateways in all"),
         },
     ]
 }

@@ -3,6 +3,7 @@
 pub mod counters;
 
 use crate::phones::conductor::{News, Outage, catch_interrupts};
+use crate::phones::results::stats::Group;
 use crate::phones::results::{Record, Results};
 use crate::phones::rng::Rng;
 use crate::phones::session::{Opponents, Script, Tuning, log_progress};
@@ -19,6 +20,10 @@ use std::process::ExitCode;
 /// How long a killed gateway stays down, and a paused one stands still.
 const KILL_S: f64 = 1.0;
 const PAUSE_S: f64 = 2.0;
+/// A gateway that leaves waits for the timeouts of abandoned handshakes.
+const LEAVE_S: f64 = 11.0;
+/// How long a replacement has to itself before the next gateway leaves.
+const REJOIN_S: f64 = 3.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,6 +41,9 @@ pub struct Arguments {
     /// Gateways to pause for two seconds, besides the workload's pauses [default: 1 in 20]
     #[arg(long, value_name = "N")]
     pauses: Option<usize>,
+    /// Gateways of the cluster to replace in turn, by SIGTERM, at even steps through the run. There are then no kills or pauses
+    #[arg(long, value_name = "N", requires = "cluster", conflicts_with_all = ["failover", "kills", "pauses"])]
+    leaves: Option<NonZeroUsize>,
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
@@ -46,9 +54,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { script, gateways, workers, kills, pauses, tuning, placement, flags } = arguments;
+    let Arguments { script, gateways, workers, kills, pauses, leaves, tuning, placement, flags } = arguments;
     let (workload, gateways) = (script.load()?, usize::from(gateways.get()));
-    let mut outages = plan_outages(&workload, gateways, kills, pauses)?;
+    let mut outages = match leaves {
+        Some(leaves) => plan_leaves(&workload, gateways, leaves.get())?,
+        None => plan_outages(&workload, gateways, kills, pauses)?,
+    };
     if tuning.failover {
         // The workload's own kills and pauses come first, and last as long as it says.
         let added = outages.iter_mut().skip(workload.events.iter().filter(|event| event.is_outage()).count());
@@ -60,6 +71,18 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         fleet.play(workload, outages, |news, world, record, _| log_progress(news, world, record))?;
     script.publish(&results, counters.to_json())?;
     Ok(results.exit_code())
+}
+
+fn plan_leaves(workload: &Workload, gateways: usize, leaves: usize) -> Result<Vec<Outage>> {
+    let step_s = workload.duration_s / leaves as f64;
+    ensure!(gateways >= 3, "--leaves needs 3 gateways or more");
+    ensure!(step_s >= LEAVE_S + REJOIN_S, "--leaves needs a --duration of at least {} s for each", LEAVE_S + REJOIN_S);
+    ensure!(
+        !workload.events.iter().any(Event::is_outage),
+        "--leaves needs a workload with no kill, pause or take-over"
+    );
+    let event = |step| Event::outage(Action::Leave, step as f64 * step_s, step_s - REJOIN_S);
+    Ok((0..leaves).map(|step| Outage { gateway: step % gateways, event: event(step) }).collect())
 }
 
 /// The workload's own kills, pauses and take-overs all strike one gateway. The others each strike one more, at
@@ -120,6 +143,15 @@ impl Fleet {
                 unread.extend(counters.refresh(gateway).err());
                 counters.retire(gateway);
             }
+            match news {
+                News::Began(&Outage { gateway, event: Event { action: Action::Leave, .. } }) => {
+                    unread.extend(counters.refresh(gateway).err())
+                }
+                News::Ended(&Outage { gateway, event: Event { action: Action::Leave, .. } }) => {
+                    counters.retire(gateway)
+                }
+                _ => {}
+            }
             onlooker(news, world, record, &mut counters);
         })?;
         if results.record.crash.is_none() {
@@ -129,6 +161,12 @@ impl Fleet {
         broken.extend(
             unread.first().map(|error| format!("{} gateways' metrics were unreadable: {error:#}", unread.len())),
         );
+        let timed_out = results.stats.of(Group::ExpectedEnd, "idle_timeout_after_lost_move");
+        if timed_out > counters.total(Metric::ClusterMovesLost) {
+            broken.push(format!(
+                "{timed_out} phones of living gateways timed out, which is more than the moves that were lost"
+            ));
+        }
         for (metric, name) in [(Metric::AuditRepairs, "audit repairs"), (Metric::Panics, "panics")] {
             broken.extend(
                 Some(counters.total(metric)).filter(|&count| count > 0).map(|count| format!("{name}: {count}")),
@@ -150,10 +188,16 @@ impl Fleet {
             words.extend(["gateway", "--log", "warn", "--no-pin", "--id", &id.to_string()].map(Into::into));
             words.extend(["--metrics".into(), metrics.to_string().into(), "--gateways".into(), list.clone().into()]);
             words.extend(["--state-dir".into(), supervisor.path("state").into()]);
+            words.extend(self.tuning.cluster.then(|| "--cluster".into()));
+            words.extend(self.tuning.balances().then(|| format!("--shared-address={}", metrics.ip()).into()));
             words.extend(self.flags.iter().cloned());
             supervisor.launch(id, &words, self.workers)?;
         }
-        Ok(Counters::new(addresses))
+        let counters = Counters::new(addresses);
+        if self.tuning.cluster {
+            counters.await_cluster()?;
+        }
+        Ok(counters)
     }
 }
 

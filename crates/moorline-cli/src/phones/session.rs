@@ -94,6 +94,9 @@ pub struct Tuning {
     /// Have phones go on to another gateway when theirs falls silent, and report how long matches were apart
     #[arg(long)]
     pub failover: bool,
+    /// Play a cluster: a room's members dial any gateway. Without --failover, `fleet` also puts its gateways behind one address
+    #[arg(long)]
+    pub cluster: bool,
     /// The share of phones that come by WebTransport, as browsers do. The gateway needs --webtransport
     #[arg(long, value_name = "SHARE", value_parser = parse_share, conflicts_with = "failover")]
     pub webtransport_share: Option<f64>,
@@ -113,16 +116,21 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 }
 
 impl Tuning {
+    /// Whether gateways that are started here go behind one address. A failover needs a list of them.
+    pub fn balances(&self) -> bool {
+        self.cluster && !self.failover
+    }
+
     pub fn play(
         &self,
-        workload: Workload,
+        mut workload: Workload,
         opponents: Opponents<'_>,
         interrupted: &AtomicBool,
         onlooker: Onlooker<'_>,
     ) -> Result<Results> {
         // Only someone who has set CPUs aside for the gateways has said that the others are ours.
         let pin = matches!(opponents, Opponents::Supervised { cpus: Some(_), .. });
-        let (gateways, greetings, supervisor, outages, expect_outages) = match opponents {
+        let (mut gateways, greetings, supervisor, outages, expect_outages) = match opponents {
             Opponents::Supervised { supervisor, outages, cpus } => {
                 cpus.as_ref().map(Cpus::leave).transpose()?;
                 let greetings = Greetings::new(&std::fs::read(supervisor.path("cert.pem"))?, SERVER_NAME)?;
@@ -135,6 +143,15 @@ impl Tuning {
         };
         let phones = workload.phones * gateways.len();
         ensure!(phones <= 8_000_000, "{phones} phones are too many for one process, which takes 8 million");
+        let balanced = (self.balances() && supervisor.is_some() && gateways.len() > 1).then(|| gateways.clone());
+        if balanced.is_some() {
+            ensure!(
+                !self.share_ports,
+                "a cluster behind one address needs an address for each phone, and so no --share-ports"
+            );
+            workload.scale_to(phones);
+            gateways.truncate(1);
+        }
         let are_ipv4 = gateways.iter().all(SocketAddr::is_ipv4);
         ensure!(are_ipv4 || self.source_range.is_none(), "--source-range needs gateways with IPv4 addresses");
         let on_loopback = are_ipv4 && !self.share_ports && gateways.iter().all(|gateway| gateway.ip().is_loopback());
@@ -151,6 +168,8 @@ impl Tuning {
             workload,
             Setting {
                 gateways,
+                is_cluster: self.cluster,
+                balanced,
                 threads,
                 pin,
                 source_range,
@@ -177,8 +196,9 @@ pub fn describe(news: News<'_>, world: &World, record: &Record) -> Option<String
         }
         News::Began(outage) if outage.event.action == Action::TakeOver => (outage, "started a successor to"),
         News::Ended(outage) if outage.event.action == Action::TakeOver => return None,
-        News::Began(outage) => (outage, if outage.event.action == Action::Kill { "killed" } else { "paused" }),
-        News::Ended(outage) => (outage, if outage.event.action == Action::Kill { "restarted" } else { "resumed" }),
+        News::Began(outage) if outage.event.action == Action::Leave => (outage, "sent SIGTERM to"),
+        News::Began(outage) => (outage, if outage.event.action == Action::Pause { "paused" } else { "killed" }),
+        News::Ended(outage) => (outage, if outage.event.action == Action::Pause { "resumed" } else { "restarted" }),
     };
     Some(format!("{verb} gateway {}", outage.gateway))
 }

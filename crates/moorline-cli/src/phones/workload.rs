@@ -251,6 +251,9 @@ pub enum Action {
     Kill,
     Pause,
     TakeOver,
+    /// A gateway of a cluster gets SIGTERM, and must have exited by the end, when another starts.
+    #[serde(skip)]
+    Leave,
     Blackout,
     MassRebind,
     Flood,
@@ -291,7 +294,7 @@ impl Event {
 
     /// Whether the event acts on the gateway's process rather than on phones.
     pub fn is_outage(&self) -> bool {
-        matches!(self.action, Action::Kill | Action::Pause | Action::TakeOver)
+        matches!(self.action, Action::Kill | Action::Pause | Action::TakeOver | Action::Leave)
     }
 }
 

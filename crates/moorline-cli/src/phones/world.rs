@@ -6,6 +6,7 @@ use super::dial::Dialer;
 use super::director::Agenda;
 use super::failover::{Matches, Roaming};
 use super::network::addresses::{Addresses, Lease};
+use super::network::balancer::Balancer;
 use super::results::stats::Stats;
 use super::target::Target;
 use super::workload::{Action, Workload};
@@ -22,7 +23,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// The choices of a run that are not in its workload.
 pub struct Setting {
+    /// The addresses that phones dial.
     pub gateways: Vec<SocketAddr>,
+    /// Rooms span the gateways.
+    pub is_cluster: bool,
+    /// The gateways that the phones' network puts behind that one address, if it does.
+    pub balanced: Option<Vec<SocketAddr>>,
     pub threads: usize,
     /// Whether each thread keeps to a CPU of its own.
     pub pin: bool,
@@ -47,6 +53,7 @@ pub struct World {
     pub roles: Vec<Role>,
     pub shards: Vec<Shard>,
     pub addresses: Option<Addresses>,
+    pub balancer: Option<Balancer>,
     /// Kept only with failover.
     pub matches: Option<Mutex<Matches>>,
     /// The Unix time at which our clock read zero.
@@ -104,9 +111,13 @@ impl World {
     /// The world lasts as long as the process, so that a million phones need not count references to it.
     pub fn create(workload: Workload, setting: Setting) -> Result<&'static Self> {
         let workload: &'static Workload = Box::leak(Box::new(workload));
-        let mut casts: Vec<_> = (0..setting.gateways.len()).map(|gateway| cast::draw(workload, gateway)).collect();
-        let mut roles = Vec::with_capacity(casts.len() * workload.phones);
-        for _ in 0..workload.phones {
+        let count = setting.gateways.len();
+        let mut casts = match setting.is_cluster {
+            true => vec![cast::draw(workload, 0..count)],
+            false => (0..count).map(|gateway| cast::draw(workload, gateway..gateway + 1)).collect(),
+        };
+        let mut roles = Vec::with_capacity(count * workload.phones);
+        for _ in 0..casts[0].len() {
             roles.extend(casts.iter_mut().filter_map(Vec::pop).map(|part| Role { part, state: Mutex::default() }));
         }
         let addresses =
@@ -115,6 +126,7 @@ impl World {
             workload,
             targets: setting.gateways.iter().copied().map(Target::new).collect(),
             matches: setting.failover.then(|| Mutex::new(Matches::new(roles.iter().map(|role| &role.part)))),
+            balancer: setting.balanced.as_ref().map(|gateways| Balancer::new(gateways, roles.len())),
             roles,
             shards: (0..setting.threads).map(|_| Shard::default()).collect(),
             addresses,
@@ -154,6 +166,11 @@ impl World {
         {
             addresses.note_send(local, target.restarted.load(Relaxed), now);
         }
+    }
+
+    /// Members hear each other if their gateways have the same one.
+    pub fn venue(&self, gateway: usize) -> usize {
+        if self.setting.is_cluster { 0 } else { gateway }
     }
 
     pub fn in_service(&self) -> usize {

@@ -125,8 +125,8 @@ fn gateways_in(folder: &Folder) -> usize {
 fn the_demo_keeps_all_five_promises_and_leaves_nothing_behind() {
     let folder = Folder::new("");
     let run = folder.run("demo");
-    let kept = run.text.lines().rev().take(5).filter(|line| line.starts_with('P') && line.contains(" kept "));
-    assert!(run.passed && kept.count() == 5, "{}", run.text);
+    let kept = run.text.lines().rev().take(6).filter(|line| line.contains(" kept "));
+    assert!(run.passed && kept.count() == 6, "{}", run.text);
     assert_eq!(gateways_in(&folder), 0);
     assert_eq!(std::fs::read_dir(folder.0.path()).unwrap().count(), 3, "only the test's own files are left");
 }
@@ -162,6 +162,14 @@ streams = [
 handshakes_per_s = 2
 rebinds_per_s = 5
 "#;
+
+#[test]
+fn a_gateway_leaves_a_cluster_and_no_stream_or_session_ends() {
+    let flags = "--gateways 3 --workers 2 --cluster --leaves 1 --duration 14 --webtransport-share 0.3";
+    let run = Folder::new(ROUGH).run(&format!("fleet workload.toml {flags} -- {CHANGES} --webtransport"));
+    run.assert_kept();
+    run.assert_some(&["/leaves_s/0", "/gateway_counters/cluster_moves_adopted_total", "/delay_ms/room/count"]);
+}
 
 #[test]
 fn the_matches_of_a_gateway_that_stays_dead_meet_again_on_the_others() {

@@ -148,7 +148,10 @@ impl Phone {
 
     /// When its gateway was killed.
     fn orphaned(&self) -> Option<Micros> {
-        self.target().history.lock().killed_since(self.answered)
+        match &self.world.balancer {
+            Some(balancer) => balancer.orphaned(self.role, self.answered),
+            None => self.target().history.lock().killed_since(self.answered),
+        }
     }
 
     fn find(&self, id: StreamId) -> Option<usize> {
@@ -189,7 +192,7 @@ impl Phone {
         let kills = history.kills.len();
         drop(history);
         if let Some(matches) = &self.world.matches {
-            return matches.lock().on_served(self.part, self.gateway, connection.now().0);
+            return matches.lock().on_served(self.part, self.world.venue(self.gateway), connection.now().0);
         }
         let first_send = self.note_first_send();
         let mut state = self.world.roles[self.role].state.lock();
@@ -311,6 +314,12 @@ impl Phone {
                 return self.report(connection, Group::Hung, "after_kill".into(), error);
             }
             Some(_) if silent => "after_kill",
+            // The fleet compares their number with the gateways' own count.
+            None if *error == ConnectionError::TimedOut
+                && self.world.balancer.as_ref().is_some_and(|it| it.has_killed_since(self.answered)) =>
+            {
+                "after_lost_move"
+            }
             None if (silent || was_given_up) && was_cut_long => "after_long_outage",
             _ if self.world.setting.expect_outages && could_be_an_outage(error) => "after_outside_outage",
             _ => return self.report(connection, Group::UnexpectedClose, cause(error), error),

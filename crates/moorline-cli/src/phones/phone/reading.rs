@@ -1,18 +1,21 @@
 //! Checks what arrives on a phone's streams, and records what the checkers find.
 
-use super::Phone;
-use crate::harbor::CODE_TOO_SLOW;
+use super::{Phone, Stage};
+use crate::harbor::{CODE_ROOM_LOST, CODE_TOO_SLOW};
 use crate::phones::check::{Finding, Wrong};
 use crate::phones::clock::{Micros, SECOND, to_secs};
 use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
-use crate::phones::stream::Check;
+use crate::phones::stream::{Check, Place};
 use crate::phones::workload::Kind;
 use crate::phones::workload::Network;
 use moorline::Turn;
 
 /// A tick stream on a clean path that is this much overdue went silent, even if it comes back.
 const TICK_SILENCE: Micros = 10 * SECOND;
+
+/// A cluster has all its gateways in this long after a fault has ended.
+const HEALED_WITHIN: Micros = 5 * SECOND;
 
 /// Why a stream is over.
 pub enum End {
@@ -55,6 +58,14 @@ impl Phone {
                 Finding::Tick { unix, slip } => self.ticked(connection, unix, slip, opened),
                 Finding::Joined => {
                     self.send_only_message(connection, self.places[index].source.into());
+                    if let Some(matches) = self
+                        .world
+                        .matches
+                        .as_ref()
+                        .filter(|_| self.stage == Stage::Serving && self.is_match(self.places[index]))
+                    {
+                        matches.lock().on_served(self.part, self.world.venue(self.gateway), now);
+                    }
                     self.advance(connection);
                 }
                 Finding::Wrong(wrong) => self.wrong(connection, kind, wrong),
@@ -72,6 +83,17 @@ impl Phone {
             Ok(scheduled) => self.delivered(connection, Kind::Datagram, scheduled),
             Err(wrong) => self.wrong(connection, Kind::Datagram, wrong),
         }
+    }
+
+    fn is_match(&self, place: Place) -> bool {
+        self.part.first_slot().is_some_and(|first| first.room.id == self.part.slot(place.source.into()).room.id)
+    }
+
+    /// Any gateway may have been a room's home.
+    fn may_lose_rooms(&self, now: Micros) -> bool {
+        let (setting, since) = (&self.world.setting, now.saturating_sub(HEALED_WITHIN));
+        setting.is_cluster
+            && (setting.expect_outages || self.world.targets.iter().any(|it| it.history.lock().was_out_since(since)))
     }
 
     /// Whether none of this phone's packets have been lost or held up on purpose since then.
@@ -126,12 +148,13 @@ impl Phone {
 
     pub(super) fn end_stream(&mut self, connection: &mut Turn<'_>, index: usize, end: End) {
         let (place, stream) = (self.places.remove(index), self.streams.remove(index));
-        let kind = stream.kind();
+        let (kind, now) = (stream.kind(), connection.now().0);
+        let is_room_lost = kind == Kind::Room && matches!(end, End::Reset(CODE_ROOM_LOST)) && self.may_lose_rooms(now);
         match end {
             End::Finished if kind == Kind::Download => self.delivered(connection, kind, stream.opened),
             End::Finished if stream.is_leaving() => {
                 self.count(connection, Group::Activity, "rooms_left");
-                self.restart_source(connection, place.source.into());
+                self.restart_source(connection, place.source.into(), SECOND);
             }
             End::Finished => {}
             End::Wrong(wrong) => self.wrong(connection, kind, wrong),
@@ -142,6 +165,15 @@ impl Phone {
             End::Reset(CODE_TOO_SLOW) if matches!(kind, Kind::Room | Kind::Tick) => {
                 self.count(connection, Group::ExpectedEnd, "reader_fell_behind");
             }
+            End::Reset(_) if is_room_lost => {
+                self.count(connection, Group::ExpectedEnd, "room_lost");
+                if let Some(matches) = self.world.matches.as_ref().filter(|_| self.is_match(place)) {
+                    // A quiet room was not apart before the kill.
+                    let kills = self.world.targets.iter().filter_map(|it| Some(it.history.lock().kills.last()?.start));
+                    let since = kills.fold(stream.heard, Micros::max);
+                    matches.lock().on_left(self.part, Some(since));
+                }
+            }
             End::Reset(code) => {
                 self.report(connection, Group::UnexpectedReset, format!("{}_code_{code}", kind.name()), "reset")
             }
@@ -149,7 +181,7 @@ impl Phone {
         if let (End::Reset(_) | End::Wrong(_), Some(id)) = (end, place.id) {
             connection.reset(id, 0);
             connection.stop(id, 0);
-            self.restart_source(connection, place.source.into());
+            self.restart_source(connection, place.source.into(), if is_room_lost { 0 } else { SECOND });
         }
         self.close_if_teardown_is_answered(connection);
     }

@@ -2,7 +2,7 @@
 
 use super::{EARLY, Phone};
 use crate::phones::check::datagram::DatagramCheck;
-use crate::phones::clock::{self, Micros, NEVER, SECOND, from_secs};
+use crate::phones::clock::{self, Micros, NEVER, from_secs};
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Place, Stream};
 use crate::phones::workload::{Kind, StreamSpec};
@@ -72,10 +72,10 @@ impl Phone {
         self.schedule(source, now, true);
     }
 
-    /// Has a reader open a lasting stream again, a second after it was reset or has left its room.
-    pub(super) fn restart_source(&mut self, connection: &mut Turn<'_>, source: usize) {
+    /// Has a reader open a lasting stream again, after it was reset or has left its room.
+    pub(super) fn restart_source(&mut self, connection: &mut Turn<'_>, source: usize, wait: Micros) {
         if self.reads() && self.spec(source).lasting() {
-            self.due[source] = connection.now().0 + SECOND;
+            self.due[source] = connection.now().0 + wait;
             self.arm_timer(connection);
         }
     }
@@ -161,7 +161,7 @@ impl Phone {
         self.streams.push(match spec.kind {
             Kind::Echo => Stream::echo(self.rng.bits(), at),
             // Flow control may rightly hold back the last messages of a phone that does not read.
-            Kind::Room => Stream::room(self.part.slot(source), self.gateway, self.reads(), at),
+            Kind::Room => Stream::room(self.part.slot(source), self.world.venue(self.gateway), self.reads(), at),
             Kind::Tick => Stream::tick(spec.period_ms, self.rng.log_uniform(spec.bytes) as u16, at),
             Kind::Datagram => unreachable!("datagrams have no stream"),
             Kind::Download => Stream::download(self.rng.log_uniform(spec.bytes), at),

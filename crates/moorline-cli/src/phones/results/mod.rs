@@ -39,6 +39,8 @@ pub struct Record {
     pub samples: Vec<Sample>,
     /// For each, its gateway, and the time from the new process's start to the old one's end.
     pub take_overs: Vec<(usize, Range<Micros>)>,
+    /// From each SIGTERM to its exit.
+    pub leaves: Vec<Range<Micros>>,
     /// How a gateway ended, if one did so by itself.
     pub crash: Option<String>,
     /// Phones that had not finished their teardown when the run was ended.

@@ -74,7 +74,8 @@ impl Results {
         let mut summary = json!({
             "workload": name,
             "phones": world.roles.len(),
-            "gateway_count": world.targets.len(),
+            "gateway_count": world.targets.len().max(record.before.gateways.len()),
+            "leaves_s": Vec::from_iter(record.leaves.iter().map(|it| (it.end != NEVER).then(|| round(to_secs(it.end - it.start))))),
             "duration_s": workload.duration_s,
             "valid": verdict.invalid.is_empty(),
             "promises_kept": verdict.broken.is_empty(),
@@ -157,7 +158,8 @@ impl Results {
             "rss_peak": which(last).rss_peak,
         });
         if let Some(index) = gateway {
-            cost["address"] = self.world.targets[index].address.to_string().into();
+            cost["address"] =
+                self.world.setting.balanced.as_ref().unwrap_or(&self.world.setting.gateways)[index].to_string().into();
         } else {
             let used_us = (user + system) * (last.at - first.at) as f64;
             cost["us_per_delivered"] = round(used_us / self.verdict.delay.count() as f64).into();

@@ -43,6 +43,7 @@ pub fn print(result: &Value) {
     }
     let (handshakes, gateway, generator) = (&result["handshakes"], &result["gateway"], &result["generator"]);
     row("run", &fields(result, &["phones", "fewest_in_service", "duration_s", "ramp_s", "drain_s"]));
+    row("left in s", &Vec::from_iter(items(&result["leaves_s"]).map(Value::to_string)).join(", "));
     row("messages", &fields(result, &["sent_per_s", "delivered_per_s", "download_bytes_per_s"]));
     row("packets", &fields(result, &["packets_to_gateway_per_s", "packets_from_gateway_per_s"]));
     println!("{:<14}{:>11}{:>11}{:>11}{:>11}{:>11}", "ms", "count", "p50", "p99", "p99.9", "max");

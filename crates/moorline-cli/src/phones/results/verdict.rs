@@ -49,6 +49,9 @@ impl Verdict {
         if record.take_overs.iter().any(|(_, span)| span.end == NEVER) {
             broken.push("a take-over did not end".into());
         }
+        if record.leaves.iter().any(|span| span.end == NEVER) {
+            broken.push("a gateway had not left 30 s after its SIGTERM".into());
+        }
         if record.samples.iter().all(|sample| sample.in_service == 0) {
             broken.push("no phone was served".into());
         }

@@ -49,6 +49,8 @@ pub struct Gateway {
     pub address: SocketAddr,
     /// From each successor's start until an older process ended, which is `NEVER` until it happens.
     pub take_overs: Vec<Range<Micros>>,
+    /// The same from each SIGTERM until an exit with 0.
+    pub leaves: Vec<Range<Micros>>,
     port: Port,
     launch: Option<Launch>,
     /// Oldest first, each with its usage when it was last seen beside another.
@@ -61,8 +63,8 @@ pub struct Gateway {
 
 impl Gateway {
     pub(super) fn new(address: SocketAddr, port: Port, wire_cpus: Option<Cpus>) -> Self {
-        let (take_overs, processes, earlier) = Default::default();
-        Self { address, take_overs, port, launch: None, processes, earlier, wire_cpus }
+        let (take_overs, leaves, processes, earlier) = Default::default();
+        Self { address, take_overs, leaves, port, launch: None, processes, earlier, wire_cpus }
     }
 
     pub(super) fn launch(&mut self, launch: Launch) -> Result<()> {
@@ -91,7 +93,8 @@ impl Gateway {
 
     pub(super) fn find_crash(&mut self) -> Option<String> {
         let is_replaced = self.processes.len() > 1;
-        for (child, usage) in self.processes.iter_mut().filter(|_| is_replaced) {
+        let is_leaving = self.leaves.last().is_some_and(|leave| leave.end == NEVER);
+        for (child, usage) in self.processes.iter_mut().filter(|_| is_replaced || is_leaving) {
             *usage = Some(Usage::of(child.id())).filter(|now| now.rss > 0).unwrap_or(*usage);
         }
         let mut processes = self.processes.iter_mut().enumerate();
@@ -99,6 +102,10 @@ impl Gateway {
         self.earlier = self.earlier.followed_by(Usage { rss: 0, ..self.processes.remove(index).1 });
         if is_replaced && status.success() {
             self.end_take_overs(1);
+            return None;
+        }
+        if let Some(leave) = self.leaves.last_mut().filter(|leave| leave.end == NEVER && status.success()) {
+            leave.end = clock::now();
             return None;
         }
         Some(format!("the gateway at {} ended by itself ({status})", self.address))
@@ -118,6 +125,11 @@ impl Gateway {
         self.signal(Signal::KILL)?;
         self.end_take_overs(usize::MAX);
         Ok(self.processes.drain(..).try_for_each(|(mut child, _)| child.wait().map(drop))?)
+    }
+
+    pub fn terminate(&mut self) -> Result<()> {
+        self.leaves.push(clock::now()..NEVER);
+        self.signal(Signal::TERM)
     }
 
     pub fn set_paused(&self, paused: bool) -> Result<()> {

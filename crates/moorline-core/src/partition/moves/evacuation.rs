@@ -57,7 +57,8 @@ impl Partition {
     }
 
     fn may_be_wished_away(&self, moves: &Moves, key: Key) -> bool {
-        let connection = self.connections.get(key.slot).filter(|it| it.key == key && !it.has_ended());
+        let connection =
+            self.connections.get(key.slot).filter(|it| it.key == key && !it.has_ended() && !it.is_being_accepted());
         connection.is_some_and(|it| moves.shares(it.local_address()))
             && !self.moving.wishes.contains_key(&self.name_of(key))
     }
