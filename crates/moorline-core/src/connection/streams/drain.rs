@@ -27,7 +27,9 @@ impl Streams {
     /// Whether this end has ever had a sending half but those of `others`.
     pub fn could_send_beside(&self, others: &[StreamId]) -> bool {
         let has_half = |id: &&StreamId| id.direction() == Bidirectional || id.initiator() == self.side;
-        let halves = self.ours[0].opened + self.ours[1].opened + self.theirs[Bidirectional as usize].opened;
+        let halves = self.counts.ours()[0].opened
+            + self.counts.ours()[1].opened
+            + self.counts.theirs()[Bidirectional as usize].opened;
         halves > others.iter().filter(has_half).count() as u64
     }
 

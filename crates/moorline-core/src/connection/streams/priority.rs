@@ -222,8 +222,15 @@ impl Priorities {
         self.lessen_contention(|contention| contention.sharing = None);
     }
 
-    #[inline]
+    #[inline(always)]
     fn lessen_contention(&mut self, change: impl FnOnce(&mut Contention)) {
+        if self.is_contended() {
+            self.change_contention(change);
+        }
+    }
+
+    #[inline(never)]
+    fn change_contention(&mut self, change: impl FnOnce(&mut Contention)) {
         self.contention.take_if(|contention| {
             change(contention);
             let Contention { claim, sharing, turns, late, roll_call_ms, stuck } = &**contention;
@@ -260,8 +267,8 @@ impl Priorities {
             Some(Claim { stream, priority, len, waived, renewed_ms: now_ms, lifetime_ms });
     }
 
-    #[inline]
-    pub fn on_accepted(&mut self, stream: StreamId, priority: i32, len: u64, now_ms: u32) {
+    #[inline(always)]
+    pub fn on_accepted(&mut self, stream: StreamId, send: &SendHalf, len: u64, now_ms: u32) {
         let Some(claim) = self.contention.as_mut().and_then(|contention| contention.claim.as_mut()) else { return };
         let len = len.try_into().unwrap_or(u32::MAX);
         // The claim shrinks below, and grows back when it is renewed. What was waived must not shrink with it.
@@ -269,7 +276,7 @@ impl Priorities {
         if stream == claim.stream {
             (claim.len, claim.renewed_ms) = (claim.len - claim.len.saturating_sub(len) / 8, now_ms);
         }
-        claim.waived = match priority < claim.priority {
+        claim.waived = match send.priority() < claim.priority {
             true => claim.waived.saturating_sub(len),
             false => waived_max.min(claim.waived.saturating_add(len.div_ceil((FAIR_SHARE - 1).into()))),
         };

@@ -41,7 +41,17 @@ impl SendQueue {
         self.runs.iter().map(|run| run.value() as u64).sum()
     }
 
-    pub fn push(&mut self, stream: StreamId, mut len: usize, may_pass: bool, behind_repairs: bool) {
+    #[inline(always)]
+    pub fn push(&mut self, stream: StreamId, len: usize, may_pass: bool, behind_repairs: bool) {
+        if self.runs.is_empty() && !behind_repairs && len <= Tagged::VALUE_MAX {
+            self.runs.push(Tagged::new(stream, len));
+        } else {
+            self.push_among_others(stream, len, may_pass, behind_repairs);
+        }
+    }
+
+    #[inline(never)]
+    fn push_among_others(&mut self, stream: StreamId, mut len: usize, may_pass: bool, behind_repairs: bool) {
         let behind_bulk = || self.runs.iter().any(|run| run.value() as u64 > super::SMALL_WRITE_MAX);
         if may_pass && len <= self.passing_left.into() && (behind_repairs || behind_bulk()) {
             len += if behind_repairs { self.take_waiting(stream, len) } else { 0 };
@@ -142,7 +152,8 @@ impl SendQueue {
 
     /// Nothing waits, not even a retransmission.
     pub fn on_drained(&mut self) {
-        *self = Self::default();
+        debug_assert!(self.runs.is_empty() && self.passers == 0);
+        self.passing_left = PASSING_MAX;
     }
 
     /// `len` bytes of the front run have left.
@@ -157,6 +168,10 @@ impl SendQueue {
         }
         _ = if self.runs.len() == 1 { self.runs.pop() } else { Some(self.runs.remove(0)) };
         self.passers = self.passers.saturating_sub(1);
+    }
+
+    pub fn shrink(&mut self) {
+        self.runs.shrink_to_fit();
     }
 
     pub fn withdraw(&mut self, stream: StreamId) {
