@@ -9,7 +9,7 @@ use std::cell::RefCell;
 /// Most of a quiet connection's messages fit this.
 const CAPACITY_MIN: usize = 256;
 pub(super) const CAPACITY_MAX: usize = 16 << 10;
-/// Capacities are the powers of two between those.
+/// The stock has the powers of two between those.
 const SIZES: usize = (CAPACITY_MAX / CAPACITY_MIN).ilog2() as usize + 1;
 /// Of each size, a thread keeps this many bytes.
 const STOCK_MAX: usize = 128 << 10;
@@ -29,6 +29,9 @@ fn take(capacity: usize) -> Box<[u8]> {
 }
 
 fn keep(buffer: Box<[u8]>) {
+    if buffer.len() < CAPACITY_MIN || !buffer.len().is_power_of_two() {
+        return;
+    }
     _ = STOCK.try_with(|stock| {
         let spares = &mut stock.borrow_mut()[size_index(buffer.len())];
         if spares.len() * buffer.len() < STOCK_MAX {
@@ -41,7 +44,7 @@ fn keep(buffer: Box<[u8]>) {
 #[derive(Debug, Default)]
 pub(super) struct Ring {
     buffer: Box<[u8]>,
-    /// Where the oldest byte is. It wraps.
+    /// Where the oldest byte is.
     head: u16,
     len: u16,
     /// What it held after its last write, and so will probably hold again.
@@ -61,7 +64,8 @@ impl Ring {
 
     #[inline(always)]
     fn index(&self, skipped: usize) -> usize {
-        (usize::from(self.head) + skipped) & self.buffer.len().wrapping_sub(1)
+        let at = usize::from(self.head) + skipped;
+        at.checked_sub(self.capacity()).unwrap_or(at)
     }
 
     /// The place of the next message.
@@ -96,12 +100,24 @@ impl Ring {
 
     #[inline(never)]
     fn refit(&mut self, room: usize) {
-        let mut buffer = take(room.max(CAPACITY_MIN).next_power_of_two());
+        keep(self.move_into(take(room.max(CAPACITY_MIN).next_power_of_two())));
+    }
+
+    /// Makes room for `more` bytes that may stay for long, and so have no use for the stock.
+    pub fn reserve_for_long(&mut self, more: usize) {
+        if self.len() + more > self.capacity() {
+            self.move_into(vec![0; (self.len() + more).max(2 * self.capacity())].into());
+        }
+    }
+
+    /// Returns the old buffer.
+    #[inline(always)]
+    fn move_into(&mut self, mut buffer: Box<[u8]>) -> Box<[u8]> {
         if self.len > 0 {
             self.copy(0, &mut buffer[..self.len()]);
-            keep(std::mem::take(&mut self.buffer));
         }
-        (self.buffer, self.head) = (buffer, 0);
+        self.head = 0;
+        std::mem::replace(&mut self.buffer, buffer)
     }
 
     /// A stream that is never quite acknowledged would otherwise keep the room of its largest burst.
@@ -144,7 +160,7 @@ impl Ring {
         if len >= self.len.into() {
             return;
         }
-        (self.head, self.len) = (self.head.wrapping_add(self.len - len as u16), len as u16);
+        (self.head, self.len) = (self.index(self.len() - len as usize) as u16, len as u16);
         if len == 0 {
             self.head = 0;
             keep(std::mem::take(&mut self.buffer));
