@@ -142,6 +142,20 @@ impl Idle {
         context.config.keep_alive.map_or(Micros::MAX, micros).min(self.timeout(context) / 3)
     }
 
+    /// A server has no idle timeout or keep-alive before this, whatever the round trip. A client's timers can be sooner.
+    #[inline(always)]
+    pub fn calm_until(&self, config: &TransportConfig, side: Side) -> Instant {
+        let interval =
+            config.keep_alive.map_or(Micros::MAX, micros).min(Micros::from(self.timeout_ms) * (MILLISECOND / 3));
+        if side == Side::Server { self.last_received + interval * 3 / 2 } else { Instant::default() }
+    }
+
+    /// False if [`Self::deadline`] is surely still to come.
+    #[inline(always)]
+    pub fn may_have_expired(&self, now: Instant) -> bool {
+        now - self.last_received >= Micros::from(self.timeout_ms) * MILLISECOND
+    }
+
     /// The first send after a receipt restarts the idle timer, which could double the wait for a lost peer. So it
     /// counts only as far as a client's keep-alive would. That is at least a PTO, within which the peer's last packet
     /// had its answer.
