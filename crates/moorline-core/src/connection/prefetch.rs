@@ -29,6 +29,7 @@ impl Connection {
     #[inline(always)]
     pub fn prefetch_parts(&self, next_use: Use, reach: Reach) {
         self.space.sent.prefetch(next_use, reach);
+        self.recovery.prefetch(reach);
         if let Reach::Whole = reach {
             self.space.received.prefetch();
         }

@@ -1,6 +1,6 @@
 //! Loss recovery in the record.
 
-use super::{Congestion, Pacer, Recovery, Space};
+use super::{Congestion, Recovery, Space};
 use crate::snapshot::{Loading, Saved, Saving, saved, schema};
 
 impl Saved<'_, schema::Recovery> for Recovery {
@@ -9,7 +9,6 @@ impl Saved<'_, schema::Recovery> for Recovery {
             rtt,
             in_flight,
             congestion,
-            pacer: _,
             mtu,
             ack_frequency,
             ecn,
@@ -39,7 +38,6 @@ impl Saved<'_, schema::Recovery> for Recovery {
             rtt,
             in_flight: form.bytes_in_flight,
             congestion: Congestion::load(form.congestion, cx, &rtt),
-            pacer: Pacer::default(),
             mtu: Saved::load(form.mtu, cx)?,
             ack_frequency: Saved::load(form.ack_frequency, cx)?,
             ecn: Saved::load(form.ecn, cx)?,
