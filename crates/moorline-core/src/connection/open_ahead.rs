@@ -48,7 +48,7 @@ impl Connection {
 
     /// Opens a 1-RTT packet in place, for [`Self::receive_opened`]. Returns `None` if it is not authentic.
     pub fn open_ahead(&mut self, cx: &mut Context, datagram: &mut Incoming<'_>) -> Option<OpenedAhead> {
-        let (arrival, tail) = (Arrival::of(datagram, None), ResetToken::tail_of(datagram.bytes));
+        let (arrival, tail) = (&Arrival::of(datagram, None), ResetToken::tail_of(datagram.bytes));
         let opened = self.open(cx, Level::OneRtt, datagram.bytes, SHORT_NUMBER_OFFSET, arrival);
         let Some(Opened { number, payload, reserved_bits_set, keys_updated }) =
             opened.map_err(|error| self.fail(cx, error)).ok()?
@@ -77,7 +77,7 @@ impl Connection {
             reserved_bits_set: reserved_bits_set != 0,
             keys_updated: keys_updated != 0,
         };
-        let arrival = Arrival { size: u32::from_ne_bytes([a, b, c, d]) as usize, ..Arrival::of(kept, Some(id)) };
+        let arrival = &Arrival { size: u32::from_ne_bytes([a, b, c, d]) as usize, ..Arrival::of(kept, Some(id)) };
         self.on_arrival_of(cx, arrival);
         if let Err(error) = self.on_opened(cx, Level::OneRtt, (packet, arrival.size), opened, arrival) {
             self.fail(cx, error);

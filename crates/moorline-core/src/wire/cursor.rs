@@ -93,7 +93,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Bytes that follow their count, which is a varint.
-    #[inline]
+    #[inline(always)]
     pub fn varint_prefixed(&mut self) -> Option<&'a [u8]> {
         let count = usize::try_from(self.varint()?).ok()?;
         self.bytes(count)
