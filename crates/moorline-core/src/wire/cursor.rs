@@ -167,7 +167,8 @@ impl<'a> Writer<'a> {
     /// One byte.
     #[inline]
     pub fn u8(&mut self, value: u8) {
-        self.bytes(&[value]);
+        self.buffer[self.position] = value;
+        self.position += 1;
     }
 
     /// Two bytes.

@@ -59,12 +59,16 @@ impl RangeSet {
         (!self.0.is_empty()).then(|| self.0.remove(0))
     }
 
-    pub fn first(&self) -> Option<Range<u64>> {
-        self.0.first().cloned()
+    pub fn pop_last(&mut self) -> Option<Range<u64>> {
+        self.0.pop()
     }
 
-    pub fn last(&self) -> Option<Range<u64>> {
-        self.0.last().cloned()
+    pub fn get(&self, index: usize) -> Option<Range<u64>> {
+        self.0.get(index).cloned()
+    }
+
+    pub fn first(&self) -> Option<Range<u64>> {
+        self.0.first().cloned()
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<u64>> + DoubleEndedIterator + Clone {
@@ -82,12 +86,6 @@ impl RangeSet {
     /// The memory that it takes beyond its own size.
     pub fn footprint(&self) -> u64 {
         if self.0.spilled() { (self.0.capacity() * size_of::<Range<u64>>()) as u64 } else { 0 }
-    }
-
-    pub fn prefetch(&self) {
-        if self.0.spilled() {
-            crate::cpu::prefetch::prefetch(&self.0[self.0.len().saturating_sub(2)..]);
-        }
     }
 
     pub fn shrink(&mut self) {

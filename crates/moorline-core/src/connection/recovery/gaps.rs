@@ -4,8 +4,8 @@
 //! bulk, ACKs stop short of a gap for as long as others took to fill. That departs from the advice of RFC 9000 13.2.1
 //! to report it at once, but never passes the ACK delay.
 
+use super::numbers::Numbers;
 use super::received::MAX_ACK_DELAY;
-use crate::wire::range_set::RangeSet;
 use crate::{Instant, MILLISECOND, Micros, SECOND};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -57,12 +57,16 @@ impl Gaps {
     }
 
     /// A late packet has come, and is in `received` already.
-    pub fn on_late(&mut self, now: Instant, number: u64, received: &RangeSet) {
+    pub fn on_late(&mut self, now: Instant, number: u64, received: &Numbers) {
         let Some(at) = self.open.iter().position(|gap| gap.numbers.contains(&number)) else { return };
         let gap = &mut self.open[at];
         self.patience = self.patience.max((now - gap.opened) * 5 / 4).min(PATIENCE_MAX);
         if number == gap.numbers.start {
-            let filled_until = received.within(number..u64::MAX).next().map_or(number, |range| range.end);
+            let filled_until = received
+                .descending_from(u64::MAX)
+                .take_while(|range| range.end > number)
+                .last()
+                .map_or(number, |range| range.end);
             (gap.numbers.start, gap.edge_time) = (filled_until, now);
         }
         if gap.numbers.is_empty() {
