@@ -26,10 +26,15 @@ impl Recovery {
         }
     }
 
+    #[inline(always)]
+    pub fn has_left_behind(&self) -> bool {
+        self.congestion.bulk.as_ref().is_some_and(|bulk| !bulk.left_behind.0.is_empty())
+    }
+
     /// Appends those that `ack` covers, newest first. Those that it has passed are forgotten.
-    #[inline]
+    #[cold]
     pub fn take_left_behind(&mut self, ack: &Ack<'_>, acked: &mut Vec<SentPacket>) {
-        let Some(kept) = self.left_behind().filter(|kept| !kept.is_empty()) else { return };
+        let Some(kept) = self.left_behind() else { return };
         let later = kept.split_off(kept.partition_point(|packet| packet.number <= ack.largest));
         let mut ranges = ack.ranges().peekable();
         acked.extend(std::mem::replace(kept, later).into_iter().rev().filter(|packet| {
