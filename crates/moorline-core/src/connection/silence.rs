@@ -3,7 +3,6 @@
 use super::idle::IdleContext;
 use super::next::Plan;
 use super::{Connection, Context, Event, SilentServer};
-use crate::wire::DATAGRAM_SIZE_MIN;
 use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig};
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +65,7 @@ impl Connection {
     /// until its window is full. So now and then a probe, which is small, goes ahead of them.
     #[inline]
     pub(super) fn probe_narrowed_path(&mut self, now: Instant) {
-        if usize::from(self.recovery.mtu.size) > DATAGRAM_SIZE_MIN && self.space.sent.last_eliciting < now {
+        if self.recovery.mtu.has_grown() && self.space.sent.last_eliciting < now {
             let (since, period) =
                 (self.unacknowledged_since(), (2 * self.recovery.pto()).min(NARROWED_PROBE_PERIOD_MAX));
             let periods_until = |time: Instant| (time - since.min(time)) / period;

@@ -171,7 +171,7 @@ fn write_long_start(writer: &mut Writer, low_bits: u8, version: u32, destination
     writer.u8_prefixed(source);
 }
 
-#[inline]
+#[inline(always)]
 fn write_number(writer: &mut Writer, number: u64, number_len: usize) -> usize {
     let offset = writer.position();
     // Fixed sizes compile to single stores, where a variable one would call `memcpy`.
