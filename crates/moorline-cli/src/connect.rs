@@ -29,6 +29,12 @@ pub struct Arguments {
     /// The application protocol to ask for
     #[arg(long, value_name = "NAME", default_value = harbor::ALPN)]
     alpn: String,
+    /// If UDP gets no answer, go through the ferry on this TCP port of HOST
+    #[arg(long, value_name = "PORT")]
+    tcp_port: Option<u16>,
+    /// Use only the ferry
+    #[arg(long, requires = "tcp_port")]
+    no_udp: bool,
     /// How long to wait for the handshake
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -42,6 +48,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut config = EndpointConfig::default();
     config.transport.handshake_timeout = arguments.timeout;
     let mut builder = Client::builder(arguments.tls()?).workers(1).config(config);
+    builder = builder.tcp_port(arguments.tcp_port).udp(!arguments.no_udp);
     if let Some(directory) = &arguments.qlog_dir {
         builder = builder.qlog_dir(directory);
     }
@@ -123,6 +130,10 @@ impl Arguments {
 
     fn advice(&self, cause: &ConnectionError) -> Option<String> {
         Some(match cause {
+            ConnectionError::HandshakeTimedOut if self.no_udp => "Check that the ferry runs, and its gateway too.".into(),
+            ConnectionError::HandshakeTimedOut if self.tcp_port.is_some() => {
+                "No answer came by UDP or by TCP. --no-udp shows why the ferry fails.".into()
+            }
             ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut => {
                 "No answer came. Check that the server runs at this address and port, and that firewalls pass UDP.".into()
             }

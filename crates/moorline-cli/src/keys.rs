@@ -16,6 +16,11 @@ pub enum Arguments {
         /// Where to write it, if no file is there
         file: PathBuf,
     },
+    /// Write a new key for ferries, by which they prove players' addresses to gateways
+    Ferry {
+        /// Where to write it, if no file is there
+        file: PathBuf,
+    },
     /// List a keyring's secrets by stage and fingerprint
     Show {
         /// A keyring, or 64 hex digits
@@ -103,6 +108,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             }
             print(&list(&keyring)).with_context(|| format!("{} has been created, but is not shown", file.display()))?;
         }
+        Arguments::Ferry { file } => files::create_ferry_key(file)?,
         Arguments::Show { file } => {
             let keyring = files::read_keyring(&file)?;
             print(&format!("{}The next roll is {}.\n", list(&keyring), Step::next_for(&keyring).describe()))?;

@@ -10,6 +10,7 @@
 //! - [`run_cluster`] puts a [`cluster`] of gateways through faults, and judges who is in and their links.
 //! - [`run_moves`] moves phones between a cluster's gateways, and judges their bytes, packet numbers and resets.
 //! - [`run_groups`] plays rooms that span a cluster, and judges what each member hears.
+//! - [`run_ferry`] carries phones over ordered links to a cluster's ferries, and judges the promises and their addresses.
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
@@ -20,6 +21,7 @@ mod check;
 mod choice;
 pub mod cluster;
 mod crowd;
+mod ferry;
 pub mod grid;
 mod panics;
 mod room;
@@ -32,5 +34,6 @@ pub use cluster::groups::run_groups;
 pub use cluster::moves::run_moves;
 pub use cluster::run_cluster;
 pub use crowd::run_crowd;
+pub use ferry::run_ferry;
 pub use room::run_room;
 pub use run::{Report, run_seed};

@@ -1,7 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::{Report, run_cluster, run_crowd, run_groups, run_moves, run_room, run_seed};
+use moorline_sim::{Report, run_cluster, run_crowd, run_ferry, run_groups, run_moves, run_room, run_seed};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -36,6 +36,9 @@ struct Arguments {
     /// Plays groups that span a cluster, whose members move while its gateways come and go
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     groups: bool,
+    /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
+    #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
+    ferry: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         Arguments { moves: true, .. } => |seed, _| run_moves(seed),
         Arguments { groups: true, .. } => |seed, _| run_groups(seed),
+        Arguments { ferry: true, .. } => |seed, _| run_ferry(seed),
         _ => run_seed,
     };
     let passed = match (arguments.seed, arguments.seeds) {

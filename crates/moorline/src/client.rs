@@ -27,6 +27,8 @@ pub struct ClientBuilder {
     auto_rebind: bool,
     tls_threads: bool,
     links: Option<MakeLink>,
+    #[cfg(feature = "tcp")]
+    pub(crate) tcp: crate::ferry::Settings,
 }
 
 impl ClientBuilder {
@@ -119,9 +121,13 @@ impl ClientBuilder {
         bindings.set_wakers(setup.wakers.clone());
         let taps = setup.taps.clone();
         let (endpoint, partitions) = Endpoint::new(setup)?;
-        let drivers = partitions.into_iter().zip(datapaths).zip(&signals).map(|((partition, io), signals)| {
-            Driver::new(Worker::new(partition, sys::now()).with_auto_rebind(self.auto_rebind), io, signals.clone())
-        });
+        let workers = partitions.into_iter().map(|it| Worker::new(it, sys::now()).with_auto_rebind(self.auto_rebind));
+        #[cfg(feature = "tcp")]
+        let workers = workers.map(self.tcp.equip(&bindings, &signals)?);
+        let drivers = workers
+            .zip(datapaths)
+            .zip(&signals)
+            .map(|((worker, io), signals)| Driver::new(worker, io, signals.clone()));
         let drivers = drivers.collect();
         let _dialler = Dialler::enlist(&endpoint, &signals);
         Ok((Client { pool: WorkerPool::new(endpoint, signals, taps), bindings, tls: self.tls, _dialler }, drivers))
@@ -154,6 +160,8 @@ impl Client {
             auto_rebind: true,
             tls_threads: true,
             links: None,
+            #[cfg(feature = "tcp")]
+            tcp: Default::default(),
         }
     }
 

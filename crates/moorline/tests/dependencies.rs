@@ -22,7 +22,7 @@ fn no_library_allows_an_older_dependency_than_it_is_tested_with() {
     let workspace: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     let lock =
         std::fs::read_to_string(format!("{}/Cargo.lock", workspace["workspace_root"].as_str().unwrap())).unwrap();
-    let libraries = ["moorline", "moorline-core", "moorline-heap", "moorline-io", "moorline-web"];
+    let libraries = ["moorline", "moorline-core", "moorline-ferry", "moorline-heap", "moorline-io", "moorline-web"];
     let packages = workspace["packages"].as_array().unwrap().iter();
     let needs = packages.filter(|it| libraries.iter().any(|name| it["name"] == *name));
     let needs =

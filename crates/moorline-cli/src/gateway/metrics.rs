@@ -124,7 +124,7 @@ impl Listener for Scrapes {
     }
 }
 
-pub async fn serve(mut listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
+pub async fn serve(listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
     let standing = listener.standing.clone();
     let page = get(async move || {
         let page = report.page(&endpoint);
@@ -141,6 +141,10 @@ pub async fn serve(mut listener: Scrapes, endpoint: Endpoint, health: Health, re
         verdict(is_live.unwrap_or(false), "a worker is stuck\n")
     });
     let routes = axum::Router::new().route("/metrics", page).route("/readyz", readiness).route("/healthz", liveness);
+    serve_routes(listener, routes).await;
+}
+
+pub async fn serve_routes(mut listener: impl Listener, routes: axum::Router) {
     let mut served = VecDeque::<JoinHandle<_>>::new();
     loop {
         let (stream, _) = listener.accept().await;
@@ -156,6 +160,6 @@ pub async fn serve(mut listener: Scrapes, endpoint: Endpoint, health: Health, re
     }
 }
 
-fn verdict(holds: bool, otherwise: &'static str) -> (StatusCode, &'static str) {
+pub fn verdict(holds: bool, otherwise: &'static str) -> (StatusCode, &'static str) {
     if holds { (StatusCode::OK, "ok\n") } else { (StatusCode::SERVICE_UNAVAILABLE, otherwise) }
 }

@@ -43,7 +43,7 @@ impl Manner {
 
 /// TLS settings by [`Greeting`], and the name that the certificate must bear.
 pub struct Greetings {
-    tls: [ClientTls; 4],
+    tls: Box<[ClientTls; 4]>,
     /// The first two again, for HTTP/3.
     browsers: [ClientTls; 2],
     server_name: String,
@@ -63,7 +63,7 @@ impl Greetings {
             tls(trusted_pem, "not-harbor", false)?,
             tls(stranger.as_bytes(), ALPN, false)?,
         ];
-        Ok(Self { tls, browsers, server_name: server_name.to_owned() })
+        Ok(Self { tls: tls.into(), browsers, server_name: server_name.to_owned() })
     }
 
     pub fn tls(&self, greeting: Greeting) -> ClientTls {
@@ -73,6 +73,8 @@ impl Greetings {
 
 pub struct Dialer {
     pub endpoint: Endpoint,
+    /// That of the phones that use only TCP.
+    pub tcp: Option<Endpoint>,
     greetings: Greetings,
     /// By [`Manner`].
     transports: [Arc<TransportConfig>; 3],
@@ -81,14 +83,14 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(endpoint: Endpoint, greetings: Greetings, ack_frequency: bool) -> Self {
+    pub fn new(endpoint: Endpoint, tcp: Option<Endpoint>, greetings: Greetings, ack_frequency: bool) -> Self {
         let mut abandoning = transport(16 << 10);
         abandoning.handshake_timeout = Duration::from_millis(200);
         let mut transports = [transport(256 << 10), transport(16 << 10), abandoning];
         transports.iter_mut().for_each(|transport| transport.ack_frequency = ack_frequency);
         let mut browsers = transports.clone();
         browsers.iter_mut().for_each(|transport| transport.unidirectional_streams = 3);
-        Self { endpoint, greetings, transports: transports.map(Arc::new), browsers: browsers.map(Arc::new) }
+        Self { endpoint, tcp, greetings, transports: transports.map(Arc::new), browsers: browsers.map(Arc::new) }
     }
 
     pub fn prepare(&self, (greeting, manner): (Greeting, Manner), route: Route, partition: usize) -> Dial {
@@ -106,6 +108,19 @@ impl Dialer {
         handler: impl Handler,
     ) -> Result<ConnectionRef, DialError> {
         self.endpoint.dial(self.prepare(settings, route, partition), Box::new(handler))
+    }
+
+    pub fn dial_by_tcp(
+        &self,
+        settings: (Greeting, Manner),
+        route: Route,
+        partition: usize,
+        handler: impl Handler,
+    ) -> Result<ConnectionRef, DialError> {
+        self.tcp
+            .as_ref()
+            .expect("a share on TCP has a port")
+            .dial(self.prepare(settings, route, partition), Box::new(handler))
     }
 
     /// The same by WebTransport, for a handshake that is meant to succeed.

@@ -100,6 +100,12 @@ pub struct Tuning {
     /// The share of phones that come by WebTransport, as browsers do. The gateway needs --webtransport
     #[arg(long, value_name = "SHARE", value_parser = parse_share, conflicts_with = "failover")]
     pub webtransport_share: Option<f64>,
+    /// The share of phones that use only TCP, and are reported as a population of their own
+    #[arg(long, value_name = "SHARE", value_parser = parse_share, requires = "tcp_port", conflicts_with_all = ["failover", "webtransport_share"])]
+    pub tcp_share: Option<f64>,
+    /// The port of the ferry at each gateway's address
+    #[arg(long, value_name = "PORT", requires = "tcp_share")]
+    pub tcp_port: Option<u16>,
     /// Play phones whose stack lacks the ACK-frequency extension
     #[arg(long)]
     pub no_ack_frequency: bool,
@@ -161,6 +167,15 @@ impl Tuning {
             source_range.is_some() || !tells_phones_apart,
             "rate_mbit and a population's own network need an address for each phone: give --source-range"
         );
+        if self.tcp_share.is_some() {
+            ensure!(
+                supervisor.is_none(),
+                "--tcp-share needs gateways and ferries that already run: use `phones --connect`"
+            );
+            ensure!(source_range.is_some(), "--tcp-share needs an address for each phone: give --source-range");
+            let is_perfect = workload.networks().all(|network| network.is_perfect());
+            ensure!(is_perfect, "--tcp-share cannot impair TCP: use a workload whose networks are perfect");
+        }
         let half_the_cpus = std::thread::available_parallelism()?.get() / 2;
         let threads = self.threads.map_or(half_the_cpus.clamp(2, 8), NonZeroUsize::get).min(phones);
         let ramp_window = self.ramp_window.map_or(128, NonZeroUsize::get);
@@ -176,6 +191,8 @@ impl Tuning {
                 expect_outages,
                 failover: self.failover,
                 webtransport_share: self.webtransport_share.unwrap_or(0.0),
+                tcp_share: self.tcp_share.unwrap_or(0.0),
+                tcp_port: self.tcp_port,
                 ramp_window,
                 ack_frequency: !self.no_ack_frequency,
             },

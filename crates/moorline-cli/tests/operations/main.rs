@@ -4,6 +4,7 @@ mod chains;
 mod cluster;
 mod connect;
 mod detached_input;
+mod ferry;
 mod input;
 mod keys;
 mod last_words;

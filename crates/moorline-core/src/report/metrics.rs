@@ -97,6 +97,8 @@ metrics! {
     PartitionMoves "partition_moves_total" "Connections moved to another partition.",
     StreamOverflows "stream_overflows_total" "Streams ended for holding too much.",
     Forwarded "datagrams_forwarded_total" "Datagrams forwarded to the gateway that owns them.",
+    FerriedProved "ferried_datagrams_total{address=\"proved\"}" "Datagrams whose player's address a ferry has proved.",
+    FerriedUnproved "ferried_datagrams_total{address=\"unproved\"}" "Datagrams from a ferry whose key is unknown, which are taken as its own.",
     EnvelopesOpened "envelopes_opened_total" "Datagrams received by way of another gateway.",
     EnvelopesForged "envelopes_dropped_total{cause=\"forged\"}" "Envelopes that were not authentic, or were stale.",
     EnvelopesLooping "envelopes_dropped_total{cause=\"looping\"}" "Envelopes whose content belongs to yet another gateway.",

@@ -6,8 +6,8 @@ use super::provider::{CIPHER_SUITES, provider};
 use super::vetted_tickets::VettedTickets;
 use super::{Protocols, unusable};
 use crate::ConfigError;
-use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -25,6 +25,8 @@ pub struct ClientTls {
     pub(super) config: Arc<ClientConfig>,
     pub(super) protocols: Protocols,
     pub(super) checks: Arc<PeerChecks>,
+    /// `None` in an adopted configuration, which does not give its own out.
+    pub(super) verifier: Option<Arc<dyn ServerCertVerifier>>,
     resumes: bool,
     has_slow_hooks: bool,
     /// Whether its session store is the application's.
@@ -65,6 +67,7 @@ impl ClientTls {
             config: Arc::new(config),
             protocols,
             checks,
+            verifier: None,
             resumes,
             has_slow_hooks: true,
             has_slow_store: resumes,
@@ -172,17 +175,22 @@ impl ClientTlsBuilder {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(|cause| unusable("cannot set up TLS", cause))?;
         let (mut vetted_tickets, mut store) = (None, None);
-        let builder = match self.trust {
-            Trust::Roots(roots) => builder.with_root_certificates(store.insert(root_store(roots)?).clone()),
+        let verifier: Arc<dyn ServerCertVerifier> = match self.trust {
+            Trust::Roots(roots) => {
+                WebPkiServerVerifier::builder_with_provider(store.insert(root_store(roots)?).clone(), provider.clone())
+                    .build()
+                    .map_err(|cause| unusable("cannot set up TLS", cause))?
+            }
             Trust::Pinned(certificate) => {
                 let pin = Pin { certificate, algorithms: provider.signature_verification_algorithms };
-                builder.dangerous().with_custom_certificate_verifier(Arc::new(pin))
+                Arc::new(pin)
             }
             Trust::Custom(custom) => {
                 vetted_tickets = self.resumption.then(|| VettedTickets::new(custom.clone()));
-                builder.dangerous().with_custom_certificate_verifier(custom)
+                custom
             }
         };
+        let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
         let mut config = match self.certificate {
             Some(own) => builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own?))),
             None => builder.with_no_client_auth(),
@@ -197,6 +205,7 @@ impl ClientTlsBuilder {
             config: Arc::new(config),
             protocols,
             checks,
+            verifier: Some(verifier),
             resumes,
             has_slow_hooks,
             has_slow_store: false,

@@ -1,11 +1,13 @@
-//! The files that a fleet shares: its keyring and its list of gateways.
+//! The files that a fleet shares: its keyring, its list of gateways and its ferries' key.
 //!
-//! Both are UTF-8 text with one entry a line. Blank lines are skipped, `#` starts a comment, and
+//! All are UTF-8 text with one entry a line. Blank lines are skipped, `#` starts a comment, and
 //! fields are separated by spaces, tabs or commas.
 
+mod ferry_key;
 mod gateway_list;
 mod keyring;
 
+pub use ferry_key::{create_ferry_key, read_ferry_key};
 pub use gateway_list::read_gateway_list;
 pub use keyring::{create_keyring, fingerprint, read_keyring, stage_name, write_keyring};
 

@@ -4,7 +4,7 @@ use super::stats::{FAULTS, Group, PopulationStats, Second, Timings};
 use super::{Results, Sample};
 use crate::phones::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use crate::phones::supervisor::Usage;
-use crate::phones::workload::{Kind, Population};
+use crate::phones::workload::Kind;
 use serde_json::{Map, Value, json};
 use std::ops::Range;
 
@@ -125,16 +125,17 @@ impl Results {
 
     fn populations(&self) -> Value {
         let idle = PopulationStats::default();
-        let figures = |(index, population): (usize, &Population)| {
+        let figures = |(index, name): (usize, &str)| {
             let stats = self.stats.populations.get(index).unwrap_or(&idle);
             json!({
-                "name": population.name,
+                "name": name,
                 "phones": self.world.roles.iter().filter(|role| role.part.population_index == index).count(),
                 "delay_ms": delays(stats),
                 "longest_wait_ms": longest_waits(stats),
             })
         };
-        self.world.workload.population.iter().enumerate().map(figures).collect()
+        let names = self.world.workload.population.iter().map(|population| &*population.name);
+        names.chain(self.world.setting.tcp_port.map(|_| "on TCP")).enumerate().map(figures).collect()
     }
 
     fn causes(&self, group: Group) -> Value {

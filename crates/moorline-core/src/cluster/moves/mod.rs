@@ -132,7 +132,7 @@ impl Moves {
 
     /// Whether this gateway and its siblings can all send from that address.
     pub fn shares(&self, local: Option<IpAddr>) -> bool {
-        local.is_some_and(|local| self.addresses.contains(&local.to_canonical()))
+        local.is_some_and(|local| self.addresses.contains(&crate::ferry::own_address(local).to_canonical()))
     }
 
     /// None of the application's code may run under it.

@@ -8,9 +8,12 @@ mod key_exchange;
 #[cfg_attr(not(feature = "aws-lc"), path = "ring.rs")]
 mod library;
 mod no_keys;
+mod records;
 mod schedule;
 mod signing;
 mod transcript;
+
+pub(super) use records::tcp_provider;
 
 use crate::ConfigError;
 use crate::keys::Suite;

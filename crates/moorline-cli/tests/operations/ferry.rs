@@ -1,0 +1,75 @@
+//! `moorline ferry`.
+
+use crate::site::{Gateway, Site, assert_echoes, block_on};
+use moorline::{Client, ClientTls};
+use rustix::process::Signal;
+use std::net::{SocketAddr, UdpSocket};
+
+const PROVED: &str = "ferried_datagrams_total{address=\"proved\"}";
+
+fn start() -> (Site, Gateway, Gateway) {
+    let site = Site::new();
+    site.succeed("keys ferry ferry.key");
+    let gateway = site.gateway("--ferry-key ferry.key");
+    let flags = "--listen 127.0.0.1:0 --metrics 127.0.0.1:0 --ferry-key ferry.key";
+    let ferry = Gateway::start(site.command(&format!("ferry {flags} --to {}", gateway.address)));
+    (site, gateway, ferry)
+}
+
+#[test]
+fn a_phone_falls_back_to_tcp_and_keeps_its_connection_through_a_take_over() {
+    let (site, mut old, mut ferry) = start();
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let tls = ClientTls::trusting_pem(&std::fs::read(site.path("cert.pem")).unwrap()).unwrap().alpn(["harbor/1"]);
+    let client = Client::builder(tls.build().unwrap()).tcp_port(Some(ferry.address.port()));
+    let client = client.bind(SocketAddr::from(([127, 0, 0, 9], 0))).unwrap();
+    block_on(async {
+        let connection = client.connect(silent.local_addr().unwrap(), "localhost").await.unwrap();
+        assert_echoes(&connection).await;
+        let new = Gateway::start(site.gateway_command(old.address, "--ferry-key ferry.key --take-over"));
+        assert!(old.await_exit().success());
+        assert_echoes(&connection).await;
+        assert!(new.metric(PROVED) > 0);
+        assert_eq!(ferry.metric("ferry_tunnels"), 1);
+    });
+    site.write("cert.pem", "damaged");
+    ferry.signal(Signal::HUP);
+    ferry.await_log("reload refused");
+    ferry.signal(Signal::TERM);
+    assert!(ferry.await_exit().success());
+}
+
+#[test]
+fn phones_on_tcp_are_a_population_of_their_own() {
+    let (site, gateway, ferry) = start();
+    let streams = "streams = [{ kind = 'echo', hz = 5 }, { kind = 'room', hz = 2, room_size = [4, 4] }]";
+    let churn = "handshakes_per_s = 5\nvanish_share = 0.5\nrebinds_per_s = 10";
+    site.write("small.toml", format!("phones = 20\nduration_s = 2\n[[population]]\n{streams}\n[churn]\n{churn}"));
+    let flags =
+        format!("--connect {} --threads 2 --tcp-share 0.5 --tcp-port {}", gateway.address, ferry.address.port());
+    let output = site.succeed(&format!("phones small.toml {flags}"));
+    let result: serde_json::Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    let on_tcp = &result["populations"][1];
+    assert_eq!((on_tcp["name"].as_str(), on_tcp["phones"].as_u64()), (Some("on TCP"), Some(10)));
+    assert!(on_tcp["delay_ms"]["all"]["count"].as_u64() > Some(0));
+    assert!(ferry.metric("ferry_tunnels_opened_total") >= 10);
+}
+
+#[test]
+fn a_ferrys_key_is_no_keyring_and_bad_flags_are_explained() {
+    let site = Site::new();
+    site.succeed("keys ferry ferry.key");
+    for (words, cause) in [
+        ("keys ferry ferry.key", "exists"),
+        ("ferry --ferry-key keyring", "not a ferry's key"),
+        ("gateway --ferry-key keyring", "not a ferry's key"),
+        ("gateway --secret-file ferry.key", "ferry.key"),
+        ("ferry --to 0.0.0.0:4433", "must name a host"),
+        ("ferry --to [::1]:4433 --ferry-key ferry.key", "by IPv4"),
+        ("ferry --max-tunnels 0", "at least 1"),
+        ("ferry --cert none.pem", "none.pem"),
+    ] {
+        let error = site.fail(words);
+        assert!(error.contains(cause), "{words}: {error}");
+    }
+}

@@ -1,0 +1,172 @@
+//! One phone's tunnel: its admission, its handshake, and the two directions.
+
+use crate::places::Place;
+use crate::{PATH, Shared, proxies};
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use moorline_core::driver::canonical;
+use moorline_core::ferry::DATAGRAM_SIZE_MAX;
+use socket2::SockRef;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpStream, UdpSocket};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_rustls::server::TlsStream;
+use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
+use tokio_tungstenite::tungstenite::http::StatusCode;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error, Message, Result};
+use tokio_tungstenite::{WebSocketStream, accept_hdr_async_with_config};
+
+type Socket = WebSocketStream<TlsStream<TcpStream>>;
+
+/// What the gateway has sent waits in the UDP socket for a slow phone. Any more is lost, as in a router's queue.
+const WAITING_MAX: usize = 64 << 10;
+/// The datagrams in one write, which fit a TLS record.
+const BATCH: usize = 11;
+/// RFC 9000 17. Without it, a datagram would pose as a sibling's or a ferry's.
+const FIXED_BIT: u8 = 0x40;
+const SECOND: Duration = Duration::from_secs(1);
+
+pub async fn serve(shared: Arc<Shared>, stream: TcpStream, peer: SocketAddr) {
+    let Some(_place) = shared.places.take(None, shared.config.tunnels_max) else {
+        shared.metrics.refused_full.inc();
+        return;
+    };
+    let mut tunnel = Tunnel { shared: &shared, player: canonical(peer), place: None };
+    if (proxies::is_listed(&shared.config.proxies, tunnel.player) || tunnel.take_place())
+        && let Err(error) = tunnel.run(stream).await
+    {
+        tracing::debug!(player = %tunnel.player, ?error, "a tunnel has ended");
+    }
+}
+
+struct Tunnel<'a> {
+    shared: &'a Shared,
+    /// Until the request has come, it may be a proxy.
+    player: SocketAddr,
+    place: Option<Place<'a>>,
+}
+
+impl Tunnel<'_> {
+    fn take_place(&mut self) -> bool {
+        let Shared { places, config, metrics, .. } = self.shared;
+        self.place = self.place.take().or_else(|| places.take(Some(self.player.ip()), config.tunnels_per_address_max));
+        metrics.refused_for_address.inc_by(self.place.is_none().into());
+        self.place.is_some()
+    }
+
+    async fn run(&mut self, stream: TcpStream) -> Result<()> {
+        let Shared { config, metrics, dismissals, .. } = self.shared;
+        let mut dismissed = std::pin::pin!(dismissals.acquire().map(|permit| permit.map(|it| it.forget())));
+        // Boxed, so that an open tunnel does not keep the handshake's memory.
+        let opened = tokio::select! {
+            opened = timeout(config.handshake_timeout, Box::pin(self.open(stream))) => opened,
+            _ = &mut dismissed => return Ok(()),
+        };
+        let opened = opened.unwrap_or_else(|late| Err(Error::Io(late.into())));
+        let (mut sink, mut messages) = opened.inspect_err(|_| _ = metrics.handshakes_failed.inc())?.split();
+        let udp = self.open_udp().inspect_err(|_| _ = metrics.socket_errors.inc())?;
+        metrics.tunnels_opened.inc();
+        let outcome = tokio::select! {
+            outcome = self.carry_up(&mut messages, &udp) => outcome,
+            outcome = self.carry_down(&udp, &mut sink) => outcome,
+            _ = dismissed => Ok(()),
+        };
+        // QUIC repairs whatever is lost, so a phone that does not read is not waited for.
+        sink.close().now_or_never();
+        outcome
+    }
+
+    async fn open(&mut self, stream: TcpStream) -> Result<Socket> {
+        stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        SockRef::from(&stream).set_tcp_notsent_lowat(moorline_core::ferry::TCP_UNSENT_MAX).ok();
+        let handshake = self.shared.tls.borrow().accept(stream);
+        let config = WebSocketConfig::default()
+            .read_buffer_size(2048)
+            .write_buffer_size(16 << 10)
+            .max_write_buffer_size(WAITING_MAX)
+            .max_message_size(Some(DATAGRAM_SIZE_MAX))
+            .max_frame_size(Some(DATAGRAM_SIZE_MAX));
+        #[allow(clippy::result_large_err, reason = "the type is tungstenite's")]
+        let answer = |request: &Request, response| {
+            self.admit(request).map(|()| response).map_err(|status| {
+                let mut refusal = ErrorResponse::default();
+                *refusal.status_mut() = status;
+                refusal
+            })
+        };
+        accept_hdr_async_with_config(handshake.await?, answer, Some(config)).await
+    }
+
+    fn admit(&mut self, request: &Request) -> Result<(), StatusCode> {
+        if request.uri().path() != PATH {
+            return Err(StatusCode::NOT_FOUND);
+        }
+        let player = proxies::player(&self.shared.config.proxies, self.player, request.headers());
+        self.player = player.ok_or(StatusCode::BAD_REQUEST)?;
+        self.take_place().then_some(()).ok_or(StatusCode::TOO_MANY_REQUESTS)
+    }
+
+    fn open_udp(&self) -> io::Result<UdpSocket> {
+        let socket = self.shared.config.socket_to_gateway()?;
+        SockRef::from(&socket).set_recv_buffer_size(WAITING_MAX)?;
+        UdpSocket::from_std(socket)
+    }
+
+    async fn carry_up(&self, messages: &mut SplitStream<Socket>, udp: &UdpSocket) -> Result<()> {
+        let Shared { config, metrics, .. } = self.shared;
+        let (mut second_ends, mut count, mut datagram) = (Instant::now() + SECOND, 0, Vec::new());
+        while let Some(message) = messages.next().await {
+            match message? {
+                Message::Binary(bytes) if bytes.first().is_some_and(|first| first & FIXED_BIT != 0) => {
+                    bytes[..].clone_into(&mut datagram);
+                    config.key.iter().for_each(|key| key.stamp(&mut datagram, self.player));
+                    if udp.send(&datagram).await.inspect_err(|_| _ = metrics.socket_errors.inc()).is_ok() {
+                        metrics.datagrams_to_gateway.inc();
+                        metrics.bytes_to_gateway.inc_by(bytes.len() as u64);
+                    }
+                }
+                Message::Binary(_) | Message::Text(_) => _ = metrics.messages_dropped.inc(),
+                _ => {}
+            }
+            if Instant::now() >= second_ends {
+                (second_ends, count) = (Instant::now() + SECOND, 0);
+            }
+            count += 1;
+            if count >= config.datagrams_per_s_max {
+                metrics.slowed.inc();
+                sleep_until(second_ends).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The timeout covers a phone that does not read, and a stranger whom the gateway does not answer.
+    async fn carry_down(&self, udp: &UdpSocket, sink: &mut SplitSink<Socket, Message>) -> Result<()> {
+        loop {
+            let batch = async {
+                udp.readable().await?;
+                for message in (0..BATCH).map_while(|_| self.receive(udp)) {
+                    sink.feed(message).await?;
+                }
+                sink.flush().await
+            };
+            timeout(self.shared.config.idle_timeout, batch).await.map_err(io::Error::from)??;
+        }
+    }
+
+    fn receive(&self, udp: &UdpSocket) -> Option<Message> {
+        let (metrics, mut buffer) = (&self.shared.metrics, [0; DATAGRAM_SIZE_MAX + 1]);
+        let count =
+            |error: &io::Error| _ = metrics.socket_errors.inc_by((error.kind() != ErrorKind::WouldBlock).into());
+        // A larger one probes the path's MTU.
+        let len = udp.try_recv(&mut buffer).inspect_err(count).ok().filter(|&len| len <= DATAGRAM_SIZE_MAX)?;
+        metrics.datagrams_to_phones.inc();
+        metrics.bytes_to_phones.inc_by(len as u64);
+        Some(Message::binary(buffer[..len].to_vec()))
+    }
+}

@@ -1,0 +1,84 @@
+//! The library's client and server, with a ferry between them.
+
+use super::*;
+use moorline::{Client, ClientTls, Connection, EndpointConfig, FerryKey, Listener, Metric, Server};
+
+const PLAYER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 77);
+
+fn gateway() -> Listener {
+    let mut config = EndpointConfig::default();
+    config.ferry_keys = vec![FerryKey::new(&[9; 32]), FerryKey::new(&[1; 32])];
+    Server::builder(server_tls(&IDENTITY)).workers(2).config(config).listen(ANY_PORT).unwrap()
+}
+
+/// It sends nothing unasked.
+fn phone(ferry: &Running) -> Client {
+    let mut config = EndpointConfig::default();
+    config.transport.keep_alive = None;
+    let builder = Client::builder(ClientTls::trusting(vec![IDENTITY.cert.der().clone()]).build().unwrap());
+    builder.config(config).tcp_port(Some(ferry.address.port())).udp(false).bind((PLAYER, 0).into()).unwrap()
+}
+
+async fn connect(phone: &Client, gateway: &Listener) -> (Connection, Connection) {
+    (phone.connect(gateway.local_addr(), "localhost").await.unwrap(), gateway.accept().await.unwrap())
+}
+
+async fn assert_carries(from: &Connection, to: &Connection, len: usize) {
+    let data = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
+    let send = async { from.open_uni().await.unwrap().send_last(&data[..]).await.unwrap() };
+    let receive = async { to.accept_uni().await.unwrap().recv_to_end(len).await.unwrap() };
+    assert!(tokio::join!(send, receive).1 == data);
+}
+
+#[test]
+fn the_gateway_sees_the_players_address_only_by_a_key_that_it_has() {
+    block_on(async {
+        for (key, seen) in [(Some(1), PLAYER), (Some(2), Ipv4Addr::LOCALHOST), (None, Ipv4Addr::LOCALHOST)] {
+            let gateway = gateway();
+            let mut config = Config::new(gateway.local_addr());
+            config.key = key.map(|byte| FerryKey::new(&[byte; 32]));
+            let phone = phone(&Running::start(config, ANY_PORT).await);
+            let (ours, theirs) = connect(&phone, &gateway).await;
+            tokio::join!(assert_carries(&ours, &theirs, 1 << 20), assert_carries(&theirs, &ours, 1 << 20));
+            assert_eq!(
+                [theirs.route(), theirs.route().last_hop()].map(|it| it.remote.ip()),
+                [seen, Ipv4Addr::LOCALHOST]
+            );
+            assert_eq!(gateway.endpoint().total(Metric::FerriedUnproved) > 0, key == Some(2));
+        }
+    });
+}
+
+#[test]
+fn a_silent_phone_follows_a_drained_ferry_to_the_next_and_its_last_close_arrives() {
+    block_on(async {
+        let gateway = gateway();
+        let old = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        let phone = phone(&old);
+        let (ours, theirs) = connect(&phone, &gateway).await;
+        assert_carries(&theirs, &ours, 10).await;
+        old.ferry.drain(Duration::from_millis(100));
+        old.task.await.unwrap();
+        let new = Running::start(Config::new(gateway.local_addr()), old.address).await;
+        assert_carries(&theirs, &ours, 100_000).await;
+        phone.shut_down();
+        assert!(matches!(theirs.closed().await, moorline::ConnectionError::PeerFailed(_)));
+        new.await_metric("tunnels", 0).await;
+    });
+}
+
+#[test]
+fn a_dial_fails_with_the_cause_if_the_ferry_is_a_stranger_or_gone() {
+    block_on(async {
+        let gateway = gateway();
+        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        let phone = phone(&running);
+        let error = async || phone.connect(gateway.local_addr(), "localhost").await.unwrap_err().to_string();
+        running.ferry.set_tls(&server_tls(&identity())).unwrap();
+        let text = error().await;
+        assert!(text.contains(&format!("the ferry at {}: invalid peer certificate", running.address)), "{text}");
+        running.ferry.drain(Duration::ZERO);
+        running.task.await.unwrap();
+        while !error().await.contains("refused") {}
+    });
+}

@@ -1,0 +1,205 @@
+//! Ordered links between phones and ferries, and a ferry on each gateway's machine.
+//!
+//! A link loses nothing. A lost segment holds up all that is behind it, as in TCP.
+
+use crate::cluster::Wires;
+use crate::world::{Datagram, HostId, MS, Network};
+use moorline_core::ferry::{self, FerryKey, TunnelEvent, TunnelId, Tunnels};
+use moorline_core::{Dial, Instant, Micros, Route};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+pub(super) const FLEET: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), HostId::PORT);
+pub(super) const ONE_WAY: Micros = 20 * MS;
+/// Those of TCP, TLS and the WebSocket.
+const HANDSHAKES: Micros = 3 * 2 * ONE_WAY;
+/// Linux's least retransmission timeout.
+const RTO: Micros = 200 * MS;
+/// What a ferry's UDP socket and TCP hold.
+const FERRY_HOLDS: usize = 80 << 10;
+
+/// One direction: each datagram, and when it arrives.
+#[derive(Default)]
+struct Way {
+    queue: VecDeque<(Instant, Vec<u8>)>,
+    /// Nothing arrives before this.
+    free_at: Instant,
+}
+
+impl Way {
+    /// The bytes that are not yet on their way.
+    fn waiting(&self, now: Instant) -> usize {
+        self.queue.iter().rev().take_while(|(at, _)| *at > now + ONE_WAY).map(|(_, bytes)| bytes.len()).sum()
+    }
+}
+
+struct Link {
+    player: SocketAddr,
+    /// The ferry's, towards its gateway.
+    socket: SocketAddr,
+    opens_at: Option<Instant>,
+    /// Up and down.
+    ways: [Way; 2],
+    stalled_until: Instant,
+    is_hung_up: bool,
+}
+
+pub(super) struct Links {
+    pub now: Instant,
+    /// The machines whose ferries take new tunnels.
+    pub pool: Vec<HostId>,
+    /// Where the balancer sends UDP.
+    pub udp_to: HostId,
+    /// The phones whose UDP gets through.
+    pub have_udp: Vec<HostId>,
+    pub key: Option<FerryKey>,
+    /// The share of TCP's segments that are lost.
+    pub loss: f64,
+    pub bytes_per_ms: u64,
+    rng: StdRng,
+    open: BTreeMap<(HostId, TunnelId), Link>,
+    events: BTreeMap<HostId, VecDeque<(TunnelId, TunnelEvent)>>,
+    last_port: u16,
+}
+
+impl Links {
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn carries(&self, phone: HostId) -> bool {
+        self.open.keys().any(|name| name.0 == phone)
+    }
+
+    fn enter(&mut self, name: (HostId, TunnelId), way: usize, bytes: Vec<u8>) {
+        let Some(way) = self.open.get_mut(&name).map(|link| &mut link.ways[way]) else { return };
+        let repair = if self.rng.random_bool(self.loss) { self.rng.random_range(2 * ONE_WAY..=RTO) } else { 0 };
+        way.free_at = (self.now + ONE_WAY + repair).max(way.free_at + bytes.len() as u64 * MS / self.bytes_per_ms);
+        way.queue.push_back((way.free_at, bytes));
+    }
+
+    /// A ferry's process ends. Its phones are told, and what was on its way is lost.
+    pub fn stop_ferry(&mut self, host: HostId) {
+        for ((phone, tunnel), _) in self.open.extract_if(.., |_, link| HostId::owning(link.socket.ip()) == Some(host)) {
+            self.events.entry(phone).or_default().push_back((tunnel, TunnelEvent::Ended("reset".into())));
+        }
+    }
+
+    /// A ferry's present tunnels carry nothing until then, and nobody is told.
+    pub fn stall(&mut self, host: HostId, until: Instant) {
+        let links = self.open.values_mut().filter(|link| HostId::owning(link.socket.ip()) == Some(host));
+        links.for_each(|link| link.stalled_until = link.stalled_until.max(until));
+    }
+
+    /// Returns what the ferries send now, and the phones that are to be woken.
+    pub fn advance(&mut self, now: Instant) -> (Vec<Datagram>, Vec<HostId>) {
+        let (mut sent, has_come) = (Vec::new(), |it: &mut (Instant, Vec<u8>)| it.0 <= now);
+        self.now = now;
+        for (&(phone, tunnel), link) in self.open.iter_mut().filter(|(_, link)| link.stalled_until <= now) {
+            let events = self.events.entry(phone).or_default();
+            events.extend(link.opens_at.take_if(|at| *at <= now).map(|_| (tunnel, TunnelEvent::Opened)));
+            while let Some((_, mut bytes)) = link.ways[0].queue.pop_front_if(has_come) {
+                self.key.iter().for_each(|key| key.stamp(&mut bytes, link.player));
+                sent.push(Datagram {
+                    via: HostId::owning(link.socket.ip()),
+                    ..Datagram::new(link.socket, FLEET, bytes)
+                });
+            }
+            while let Some((_, bytes)) = link.ways[1].queue.pop_front_if(has_come) {
+                events.push_back((tunnel, TunnelEvent::Datagram(bytes)));
+            }
+        }
+        self.open.retain(|_, link| !link.is_hung_up || !link.ways[0].queue.is_empty() && link.stalled_until <= now);
+        (sent, self.events.iter().filter(|it| !it.1.is_empty()).map(|it| *it.0).collect())
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct SharedLinks(Arc<Mutex<Links>>);
+
+impl SharedLinks {
+    pub fn new(rng: StdRng, pool: Vec<HostId>) -> Self {
+        let ((now, have_udp, key, loss, open, events), udp_to) = (Default::default(), pool[0]);
+        let (bytes_per_ms, last_port) = (10_000, 10_000);
+        Self(Arc::new(Mutex::new(Links {
+            now,
+            pool,
+            udp_to,
+            have_udp,
+            key,
+            loss,
+            bytes_per_ms,
+            rng,
+            open,
+            events,
+            last_port,
+        })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Links> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A phone's end of its links.
+pub(super) struct PhoneTunnels(pub SharedLinks, pub HostId);
+
+impl Tunnels for PhoneTunnels {
+    fn dial(&mut self, tunnel: TunnelId, _: Route, _: &Dial) {
+        let links = &mut *self.0.lock();
+        let Some(host) = links.pool.choose(&mut links.rng) else {
+            return links.events.entry(self.1).or_default().push_back((tunnel, TunnelEvent::Ended("refused".into())));
+        };
+        links.last_port += 1;
+        let [player, socket] = [self.1, *host].map(|host| SocketAddr::new(host.ip(0, 1), links.last_port));
+        let ((ways, stalled_until, is_hung_up), opens_at) = (Default::default(), Some(links.now + HANDSHAKES));
+        links.open.insert((self.1, tunnel), Link { player, socket, opens_at, ways, stalled_until, is_hung_up });
+    }
+
+    fn send(&mut self, tunnel: TunnelId, datagram: Vec<u8>) {
+        self.0.lock().enter((self.1, tunnel), 0, datagram);
+        assert!(self.unsent(tunnel) < 128 << 10, "what waits for a tunnel has no bound");
+    }
+
+    fn unsent(&self, tunnel: TunnelId) -> usize {
+        let links = self.0.lock();
+        let waiting = links.open.get(&(self.1, tunnel)).map_or(0, |link| link.ways[0].waiting(links.now));
+        waiting.saturating_sub(ferry::TCP_UNSENT_MAX as usize)
+    }
+
+    fn hang_up(&mut self, tunnel: TunnelId) {
+        self.0.lock().open.entry((self.1, tunnel)).and_modify(|link| link.is_hung_up = true);
+    }
+
+    fn poll(&mut self) -> Option<(TunnelId, TunnelEvent)> {
+        self.0.lock().events.get_mut(&self.1)?.pop_front()
+    }
+}
+
+/// The UDP side: the fleet's wires, its balancer, and the phones' firewalls.
+pub(super) struct Udp(pub SharedLinks, pub Rc<RefCell<Wires>>);
+
+impl Network for Udp {
+    fn carry(&mut self, now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
+        let mut links = self.0.lock();
+        let (peer, via) = match (datagram.from, datagram.to) {
+            (peer, FLEET) => (peer, Some(links.udp_to)),
+            (FLEET, peer) => (peer, None),
+            _ => return self.1.carry(now, datagram, deliver),
+        };
+        if HostId::owning(peer.ip()).is_some_and(|host| links.have_udp.contains(&host)) {
+            deliver(ONE_WAY, Datagram { via, ..datagram });
+        } else if let Some((&name, link)) = links.open.iter().find(|(_, link)| link.socket == peer)
+            && link.ways[1].waiting(now) < FERRY_HOLDS
+            && datagram.bytes.len() <= ferry::DATAGRAM_SIZE_MAX
+        {
+            links.enter(name, 1, datagram.bytes);
+        }
+    }
+}

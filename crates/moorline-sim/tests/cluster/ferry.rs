@@ -1,0 +1,16 @@
+//! Phones that come through ferries.
+
+use moorline_sim::run_ferry;
+use rayon::prelude::*;
+
+#[test]
+fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
+    let reports: Vec<_> = (0..24).into_par_iter().map(run_ferry).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "replay with `moorline-sim --ferry --seed {seed}`");
+    }
+    for event in ["restored with a player's address", "a new path", "reload", "an evacuation"] {
+        assert!(reports.iter().any(|report| report.reached.contains_key(event)), "no seed reached {event:?}");
+    }
+    assert_eq!(run_ferry(3), reports[3]);
+}

@@ -1,0 +1,185 @@
+//! One WebSocket over TLS, on a socket that never blocks.
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use moorline_core::Dial;
+use moorline_core::driver::BATCH;
+use moorline_core::ferry::{self, TunnelEvent};
+use rustls::ClientConnection;
+use socket2::{Domain, Socket, Type};
+use std::error::Error;
+use std::io::ErrorKind::{NotConnected, WouldBlock};
+use std::io::{self, Read, Write};
+use std::mem;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tungstenite::handshake::MidHandshake;
+use tungstenite::protocol::WebSocketConfig;
+use tungstenite::{ClientHandshake, HandshakeError, Message, WebSocket};
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
+
+pub(super) struct Plan {
+    pub ferry: SocketAddr,
+    pub source: Option<IpAddr>,
+    pub server: Dial,
+    /// The bytes that the worker has queued, and TCP has not taken.
+    pub unsent: Arc<AtomicUsize>,
+}
+
+enum Stage {
+    Planned,
+    Connecting(TcpStream),
+    Upgrading(Box<MidHandshake<ClientHandshake<Tls>>>),
+    Open(Box<WebSocket<Tls>>),
+}
+
+pub(super) struct Tunnel {
+    plan: Plan,
+    stage: Stage,
+    queued: Vec<Vec<u8>>,
+    /// The bytes that the WebSocket has had since it was last flushed.
+    unflushed: usize,
+    may_read: bool,
+}
+
+impl Tunnel {
+    pub fn new(plan: Plan) -> Self {
+        Self { plan, stage: Stage::Planned, queued: Vec::new(), unflushed: 0, may_read: true }
+    }
+
+    pub fn ferry(&self) -> SocketAddr {
+        self.plan.ferry
+    }
+
+    pub fn queue(&mut self, datagram: Vec<u8>) {
+        self.queued.push(datagram);
+    }
+
+    pub fn on_ready(&mut self) {
+        self.may_read = true;
+    }
+
+    /// Does what the socket allows, and returns whether there may be more to read.
+    pub fn serve(&mut self, registry: &Registry, token: Token, report: &mut dyn FnMut(TunnelEvent)) -> Outcome<bool> {
+        if !matches!(self.stage, Stage::Open(_)) {
+            self.stage = mem::replace(&mut self.stage, Stage::Planned).advance(&self.plan, registry, token)?;
+            if matches!(self.stage, Stage::Open(_)) {
+                report(TunnelEvent::Opened);
+            }
+        }
+        let Stage::Open(socket) = &mut self.stage else { return Ok(false) };
+        for datagram in self.queued.drain(..) {
+            self.unflushed += datagram.len();
+            unless_blocked(socket.write(Message::binary(datagram)))?;
+        }
+        if unless_blocked(socket.flush())?.is_some() {
+            self.plan.unsent.fetch_sub(mem::take(&mut self.unflushed), Relaxed);
+        }
+        for _ in 0..if self.may_read { BATCH } else { 0 } {
+            match unless_blocked(socket.read())? {
+                Some(Message::Binary(datagram)) => report(TunnelEvent::Datagram(datagram.to_vec())),
+                Some(Message::Close(_)) => return Err("it has closed the tunnel".into()),
+                Some(_) => {}
+                None => {
+                    self.may_read = false;
+                    break;
+                }
+            }
+        }
+        Ok(self.may_read)
+    }
+}
+
+impl Stage {
+    fn advance(self, plan: &Plan, registry: &Registry, token: Token) -> Outcome<Self> {
+        let upgraded = match self {
+            Self::Planned => {
+                let mut stream = connect(plan)?;
+                registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+                return Ok(Self::Connecting(stream));
+            }
+            Self::Connecting(stream) => match stream.take_error()?.map_or_else(|| stream.peer_addr(), Err) {
+                Err(error) if error.kind() == NotConnected => return Ok(Self::Connecting(stream)),
+                connected => {
+                    let (Dial { tls, server_name: name, .. }, port) = (&plan.server, connected?.port());
+                    let session = ClientConnection::new(tls.for_tcp()?.into(), name.clone().try_into()?)?;
+                    let host = if name.contains(':') { &format!("[{name}]") } else { name };
+                    let url = format!("wss://{host}:{port}{}", ferry::PATH);
+                    tungstenite::client::client_with_config(url, Tls { session, stream }, Some(config()))
+                }
+            },
+            Self::Upgrading(upgrade) => upgrade.handshake(),
+            open @ Self::Open(_) => return Ok(open),
+        };
+        match upgraded {
+            Ok((socket, _)) => Ok(Self::Open(Box::new(socket))),
+            Err(HandshakeError::Interrupted(upgrade)) => Ok(Self::Upgrading(Box::new(upgrade))),
+            Err(HandshakeError::Failure(tungstenite::Error::Io(error))) => Err(error.into()),
+            Err(HandshakeError::Failure(error)) => Err(error.into()),
+        }
+    }
+}
+
+fn config() -> WebSocketConfig {
+    let size_max = Some(ferry::DATAGRAM_SIZE_MAX);
+    WebSocketConfig::default().read_buffer_size(4096).max_message_size(size_max).max_frame_size(size_max)
+}
+
+fn connect(plan: &Plan) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(plan.ferry), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket.set_tcp_notsent_lowat(ferry::TCP_UNSENT_MAX).ok();
+    plan.source.map_or(Ok(()), |source| socket.bind(&SocketAddr::new(source, 0).into()))?;
+    match socket.connect(&plan.ferry.into()) {
+        #[cfg(unix)]
+        Err(error) if error.raw_os_error() == Some(libc::EINPROGRESS) => {}
+        Err(error) if error.kind() != WouldBlock => return Err(error),
+        _ => {}
+    }
+    Ok(TcpStream::from_std(socket.into()))
+}
+
+fn unless_blocked<T>(result: tungstenite::Result<T>) -> Outcome<Option<T>> {
+    match result {
+        Err(tungstenite::Error::Io(error)) if error.kind() == WouldBlock => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+/// Unlike `rustls::StreamOwned`, it goes on reading while its writes are blocked.
+struct Tls {
+    session: ClientConnection,
+    stream: TcpStream,
+}
+
+impl Read for Tls {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            self.flush().or_else(|error| if error.kind() == WouldBlock { Ok(()) } else { Err(error) })?;
+            match self.session.reader().read(buffer) {
+                Err(error) if error.kind() == WouldBlock => {}
+                read => return read,
+            }
+            self.session.read_tls(&mut self.stream)?;
+            self.session.process_new_packets().map_err(io::Error::other)?;
+        }
+    }
+}
+
+impl Write for Tls {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.flush()?;
+        self.session.writer().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while self.session.wants_write() {
+            self.session.write_tls(&mut self.stream)?;
+        }
+        Ok(())
+    }
+}
