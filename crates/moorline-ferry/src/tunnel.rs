@@ -119,7 +119,7 @@ impl Tunnel<'_> {
 
     async fn carry_up(&self, messages: &mut SplitStream<Socket>, udp: &UdpSocket) -> Result<()> {
         let Shared { config, metrics, .. } = self.shared;
-        let (mut second_ends, mut count, mut datagram) = (Instant::now() + SECOND, 0, Vec::new());
+        let (price, mut paid_until, mut datagram) = (SECOND / config.datagrams_per_s_max, Instant::now(), Vec::new());
         while let Some(message) = messages.next().await {
             match message? {
                 Message::Binary(bytes) if bytes.first().is_some_and(|first| first & FIXED_BIT != 0) => {
@@ -133,13 +133,12 @@ impl Tunnel<'_> {
                 Message::Binary(_) | Message::Text(_) => _ = metrics.messages_dropped.inc(),
                 _ => {}
             }
-            if Instant::now() >= second_ends {
-                (second_ends, count) = (Instant::now() + SECOND, 0);
-            }
-            count += 1;
-            if count >= config.datagrams_per_s_max {
+            // A second's worth may come at once. Any more is paced evenly, so that no message waits long.
+            let now = Instant::now();
+            paid_until = paid_until.max(now) + price;
+            if paid_until > now + SECOND {
                 metrics.slowed.inc();
-                sleep_until(second_ends).await;
+                sleep_until(paid_until - SECOND).await;
             }
         }
         Ok(())

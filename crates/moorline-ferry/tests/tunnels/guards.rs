@@ -125,10 +125,10 @@ fn a_tunnel_past_its_rate_is_slowed_and_loses_nothing() {
     block_on(async {
         let ((ferry, gateway), began) = (start(|config| config.datagrams_per_s_max = 10).await, Instant::now());
         let mut tunnel = open(&ferry, PATH, None).await.unwrap();
-        for number in 0..15 {
+        for number in 0..21 {
             tunnel.send(Message::binary(vec![0x40, number])).await.unwrap();
         }
-        for number in 0..15 {
+        for number in 0..21 {
             assert_eq!(receive(&gateway).await.0, [0x40, number]);
         }
         assert!(began.elapsed() >= Duration::from_secs(1));
