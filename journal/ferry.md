@@ -1,0 +1,48 @@
+# The ferry, and a client's carrier
+
+## The problem
+
+Between 3 and 5% of networks block UDP, and their players could not connect. [The player's address](ferry-address.md) has its own entry.
+
+## What goes over TCP
+
+The prototype (`journal/prototypes/routes/paths.patch` in 67a860a7) measured a tick's p99 in ms on a 40 ms round trip, with a download's Mbit/s.
+
+| | Clean | 2% loss | Beside a download on 10 Mbit/s | Both |
+|---|---|---|---|---|
+| UDP | 22 | 69 | 59 (9.1) | 79 (9.1) |
+| **The same QUIC packets over TCP** | 22 | 112 | 59 (8.9) | 200 (1.5) |
+| Bare TCP, standing in for QMux | 21 | 112 | 418 (9.7) | 152 (1.9) |
+
+For 2,500 phones, TCP in the workers took 0.08 of a core, a plain ferry 0.20, and one with TLS 0.29. TCP in the workers needs sockets that follow moves and
+take-overs, so the ferry won. It now speaks WebSocket (tungstenite), for proxies, which costs one more round trip.
+
+## Where the client's half lives
+
+| | |
+|---|---|
+| A socket in the platform's datapath, as in the prototype | It cannot tell a connection that its tunnel is new, and quiet phones then waited 10 s. The simulator would not play it. |
+| A route in the connection | It is where racing and the watch will go. A tunnel is shared by a route's connections, so it needs a home outside them anyway. |
+| **A carrier in the core, before the datapath, over a trait of six calls** | Chosen. Seeds play its waits, bounds and redials. |
+
+The real tunnels have a thread for each worker, since a platform's verifier may block. That costs a wake-up each way.
+
+**TLS.** Our provider had no record ciphers, and turning on one of rustls's own makes some programs panic. So there are three suites over ring, tested
+against rustls's aws-lc ones. Skipping the ferry's certificate would pass intercepting proxies, and QUIC would stay safe. It is verified all the same, since
+that can be loosened later and not the reverse.
+
+**Falling back.** A dial's Initials are kept. After 250 ms they go by UDP again, and TCP is dialled. The repeat matters: the first probe timeout is 1 s, so without it
+one lost Initial would put a phone on TCP for good. TCP needs three round trips first, so UDP wins if it works. A race starts only with a dial. I first meant to start
+one at any Initial, but one that follows a Retry has a token for the UDP address, and would draw INVALID_TOKEN through the ferry.
+
+**A new tunnel** is a NAT's rebinding to the server. The carrier has the route's connections probe, so that the server learns of it. A ferry's machine that dies
+sends nothing, so a tunnel that has owed an answer for 5 s is dialled again.
+
+**1,400 bytes.** TCP would pass any MTU probe, and a phone's next ferry may have to forward in an envelope.
+
+**The rate limit** first slept for the rest of the second, which would have held a match up behind its own upload. It now paces.
+
+## What seeds judge
+
+`moorline-sim --ferry` plays five phones and three gateways, with ordered links that stall, lose segments, end and vanish. The first 3,000 seeds passed, so I planted
+the bugs in `planted/ferry/` to see the rules fail.
