@@ -46,3 +46,4 @@ sends nothing, so a tunnel that has owed an answer for 5 s is dialled again.
 
 `moorline-sim --ferry` plays five phones and three gateways, with ordered links that stall, lose segments, end and vanish. The first 3,000 seeds passed, so I planted
 the bugs in `planted/ferry/` to see the rules fail.
+They were caught at seeds 15 (a new tunnel untold), 0 (no repeat of the Initial), 1 (a dead tunnel kept) and 0 (any key believed).
