@@ -20,3 +20,5 @@ impl Handover {
 pub(crate) fn is_in_task() -> bool {
     false
 }
+
+pub(crate) async fn spawned_tasks_have_run() {}

@@ -13,13 +13,14 @@ use std::fs::{DirEntry, read_dir, read_link};
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// How often the thread looks whether the task still runs. A blocked runtime holds the worker for up to two of these,
 /// which must stay within the 50 ms that accepted bytes may wait (P1).
@@ -183,6 +184,21 @@ thread_local! {
 /// Whether the caller is inside a step that a task is taking, and so must not wait for the worker.
 pub(crate) fn is_in_task() -> bool {
     IS_IN_TASK.get()
+}
+
+/// Waits in the caller's runtime's queue, if it has one, behind the tasks that are there now.
+pub(crate) async fn spawned_tasks_have_run() {
+    let Ok(runtime) = Handle::try_current() else { return };
+    let (mut marker, mut yields) = (runtime.spawn(async {}), 0..64);
+    poll_fn(|context| {
+        // Nobody may be running a runtime that has no threads of its own.
+        if runtime.runtime_flavor() == RuntimeFlavor::CurrentThread {
+            let Some(_) = yields.next() else { return Poll::Ready(()) };
+            context.waker().wake_by_ref();
+        }
+        Pin::new(&mut marker).poll(context).map(drop)
+    })
+    .await;
 }
 
 struct Task(Arc<Handover>);

@@ -1,7 +1,7 @@
 //! One connection's way to another gateway. It passes the same gate as in a take-over, and nobody else waits for it.
 
 use super::gate::{Gate, Phase};
-use crate::handles::listener::Away;
+use crate::handles::arrivals::Away;
 use crate::handles::shared::{Shared, State};
 use crate::handles::watched::Guard;
 use crate::{Connection, Instant, Micros};

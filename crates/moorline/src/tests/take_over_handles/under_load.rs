@@ -126,3 +126,20 @@ async fn a_codec_that_is_always_behind_stores_each_line_once_through_ten_take_ov
         }
     }
 }
+
+#[tokio::test]
+async fn a_connection_with_a_message_is_accepted_before_the_quiet_and_their_tasks_run_meanwhile() {
+    let (mut scene, _first) = Scene::new().await;
+    let mut others = Vec::new();
+    for _ in 0..200 {
+        others.push(scene.dial().await);
+    }
+    scene.listeners.push(scene.start_successor().await.unwrap().unwrap());
+    flush(&others[100].0).await;
+    assert!(scene.listeners[1].accept().await.unwrap().try_accept_uni().unwrap().is_some());
+    let task = tokio::spawn(async {});
+    for _ in 0..200 {
+        scene.passed.push(patiently(scene.listeners[1].accept()).await.unwrap());
+    }
+    assert!(task.is_finished());
+}

@@ -1,0 +1,89 @@
+//! What waits for a listener's `accept`, and in what order.
+
+use super::Connection;
+use super::listener::{HandshakeFailure, Stopped};
+use super::shared::{Shared, pop};
+use super::watched::{Topic, Watched};
+use crate::ConnectionRef;
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Weak;
+
+/// So many of a predecessor's quiet connections are given out before their tasks have had a turn. Starting theirs takes about a
+/// millisecond, which is how long they then delay a connection that has a message.
+const QUIET_AT_ONCE: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Arrivals {
+    pub connections: VecDeque<Connection>,
+    /// A predecessor's connections, until the commit. Only its bridge keeps each, since a later copy may replace it.
+    pub copies: Vec<(ConnectionRef, Weak<Shared>)>,
+    /// Places among those.
+    pub copies_with_unread: Vec<u32>,
+    /// The copies after the commit, by their places, until something comes for them.
+    pub quiet: BTreeMap<u32, Connection>,
+    /// Those for which it has, and those from other gateways. They are no part of the backlog, or they would turn newcomers away.
+    pub restored: VecDeque<Connection>,
+    /// How many of the quiet have been given out since the tasks last had a turn.
+    given: usize,
+    pub saved: Option<Bytes>,
+    pub failures: VecDeque<HandshakeFailure>,
+    pub is_stopped: bool,
+    pub moves_unread: bool,
+    /// How many [`Away`]s there are.
+    away: usize,
+}
+
+impl Arrivals {
+    pub fn next_connection(&mut self) -> Option<Result<Connection, Stopped>> {
+        pop(&mut self.restored)
+            .or_else(|| self.quiet.pop_first().map(|(_, it)| it).inspect(|_| self.given += 1))
+            .or_else(|| pop(&mut self.connections))
+            .map(Ok)
+            .or((self.is_stopped && self.away == 0).then_some(Err(Stopped)))
+    }
+
+    pub fn next_failure(&mut self) -> Option<Result<HandshakeFailure, Stopped>> {
+        pop(&mut self.failures).map(Ok).or(self.is_stopped.then_some(Err(Stopped)))
+    }
+
+    /// Whether the caller is now to let the tasks that it has spawned run.
+    pub fn owes_tasks_a_turn(&mut self) -> bool {
+        self.given >= QUIET_AT_ONCE && std::mem::take(&mut self.given) > 0
+    }
+
+    /// Something has come for the connection with this place.
+    pub fn hurry(&mut self, place: u32) {
+        self.restored.extend(self.quiet.remove(&place));
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Connection> {
+        self.restored.iter().chain(self.quiet.values()).chain(&self.connections)
+    }
+}
+
+/// A connection that is on its way to another gateway may come back, so `accept` goes on meanwhile.
+pub(super) struct Away(Weak<Watched<Arrivals>>);
+
+impl Away {
+    /// `None` if the connection may not go.
+    pub fn begin(listener: &Weak<Watched<Arrivals>>, has_unread: bool) -> Option<Self> {
+        let arrivals = listener.upgrade()?;
+        let mut arrivals = arrivals.lock();
+        (!arrivals.is_stopped && (arrivals.moves_unread || !has_unread)).then(|| {
+            arrivals.away += 1;
+            Self(listener.clone())
+        })
+    }
+}
+
+impl Drop for Away {
+    fn drop(&mut self) {
+        let Some(arrivals) = self.0.upgrade() else { return };
+        let mut arrivals = arrivals.lock();
+        arrivals.away -= 1;
+        if arrivals.is_stopped {
+            arrivals.wake(Topic::Connection);
+        }
+    }
+}
