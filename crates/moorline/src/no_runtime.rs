@@ -1,6 +1,6 @@
 //! Stands in for `runtime.rs` where workers always stay on their threads.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, Signals};
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -20,5 +20,7 @@ impl Handover {
 pub(crate) fn is_in_task() -> bool {
     false
 }
+
+pub(crate) fn spawn_courier(_: &Arc<Signals>) {}
 
 pub(crate) async fn spawned_tasks_have_run() {}

@@ -4,7 +4,7 @@
 //! the thread lends its [`Driver`] to a task, and sleeps. It takes the driver back when the runtime is blocked or
 //! saturated, when the worker has a crowd to serve or falls idle, and at the end.
 
-use crate::driver::Driver;
+use crate::driver::{Driver, Signals};
 use crate::sync::lock;
 use moorline_core::driver::{Next, SocketId};
 use moorline_core::{Instant, Micros};
@@ -184,6 +184,13 @@ thread_local! {
 /// Whether the caller is inside a step that a task is taking, and so must not wait for the worker.
 pub(crate) fn is_in_task() -> bool {
     IS_IN_TASK.get()
+}
+
+pub(crate) fn spawn_courier(signals: &Arc<Signals>) {
+    if let Ok(runtime) = Handle::try_current() {
+        let (signals, mut taken) = (signals.clone(), Vec::new());
+        runtime.spawn(poll_fn(move |context| signals.courier.poll(context, &mut taken)));
+    }
 }
 
 /// Waits in the caller's runtime's queue, if it has one, behind the tasks that are there now.
