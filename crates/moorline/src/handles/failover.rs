@@ -123,7 +123,7 @@ fn holds_unread(untaken: &Connection) -> bool {
 impl Service for Outcomes {
     fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
         let shared = Arc::new(Shared::default());
-        let bridge = Bridge::new(shared.clone());
+        let mut bridge = Bridge::new(shared.clone());
         bridge.establish(turn);
         let mut state = self.0.lock();
         let useless = state.untaken.pop_back_if(|ended| !holds_unread(ended));

@@ -194,7 +194,6 @@ impl<H: Park + Receives> Parked<H> {
 
     fn poll_readable(&mut self, context: &Context<'_>, len: usize) -> Poll<()> {
         let recv = self.parts().recv.expect("it receives");
-        let len = len.min(recv.hold.established().stream_window as usize / 2).max(1);
         recv.inbox.poll_readable(context.waker(), len)
     }
 }

@@ -1,0 +1,44 @@
+//! A connection's statistics for other threads. Every turn writes them, so they take no lock and one cache line.
+
+use crate::Stats;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+#[derive(Default)]
+pub(super) struct LiveStats([AtomicU64; 7]);
+
+/// Neither comes near 32 bits: that is 71 minutes, or 4 GiB in flight.
+fn pair(high: u64, low: u64) -> u64 {
+    high.min(u32::MAX.into()) << 32 | low.min(u32::MAX.into())
+}
+
+fn halves(pair: u64) -> [u64; 2] {
+    [pair >> 32, (pair as u32).into()]
+}
+
+impl LiveStats {
+    #[inline]
+    pub fn set(&self, it: Stats) {
+        let words = [
+            pair(it.rtt.as_micros() as u64, it.rtt_min.as_micros() as u64),
+            pair(it.congestion_window, it.bytes_in_flight),
+            pair(it.packets_lost, it.open_streams),
+            pair(it.key_updates, it.datagram_size << 1 | u64::from(it.ecn_validated)),
+            it.packets_sent,
+            it.packets_marked_congested,
+            it.held_bytes,
+        ];
+        self.0.iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
+    }
+
+    pub fn get(&self) -> Stats {
+        let [times, window, counts, rest, sent, marked, held] = self.0.each_ref().map(|word| word.load(Relaxed));
+        let (mut it, [key_updates, path]) = (Stats::default(), halves(rest));
+        [it.rtt, it.rtt_min] = halves(times).map(Duration::from_micros);
+        [it.congestion_window, it.bytes_in_flight] = halves(window);
+        [it.packets_lost, it.open_streams] = halves(counts);
+        (it.key_updates, it.datagram_size, it.ecn_validated) = (key_updates, path >> 1, path & 1 == 1);
+        (it.packets_sent, it.packets_marked_congested, it.held_bytes) = (sent, marked, held);
+        it
+    }
+}
