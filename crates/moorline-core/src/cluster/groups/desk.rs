@@ -15,8 +15,11 @@ use crate::{Endpoint, Instant, MILLISECOND, Micros, SECOND};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-/// The least time between two flushes. A packet costs as much as twenty messages in it.
-const LINGER: Micros = MILLISECOND;
+/// The next flush waits this long for each way in the last. A packet costs its two ends about 12 µs, and a message in it
+/// next to nothing, so this keeps the links' packets to 5% of a core.
+const LINGER_PER_WAY: Micros = 250;
+/// A message lingers twice, and has 10 ms in all.
+const LINGER_MAX: Micros = 2500;
 /// How often an ask that waits for hand-overs is looked at again.
 const ASK_REVIEW: Micros = 5 * MILLISECOND;
 const PROBE_EVERY: Micros = SECOND;
@@ -219,9 +222,9 @@ impl Desk {
     fn flush(&mut self, now: Instant) {
         self.flushing.append(&mut lock(&self.tray.contents).unsent);
         if !self.flushing.is_empty() {
+            self.next_flush = now + LINGER_MAX.min(LINGER_PER_WAY * self.flushing.len() as Micros);
             self.flushing.retain(|way| way.flush());
             self.held.set(self.flushing.iter().map(|way| way.unsent()).sum());
-            self.next_flush = now + LINGER;
         }
     }
 
