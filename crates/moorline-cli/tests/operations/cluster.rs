@@ -6,18 +6,18 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 /// Writes a list of free addresses, numbered from 0.
-fn list<const COUNT: usize>(site: &Site) -> [SocketAddr; COUNT] {
+pub fn list<const COUNT: usize>(site: &Site) -> [SocketAddr; COUNT] {
     let sockets = [(); COUNT].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let addresses = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
     site.write("list", String::from_iter((0..).zip(addresses).map(|(id, address)| format!("{id} {address}\n"))));
     addresses
 }
 
-fn start(site: &Site, addresses: &[SocketAddr], id: usize, flags: &str) -> Gateway {
+pub fn start(site: &Site, addresses: &[SocketAddr], id: usize, flags: &str) -> Gateway {
     Gateway::start(site.gateway_command(addresses[id], &format!("--id {id} --gateways list {flags}")))
 }
 
-fn await_members(gateways: &[&Gateway], count: u64) {
+pub fn await_members(gateways: &[&Gateway], count: u64) {
     let deadline = Instant::now() + PATIENCE;
     while gateways.iter().any(|gateway| gateway.metric("cluster_members") != count) {
         assert!(Instant::now() < deadline, "they never had {count} members");

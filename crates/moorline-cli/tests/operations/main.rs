@@ -2,6 +2,7 @@
 
 mod chains;
 mod cluster;
+mod cluster_groups;
 mod connect;
 mod detached_input;
 mod ferry;

@@ -8,7 +8,7 @@ use tokio::io::AsyncReadExt;
 /// Connections never stay put or keep their keys for long.
 const CHURN: &str = "--shuffle-per-s 200 --update-keys-every-packets 20 --rotate-reset-key-every 100ms";
 
-async fn join(connection: &Connection, room: u64) -> (SendStream, RecvStream) {
+pub async fn join(connection: &Connection, room: u64) -> (SendStream, RecvStream) {
     let (send, mut recv) = open(connection, &[b"R", &room.to_be_bytes()]).await;
     assert_eq!(recv.read_u16().await.unwrap(), 0);
     (send, recv)
@@ -18,7 +18,7 @@ fn framed(len: usize) -> Vec<u8> {
     [&(len as u16).to_be_bytes()[..], &pattern(len)].concat()
 }
 
-async fn read_error(recv: &mut RecvStream) -> ReadError {
+pub async fn read_error(recv: &mut RecvStream) -> ReadError {
     loop {
         match recv.recv().await {
             Ok(chunk) => assert!(chunk.is_some(), "the stream ended with FIN"),

@@ -1,0 +1,47 @@
+//! Harbor's rooms under `moorline gateway --cluster`.
+
+use crate::cluster::{await_members, list, start};
+use crate::protocol::{join, read_error};
+use crate::site::{PATIENCE, Site, assert_echoes, block_on};
+use moorline::{ReadError, RecvStream, SendStream};
+use std::time::{Duration, Instant};
+use tokio::io::AsyncReadExt;
+
+async fn assert_heard(speaker: &mut SendStream, listener: &mut RecvStream) {
+    speaker.send_all(b"\0\x02hi").await.unwrap();
+    assert_eq!(&listener.read_u32().await.unwrap().to_be_bytes(), b"\0\x02hi");
+}
+
+#[test]
+fn a_room_spans_gateways_and_gives_code_3_when_its_home_is_killed() {
+    let site = Site::new();
+    let (addresses, client) = (list::<3>(&site), site.client());
+    let mut gateways = Vec::from([0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster")));
+    await_members(&Vec::from_iter(&gateways), 3);
+    block_on(async {
+        let mut phones = Vec::new();
+        for gateway in &gateways {
+            let connection = gateway.connect(&client).await;
+            phones.push((join(&connection, 7).await, connection));
+        }
+        let deadline = Instant::now() + PATIENCE;
+        let home = loop {
+            match gateways.iter().position(|gateway| gateway.metric("cluster_logs") == 1) {
+                Some(home) => break home,
+                None => assert!(Instant::now() < deadline, "no gateway counts the log"),
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        };
+        let _doomed = phones.remove(home);
+        let [(one, first), (other, second)] = &mut phones[..] else { unreachable!() };
+        assert_heard(&mut one.0, &mut other.1).await;
+
+        drop(gateways.remove(home));
+        assert_eq!([read_error(&mut one.1).await, read_error(&mut other.1).await], [3, 3].map(ReadError::Reset));
+        assert_echoes(first).await;
+        let (mut one, mut other) = (join(first, 7).await, join(second, 7).await);
+        assert_heard(&mut other.0, &mut one.1).await;
+        other.0.finish().unwrap();
+        assert_eq!(other.1.recv().await, Ok(None));
+    });
+}

@@ -1,0 +1,260 @@
+//! A group at a gateway that has members or publishers: it reads the home's log once for them all, and keeps what they
+//! publish until that has come back.
+
+mod attaching;
+mod publishing;
+mod reading;
+mod shard;
+
+pub(super) use shard::Replicas;
+
+use super::frame::Mark;
+use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
+use super::way::Way;
+use super::{Held, Scope};
+use crate::Group;
+use slab::Slab;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+
+/// A replica acknowledges after so many bytes, or so many visits.
+pub(super) const ACK_EVERY: u64 = 16 << 10;
+const ACK_VISITS: u16 = 5;
+/// Members wait this long for a home. A lost one is out within 2 s, and a gateway that starts is in within 2.6 s.
+const MEMBER_VISITS: u16 = 30;
+/// Unconfirmed messages wait this long.
+const MESSAGE_VISITS: u16 = 600;
+/// The group's own publisher keeps the replica attached this long after its last message.
+const PUBLISHER_VISITS: u8 = 30;
+
+/// Its tie to the home.
+enum Tie {
+    /// With the gateway to try, in place of the ring's.
+    Loose(Option<u16>),
+    /// With the attempt.
+    Asked(Arc<Way>, u64),
+    Attached(Arc<Way>, u64),
+}
+
+/// Who is to hear that a seat has room.
+#[derive(Default)]
+struct Waiters {
+    has_unread_stream: bool,
+    tasks: Vec<Waker>,
+}
+
+/// What all of a shard's replicas add to.
+#[derive(Default)]
+pub(super) struct Outcomes {
+    /// To be woken once the shard is unlocked.
+    wakers: Vec<Waker>,
+    pub members_lost: u64,
+    pub messages_lost: u64,
+}
+
+pub(super) struct Replica {
+    pub group: Group,
+    tie: Tie,
+    /// Of the next entry for the local group. `None` before the first attach.
+    pub head: Option<Mark>,
+    /// The home keeps the entries from this offset on, or has been asked for them.
+    acked: u64,
+    pub seats: Slab<Seat>,
+    /// Each seat with unconfirmed entries, after the sender of its oldest.
+    awaiting: BTreeSet<(u64, SeatIndex)>,
+    unconfirmed: usize,
+    /// The seats that are not at the head.
+    unseated: BTreeSet<SeatIndex>,
+    /// Those whose streams have yet to take the rest and the FIN.
+    finishing: Vec<SeatIndex>,
+    waiting: BTreeMap<SeatIndex, Waiters>,
+    /// The seat of [`Group::publish`], and the visits since its last message.
+    publisher: Option<(SeatIndex, u8)>,
+    /// Since it was last attached, or while it is, since its last ack.
+    visits: u16,
+    hops: u8,
+    is_due: bool,
+    held: Held,
+}
+
+impl Replica {
+    fn new(group: &Group) -> Self {
+        Self {
+            group: group.clone(),
+            tie: Tie::Loose(None),
+            head: None,
+            acked: 0,
+            seats: Slab::with_capacity(1),
+            awaiting: BTreeSet::new(),
+            unconfirmed: 0,
+            unseated: BTreeSet::new(),
+            finishing: Vec::new(),
+            waiting: BTreeMap::new(),
+            publisher: None,
+            visits: 0,
+            hops: 0,
+            is_due: false,
+            held: Held::new(group.endpoint()),
+        }
+    }
+
+    pub fn seat(&mut self, index: SeatIndex) -> &mut Seat {
+        &mut self.seats[index as usize]
+    }
+
+    fn way(&self) -> Option<&Arc<Way>> {
+        match &self.tie {
+            Tie::Asked(way, _) | Tie::Attached(way, _) => Some(way),
+            Tie::Loose(_) => None,
+        }
+    }
+
+    pub fn home(&self) -> Option<u16> {
+        self.way().map(|way| way.gateway)
+    }
+
+    pub fn is_on(&self, way: &Arc<Way>) -> bool {
+        self.way().is_some_and(|own| Arc::ptr_eq(own, way))
+    }
+
+    /// The first entry that any seat needs.
+    fn needed(&self) -> Option<Mark> {
+        let offset = |&index: &SeatIndex| match self.seats[index as usize].position {
+            Position::At(offset) => offset,
+            Position::New | Position::Head => u64::MAX,
+        };
+        self.head.map(|head| Mark { offset: self.unseated.iter().map(offset).fold(head.offset, u64::min), ..head })
+    }
+
+    /// `at` is where a seat from another gateway was, and `home` whom it was attached to.
+    pub fn add(&mut self, cx: &mut Cx<'_>, mut seat: Seat, at: Option<Mark>, home: Option<u16>) -> SeatIndex {
+        let needed = self.needed();
+        self.head = self.head.or(at);
+        seat.position = at.map_or(Position::New, |at| Position::At(at.offset));
+        let index = self.seats.vacant_key() as SeatIndex;
+        seat.stream.iter().for_each(|&(key, _)| cx.scope.cluster.note_seat(key, self.group.name(), index));
+        self.awaiting.extend(seat.oldest().map(|entry| (entry.sender, index)));
+        self.unconfirmed += seat.unconfirmed.len();
+        self.seats.insert(seat);
+        self.unseated.insert(index);
+        if at.zip(needed).is_some_and(|(at, needed)| at.epoch != needed.epoch) {
+            self.lose(cx, index, true);
+        } else if at.is_some() && at == self.head || at.is_none() && matches!(self.tie, Tie::Attached(..)) {
+            self.reach_head(index);
+        }
+        match &self.tie {
+            Tie::Loose(next) => self.attach(cx.scope, next.or(home)),
+            Tie::Attached(way, _) if self.needed() != needed => self.attach_by(cx.scope, way.clone()),
+            Tie::Attached(..) => self.send_unconfirmed(index, 0),
+            Tie::Asked(..) => {}
+        }
+        self.free_if_unused(cx, index);
+        index
+    }
+
+    fn reach_head(&mut self, index: SeatIndex) {
+        self.unseated.remove(&index);
+        self.seats[index as usize].reach_head(&self.group);
+    }
+
+    pub fn free_if_unused(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        if self.seat(index).is_unused() {
+            self.unseated.remove(&index);
+            self.wake(cx, index);
+            let stream = self.seats.remove(index as usize).stream;
+            stream.into_iter().for_each(|(key, _)| cx.scope.cluster.forget_seat(key, self.group.name(), index));
+        }
+    }
+
+    /// Resets the seat's stream. It must `forget` its unconfirmed entries if sending them again could repeat one.
+    fn lose(&mut self, cx: &mut Cx<'_>, index: SeatIndex, forget: bool) {
+        let seat = &mut self.seats[index as usize];
+        // One whose last entry has come back has its whole run.
+        if seat.is_fed() && !(seat.handle == Handle::Gone && seat.unconfirmed.is_empty()) {
+            seat.lose_feed(&self.group);
+            cx.outcomes.members_lost += 1;
+        }
+        seat.is_lost |= seat.stream.is_some();
+        while let Some(is_message) = self.seat(index).oldest().filter(|_| forget).map(|it| !it.message.is_empty()) {
+            cx.outcomes.messages_lost += u64::from(is_message);
+            self.drop_oldest(index);
+            if self.seat(index).stream.is_none() {
+                self.group.note_lost_message();
+            }
+        }
+        if forget && self.seat(index).position != Position::New {
+            self.reach_head(index);
+        }
+    }
+
+    fn for_each_seat(&mut self, cx: &mut Cx<'_>, mut work: impl FnMut(&mut Self, &mut Cx<'_>, SeatIndex)) {
+        for index in Vec::from_iter(self.seats.iter().map(|(index, _)| index as SeatIndex)) {
+            work(self, cx, index);
+            self.free_if_unused(cx, index);
+        }
+    }
+
+    /// Returns whether it needs another visit.
+    fn visit(&mut self, cx: &mut Cx<'_>) -> bool {
+        (self.visits, self.hops) = (self.visits % MESSAGE_VISITS + 1, 0);
+        let is_in = cx.scope.ring.view.is_some();
+        match self.tie {
+            // A gateway that is out would not hear that the home is.
+            Tie::Attached(..) if is_in => {
+                let unacked = self.head.map_or(0, |head| head.offset.saturating_sub(self.acked));
+                if self.visits >= ACK_VISITS || unacked >= ACK_EVERY {
+                    self.visits = 0;
+                    self.acknowledge();
+                }
+            }
+            _ if self.visits.is_multiple_of(MEMBER_VISITS) => {
+                self.for_each_seat(cx, |this, cx, index| this.lose(cx, index, this.visits == MESSAGE_VISITS));
+            }
+            Tie::Loose(_) => self.attach(cx.scope, None),
+            Tie::Asked(..) | Tie::Attached(..) => {}
+        }
+        self.free_idle_seats(cx);
+        self.wake_those_with_room(cx);
+        let owed = self.unseated.iter().map(|&index| match &self.seats[index as usize].feed {
+            Feed::Owed(owed) => owed.len(),
+            Feed::Shared(_) | Feed::None => 0,
+        });
+        self.held.set(self.unconfirmed + owed.sum::<usize>());
+        let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
+        let has_waiters = !(self.waiting.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
+        let is_busy = !is_in || !is_settled || self.unconfirmed > 0 || self.publisher.is_some() || has_waiters;
+        if !is_busy {
+            // Each keeps a node when it is empty.
+            (self.awaiting, self.unseated, self.waiting) = Default::default();
+        }
+        is_busy
+    }
+
+    fn free_idle_seats(&mut self, cx: &mut Cx<'_>) {
+        for index in std::mem::take(&mut self.finishing) {
+            let Some(seat) = self.seats.get_mut(index as usize).filter(|it| it.handle == Handle::Gone) else {
+                continue;
+            };
+            match &seat.feed {
+                Feed::Shared(member) if member.has_ended() => _ = seat.forget_feed(),
+                Feed::Shared(_) => self.finishing.push(index),
+                Feed::Owed(_) | Feed::None => {}
+            }
+            self.free_if_unused(cx, index);
+        }
+        if let Some((index, visits)) = self.publisher.take() {
+            if visits < PUBLISHER_VISITS || !self.seat(index).unconfirmed.is_empty() {
+                return self.publisher = Some((index, visits.saturating_add(1)));
+            }
+            self.seat(index).handle = Handle::Gone;
+            self.free_if_unused(cx, index);
+        }
+    }
+}
+
+/// What a replica is lent.
+pub(super) struct Cx<'a> {
+    pub scope: Scope<'a>,
+    pub outcomes: &'a mut Outcomes,
+}

@@ -1,0 +1,97 @@
+//! All the replicas under one lock.
+
+use super::{Cx, Outcomes, Replica, Tie};
+use crate::Group;
+use crate::cluster::groups::{Ring, Scope};
+use std::collections::{BTreeSet, HashMap};
+use std::task::Waker;
+
+/// A shard's replicas.
+#[derive(Default)]
+pub(in crate::cluster::groups) struct Replicas {
+    pub all: HashMap<u64, Box<Replica>>,
+    due: Vec<u64>,
+    pub outcomes: Outcomes,
+    is_stopped: bool,
+}
+
+impl Replicas {
+    pub fn is_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    pub fn take_wakers(&mut self) -> Vec<Waker> {
+        std::mem::take(&mut self.outcomes.wakers)
+    }
+
+    /// In bytes.
+    pub fn unconfirmed(&self) -> usize {
+        self.due.iter().map(|name| self.all[name].unconfirmed).sum()
+    }
+
+    pub fn open(&mut self, group: &Group) {
+        if !self.is_stopped {
+            self.all.entry(group.name()).or_insert_with(|| Box::new(Replica::new(group)));
+        }
+    }
+
+    /// It gets a visit, whatever is done to it.
+    pub fn with<R>(
+        &mut self,
+        scope: Scope<'_>,
+        name: u64,
+        work: impl FnOnce(&mut Replica, &mut Cx<'_>) -> R,
+    ) -> Option<R> {
+        let replica = self.all.get_mut(&name)?;
+        if !std::mem::replace(&mut replica.is_due, true) {
+            self.due.push(name);
+        }
+        Some(work(replica, &mut Cx { scope, outcomes: &mut self.outcomes }))
+    }
+
+    pub fn follow(&mut self, scope: Scope<'_>, last: &Ring) {
+        if scope.ring.breaks != last.breaks || scope.ring.view != last.view {
+            let cut = self.all.iter().filter(|(_, replica)| replica.way().is_some_and(|way| !scope.ring.is_open(way)));
+            for name in BTreeSet::from_iter(cut.map(|(&name, _)| name)) {
+                self.with(scope, name, |replica, _| {
+                    if scope.ring.view.is_some() || replica.way().is_some_and(|way| way.is_down()) {
+                        replica.detach();
+                    }
+                });
+            }
+        }
+        for name in &self.due {
+            if let Some(replica) = self.all.get_mut(name)
+                && let Tie::Loose(next) = replica.tie
+            {
+                replica.attach(scope, next);
+            }
+        }
+    }
+
+    pub fn visit(&mut self, scope: Scope<'_>) {
+        let cx = &mut Cx { scope, outcomes: &mut self.outcomes };
+        self.due.retain(|name| {
+            let Some(replica) = self.all.get_mut(name) else { return false };
+            replica.is_due = replica.visit(cx);
+            if !replica.seats.is_empty() {
+                return replica.is_due;
+            }
+            replica.detach();
+            self.all.remove(name);
+            false
+        });
+    }
+
+    /// They hold their groups, which hold the endpoint, which holds them.
+    pub fn stop(&mut self, scope: Scope<'_>) {
+        (self.is_stopped, self.due) = (true, Vec::new());
+        let cx = &mut Cx { scope, outcomes: &mut self.outcomes };
+        for (_, mut replica) in self.all.drain() {
+            replica.for_each_seat(cx, |replica, cx, index| {
+                replica.lose(cx, index, true);
+                replica.wake(cx, index);
+            });
+        }
+    }
+}
