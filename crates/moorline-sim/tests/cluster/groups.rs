@@ -13,9 +13,8 @@ fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
 }
 
 fn room_with_budget(memory_budget: u64) -> (Scene, u64, [HostId; 4], [HostId; 4]) {
-    let mut scene = Scene::new(1, 4, 2);
+    let mut scene = Scene::new(1, 4, 2, memory_budget);
     let gateways: [_; 4] = scene.gateways[..].try_into().unwrap();
-    gateways.into_iter().for_each(|host| scene.restart(host, |setup| setup.config.memory_budget = memory_budget));
     scene.run_for(3 * SECOND).unwrap();
     let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
     scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };

@@ -88,9 +88,19 @@ pub fn run_groups(seed: u64) -> Report {
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
     let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
     let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
-    let trace = format!("seed {seed}: {weather:?}, moves {has_moves}, {gateways} gateways, {workers} workers\n");
-    let mut run =
-        Run { scene: Scene::new(seed, gateways, workers), rng, weather, has_moves, abdicated: Vec::new(), trace };
+    let is_tight = weather == Weather::Harsh && rng.random_ratio(1, 5);
+    let trace = format!(
+        "seed {seed}: {weather:?}, moves {has_moves}, tight {is_tight}, {gateways} gateways, {workers} workers\n"
+    );
+    let mut run = Run {
+        scene: Scene::new(seed, gateways, workers, if is_tight { 1 << 20 } else { 1 << 30 }),
+        rng,
+        weather,
+        has_moves,
+        is_tight,
+        abdicated: Vec::new(),
+        trace,
+    };
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
     reached.insert("a log went to a newcomer", run.scene.count(Metric::ClusterLogsHandedOver));
@@ -103,6 +113,8 @@ struct Run {
     rng: StdRng,
     weather: Weather,
     has_moves: bool,
+    /// Memory is so short that a home may keep too little for a member that moves.
+    is_tight: bool,
     abdicated: Vec<HostId>,
     trace: String,
 }
@@ -113,6 +125,7 @@ impl Run {
         // Two phones of a hall make a large group on their gateway.
         let (is_hall, churn) = (self.rng.random_ratio(1, 25), pick(&mut self.rng, &[0.003, 0.03, 0.15]));
         let (streams, bursts) = if is_hall { (35, 0.0) } else { (4, pick(&mut self.rng, &[0.0, 0.0, 0.003, 0.02])) };
+        let bursts = if self.is_tight && !is_hall { 0.04 } else { bursts };
         self.scene.record().plan = Plan { streams, churn, bursts, ..Plan::default() };
         let rooms = if is_hall { 1 } else { pick(&mut self.rng, &[2, 6, 16]) };
         self.scene.record().plan.rooms = (0..rooms).map(|_| self.rng.random::<u32>().into()).collect();
@@ -194,9 +207,7 @@ impl Run {
             Fault::AbortLink => self.scene.site.cluster(host).link(other[0].0.into()).iter().for_each(|it| it.abort()),
             Fault::Pause => self.scene.site.world[host].paused ^= true,
             Fault::Kill => self.scene.kill(host),
-            Fault::Restart => {
-                one.iter().take(pick(&mut self.rng, &[1, 1, 2])).for_each(|&it| self.scene.restart(it, |_| {}))
-            }
+            Fault::Restart => one.iter().take(pick(&mut self.rng, &[1, 1, 2])).for_each(|&it| self.scene.restart(it)),
             Fault::Split => wires.borrow_mut().cut(one, other),
             Fault::OneWaySplit => wires.borrow_mut().cut_one_way(one, other),
             Fault::CutLink => wires.borrow_mut().cut(&[host], &other[..1]),
@@ -211,7 +222,7 @@ impl Run {
             Fault::Drain => {
                 self.drain(host);
                 self.scene.run_for(400 * MS)?;
-                self.scene.restart(host, |_| {});
+                self.scene.restart(host);
             }
             Fault::Mend => self.mend(),
         }
@@ -228,7 +239,7 @@ impl Run {
         for host in self.scene.gateways.clone() {
             self.scene.site.world[host].paused = false;
             if !self.scene.site.machine(host).is_alive || abdicated.contains(&host) {
-                self.scene.restart(host, |_| {});
+                self.scene.restart(host);
             }
         }
     }
@@ -274,7 +285,7 @@ impl Run {
             self.scene.kill(host);
             self.scene.record().reach("a gateway left with its logs handed over");
         }
-        hosts.iter().for_each(|&host| self.scene.restart(host, |_| {}));
+        hosts.iter().for_each(|&host| self.scene.restart(host));
         self.pass(IN_WITHIN * u64::from(is_mild))?;
         self.serve_on_all_but(&[]);
         Ok(())
@@ -293,7 +304,12 @@ impl Run {
         self.add_phones();
         self.pass(SECOND)?;
         self.scene.settle()?;
-        demand!(self.lost() == excused, "needless loss", "{} parties have lost their groups", self.lost() - excused);
+        demand!(
+            self.lost() == excused || self.is_tight,
+            "needless loss",
+            "{} parties have lost their groups",
+            self.lost() - excused
+        );
         for (host, phone) in self.scene.record().phones.iter().filter(|_| self.weather != Weather::Harsh) {
             demand!(phone.is_closed || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
         }

@@ -50,22 +50,23 @@ pub struct Scene {
     balancer: Rc<RefCell<Balancer>>,
     /// Of each live machine: its process's number, and that one's game server.
     processes: BTreeMap<HostId, (u64, GameServer)>,
+    memory_budget: u64,
     journal: Journal,
 }
 
 impl Scene {
     /// The gateways have just started.
-    pub fn new(seed: u64, gateways: u16, workers: usize) -> Self {
+    pub fn new(seed: u64, gateways: u16, workers: usize, memory_budget: u64) -> Self {
         let (mut site, journal) = (Site::new(seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone() };
         let balancer = Rc::new(RefCell::new(balancer));
         site.world.set_network(balancer.clone());
-        let mut scene = Self { site, gateways, balancer, processes: BTreeMap::new(), journal };
+        let mut scene = Self { site, gateways, balancer, processes: BTreeMap::new(), memory_budget, journal };
         for host in scene.gateways.clone() {
             scene.site.set_list(host, &scene.gateways);
-            scene.restart(host, |_| {});
+            scene.restart(host);
         }
         scene
     }
@@ -88,14 +89,14 @@ impl Scene {
     }
 
     /// Kills a machine's process, and starts another with an empty disk.
-    pub fn restart(&mut self, host: HostId, adjust: impl FnOnce(&mut EndpointSetup)) {
+    pub fn restart(&mut self, host: HostId) {
         self.kill(host);
         let (journal, process) = (self.journal.clone(), self.record().moment());
         self.site.restart(host, |setup| {
             setup.server.as_mut().expect("it is a server").1 = Arc::new(Gateway { journal, host, process });
             setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip()];
             setup.config.transport.idle_timeout = IDLE_TIMEOUT;
-            adjust(setup);
+            setup.config.memory_budget = self.memory_budget;
         });
         self.processes.insert(host, (process, GameServer::default()));
     }

@@ -64,7 +64,9 @@ pub(super) struct Replica {
     /// Each seat with unconfirmed entries, after the sender of its oldest.
     awaiting: BTreeSet<(u64, SeatIndex)>,
     unconfirmed: usize,
-    /// The seats that are not at the head.
+    /// The seats that are in no log yet.
+    newcomers: BTreeSet<SeatIndex>,
+    /// Those that are in the log, and not at the head.
     unseated: BTreeSet<SeatIndex>,
     /// Those whose streams have yet to take the rest and the FIN.
     finishing: Vec<SeatIndex>,
@@ -88,6 +90,7 @@ impl Replica {
             seats: Slab::with_capacity(1),
             awaiting: BTreeSet::new(),
             unconfirmed: 0,
+            newcomers: BTreeSet::new(),
             unseated: BTreeSet::new(),
             finishing: Vec::new(),
             waiting: BTreeMap::new(),
@@ -137,7 +140,7 @@ impl Replica {
         self.awaiting.extend(seat.oldest().map(|entry| (entry.sender, index)));
         self.unconfirmed += seat.unconfirmed.len();
         self.seats.insert(seat);
-        self.unseated.insert(index);
+        if at.is_some() { &mut self.unseated } else { &mut self.newcomers }.insert(index);
         if at.zip(needed).is_some_and(|(at, needed)| at.epoch != needed.epoch) {
             self.lose(cx, index, true);
         } else if at.is_some() && at == self.head || at.is_none() && matches!(self.tie, Tie::Attached(..)) {
@@ -154,12 +157,14 @@ impl Replica {
     }
 
     fn reach_head(&mut self, index: SeatIndex) {
+        self.newcomers.remove(&index);
         self.unseated.remove(&index);
         self.seats[index as usize].reach_head(&self.group);
     }
 
     pub fn free_if_unused(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
         if self.seat(index).is_unused() {
+            self.newcomers.remove(&index);
             self.unseated.remove(&index);
             self.wake(cx, index);
             let stream = self.seats.remove(index as usize).stream;
@@ -226,7 +231,7 @@ impl Replica {
         let is_busy = !is_in || !is_settled || self.unconfirmed > 0 || self.publisher.is_some() || has_waiters;
         if !is_busy {
             // Each keeps a node when it is empty.
-            (self.awaiting, self.unseated, self.waiting) = Default::default();
+            (self.awaiting, self.newcomers, self.unseated, self.waiting) = Default::default();
         }
         is_busy
     }
