@@ -12,7 +12,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 /// Makes the kernel deliver each datagram to the worker that its connection ID names.
-pub type Steer = Box<dyn FnOnce(&Steering)>;
+pub type Steer = Box<dyn FnOnce(&Steering) + Send>;
 
 /// One platform's calls. None but `wait` blocks.
 pub(crate) trait Backend: Send + Sized + 'static {
@@ -34,6 +34,8 @@ pub(crate) trait Backend: Send + Sized + 'static {
     }
     /// Watches each entry as its `interest` says.
     fn wait(&mut self, entries: &mut [Entry<Self>], timeout: Option<Duration>) -> io::Result<()>;
+    #[cfg(target_os = "linux")]
+    fn watch_inbox(&mut self, _inbox: std::os::fd::OwnedFd) {}
     fn waker(&self) -> Waker;
     fn can_segment(socket: &Self::Socket) -> bool;
     fn stats(socket: &Self::Socket) -> SocketStats;

@@ -4,6 +4,7 @@
 
 mod neighbours;
 mod network;
+mod receiving;
 #[allow(dead_code, reason = "these tests need only part of it")]
 #[path = "../operations/site.rs"]
 mod site;

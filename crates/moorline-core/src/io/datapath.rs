@@ -29,6 +29,8 @@ impl SocketId {
     pub const SIBLINGS: Self = Self(2);
     /// The lowest name that a datapath may give to a client's further sockets.
     pub const FIRST_FREE: Self = Self(3);
+    /// Where a datapath may receive besides the established socket. It is read with that one, and only named to be watched.
+    pub const INBOX: Self = Self(u16::MAX);
 }
 
 /// The state of a socket. The counts wrap.
@@ -44,6 +46,8 @@ pub struct SocketStats {
     pub truncated: u32,
     /// Datagrams that left by AF_XDP in place of this socket.
     pub xdp_sent: u32,
+    /// Datagrams that arrived past the UDP stack.
+    pub xdp_received: u32,
     /// AF_XDP rings that were given up.
     pub xdp_stalls: u32,
 }

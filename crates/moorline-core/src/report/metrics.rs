@@ -61,6 +61,7 @@ metrics! {
     SocketErrors "socket_errors_total" "Failed socket calls.",
     OffloadFallbacks "offload_fallbacks_total" "Socket options given up because the kernel refused them.",
     XdpSent "xdp_datagrams_sent_total" "Datagrams sent by AF_XDP.",
+    XdpReceived "xdp_datagrams_received_total" "Datagrams received past the UDP stack.",
     XdpStalls "xdp_ring_stalls_total" "AF_XDP rings that stopped sending, and were given up for UDP sockets until replaced.",
     DatagramsDeferred "datagrams_deferred_total" "Datagrams that waited unopened for their connection's turn, on a worker that was behind.",
     Misrouted "datagrams_misrouted_total" "Datagrams that reached a partition other than their connection's.",

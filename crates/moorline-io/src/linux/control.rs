@@ -66,9 +66,12 @@ impl Control {
                 _ => {}
             }
         }
-        let ecn = [Ecn::NotEct, Ecn::Ect1, Ecn::Ect0, Ecn::Ce][usize::from(traffic_class.unwrap_or(0) & 3)];
-        (local, ecn, segment_size.filter(|&size| size > 0))
+        (local, ecn_of(traffic_class.unwrap_or(0)), segment_size.filter(|&size| size > 0))
     }
+}
+
+pub(crate) fn ecn_of(traffic_class: u8) -> Ecn {
+    [Ecn::NotEct, Ecn::Ect1, Ecn::Ect0, Ecn::Ce][usize::from(traffic_class & 3)]
 }
 
 fn take_message<'a>(rest: &mut &'a [u8]) -> Option<(c_int, c_int, &'a [u8])> {

@@ -14,6 +14,7 @@ mod steering;
 mod tcp;
 mod watch;
 
+pub(crate) use control::ecn_of;
 pub(crate) use group::open_group;
 pub use line::{Line, LineListener, Message};
 pub use port::{Port, WorkerSockets};
@@ -24,7 +25,7 @@ use crate::socket::{SocketOptions, linux as options};
 use crate::{ReceiveBatch, Timer};
 use batch::Batch;
 use moorline_core::Transmit;
-use moorline_core::driver::SocketStats;
+use moorline_core::driver::{SocketId, SocketStats};
 use netlink::Netlink;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use smallvec::SmallVec;
@@ -55,6 +56,7 @@ pub(crate) struct Linux {
     waker: Arc<EventWaker>,
     timer: Timer,
     batch: Batch,
+    inbox: Option<OwnedFd>,
     /// Opened when it is first needed.
     netlink: Option<Netlink>,
 }
@@ -68,6 +70,7 @@ impl Backend for Linux {
             waker: Arc::new(EventWaker(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
             timer: Timer::new()?,
             batch: Batch::new(),
+            inbox: None,
             netlink: None,
         })
     }
@@ -96,10 +99,12 @@ impl Backend for Linux {
         // A socket is reported for its errors even with no flags, so an unwanted one is left out.
         let own = [PollFd::new(&self.waker.0, PollFlags::IN), PollFd::new(&self.timer, PollFlags::IN)];
         let mut watched: SmallVec<[_; 6]> = own.into_iter().collect();
+        let reads = entries.iter().any(|it| it.interest.socket == SocketId::ESTABLISHED && it.interest.read);
         for (wanted, entry) in entries.iter_mut().map(|it| (wanted(it), it)).filter(|it| !it.0.is_empty()) {
             let (descriptor, flags) = entry.socket.prepare(wanted)?;
             watched.push(PollFd::from_borrowed_fd(descriptor, flags));
         }
+        watched.extend(self.inbox.as_ref().filter(|_| reads).map(|inbox| PollFd::new(inbox, PollFlags::IN)));
         self.timer.set_after(timeout)?;
         poll(&mut watched, None)?;
         let found: SmallVec<[_; 6]> = watched.into_iter().map(|watched| watched.revents()).collect();
@@ -110,6 +115,10 @@ impl Backend for Linux {
             rustix::io::read(&self.waker.0, &mut [0; 8])?;
         }
         Ok(())
+    }
+
+    fn watch_inbox(&mut self, inbox: OwnedFd) {
+        self.inbox = Some(inbox);
     }
 
     fn waker(&self) -> Waker {

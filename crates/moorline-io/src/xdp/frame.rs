@@ -5,10 +5,10 @@ use moorline_core::Ecn;
 use std::net::{IpAddr, SocketAddr};
 
 pub(super) const ETHERNET_LEN: usize = 14;
-const IPV4_LEN: usize = 20;
-const IPV6_LEN: usize = 40;
-const UDP_LEN: usize = 8;
-const UDP: u8 = libc::IPPROTO_UDP as u8;
+pub(super) const IPV4_LEN: usize = 20;
+pub(super) const IPV6_LEN: usize = 40;
+pub(super) const UDP_LEN: usize = 8;
+pub(super) const UDP: u8 = libc::IPPROTO_UDP as u8;
 /// Linux's default.
 const HOP_LIMIT: u8 = 64;
 

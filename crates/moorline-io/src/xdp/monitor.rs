@@ -1,5 +1,6 @@
 //! The thread that follows the kernel's routes, and opens and replaces the rings, so that no worker waits for either.
 
+use super::ingress::Attachments;
 use super::remains;
 use super::routes::{Device, Routes};
 use super::socket::{NO_LOCKED_MEMORY, Queue, Refusal, XdpSocket};
@@ -21,6 +22,10 @@ const REVIEW: Duration = Duration::from_secs(1);
 const REST_RATIO: u32 = 50;
 /// The kernel frees a queue some tens of milliseconds after its socket has closed.
 const RELEASE_WAIT: Duration = Duration::from_secs(1);
+
+/// No device has these indices.
+const ROUTES: u32 = 0;
+const INGRESS: u32 = u32::MAX;
 
 type Queues = Arc<[Queue]>;
 
@@ -69,7 +74,12 @@ impl Monitor {
     /// Fails unless the device that reaches the most addresses has a ring. For a server that is taking over, it
     /// fails only without the right to one, and the rings wait for [`Self::take_queues`]. So they wait for a
     /// dead process that may still have the queues.
-    pub fn start(address: SocketAddr, workers: usize, is_taking_over: bool) -> io::Result<Self> {
+    pub fn start(
+        address: SocketAddr,
+        workers: usize,
+        is_taking_over: bool,
+        mut ingress: Option<Attachments>,
+    ) -> io::Result<Self> {
         let (notifications, routes) = (netlink::subscribe()?, Routes::read(address)?);
         let device = routes.devices.first().ok_or_else(|| {
             io::Error::new(
@@ -83,11 +93,19 @@ impl Monitor {
             Some(Err(error)) if !(is_held(&error) && remains::are_here()) => return Err(error),
             _ => XdpSocket::check_rights(device).map(|()| HashMap::new())?,
         };
+        ingress.iter_mut().try_for_each(|ingress| ingress.follow(&routes))?;
         let released = eventfd(u32::from(!is_taking_over), EventfdFlags::CLOEXEC)?;
         let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
         let shared = Arc::new(Shared { view: Mutex::default(), newest: AtomicPtr::default(), stop, released });
-        let mut follower =
-            Follower { shared: shared.clone(), address, workers, queues, complaints: HashMap::new(), reviews: 0 };
+        let mut follower = Follower {
+            shared: shared.clone(),
+            address,
+            workers,
+            queues,
+            ingress,
+            complaints: HashMap::new(),
+            reviews: 0,
+        };
         follower.publish(routes);
         let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notifications))?;
         Ok(Self { shared, thread: Some(thread) })
@@ -122,7 +140,8 @@ struct Follower {
     workers: usize,
     /// By their device's index.
     queues: HashMap<u32, Queues>,
-    /// What was last logged about each device, and about the routes under 0.
+    ingress: Option<Attachments>,
+    /// What was last logged about each device, about [`ROUTES`] and about [`INGRESS`].
     complaints: HashMap<u32, String>,
     reviews: usize,
 }
@@ -134,9 +153,10 @@ impl Follower {
         while self.wait(Some(notifications), next_review.saturating_duration_since(Instant::now())) {
             netlink::discard_notifications(notifications);
             let (began, cpu_before) = (Instant::now(), cpu_time());
-            let routes = Routes::read(self.address).inspect_err(|error| self.complain(0, error));
+            let routes = Routes::read(self.address).inspect_err(|error| self.complain(ROUTES, error));
             let rest = (cpu_time() - cpu_before) * REST_RATIO;
             self.publish(routes.unwrap_or_default());
+            self.follow_with_ingress();
             if began >= next_review {
                 self.review();
                 next_review = Instant::now() + REVIEW;
@@ -160,6 +180,14 @@ impl Follower {
         let mut newest = self.shared.view();
         self.shared.newest.store(Arc::as_ptr(&view).cast_mut(), Relaxed);
         *newest = view;
+    }
+
+    fn follow_with_ingress(&mut self) {
+        let view = self.shared.view().clone();
+        match self.ingress.iter_mut().try_for_each(|ingress| ingress.follow(&view.routes)) {
+            Ok(()) => _ = self.complaints.remove(&INGRESS),
+            Err(error) => self.complain(INGRESS, &error),
+        }
     }
 
     /// Closes the rings of devices that are no longer used, replaces stalled ones, and gives new devices theirs.
@@ -192,7 +220,8 @@ impl Follower {
 
     fn complain(&mut self, subject: u32, error: &io::Error) {
         if self.complaints.insert(subject, error.to_string()) != Some(error.to_string()) {
-            tracing::warn!(%error, "UDP sockets send in place of AF_XDP");
+            let work = if subject == INGRESS { "receive" } else { "send in place of AF_XDP" };
+            tracing::warn!(%error, "UDP sockets {work}");
         }
     }
 }

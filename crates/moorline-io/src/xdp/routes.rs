@@ -78,7 +78,7 @@ enum Way {
 pub(super) struct Routes {
     /// The widest-reaching first.
     pub devices: Vec<Device>,
-    /// For each of our addresses, every range's last address as a [`key`], in order, and its way.
+    /// For each of our addresses in order, every range's last address as a [`key`], in order, and its way.
     sources: Vec<(IpAddr, Vec<(u128, Way)>)>,
     hops: Vec<Hop>,
     neighbours: HashMap<(u32, IpAddr), usize>,
@@ -105,6 +105,16 @@ impl Routes {
             Way::Router(hop) => Some(&self.hops[hop]),
             Way::OnLink(device) => self.neighbours.get(&(device, remote.ip())).map(|&hop| &self.hops[hop]),
         }
+    }
+
+    /// The server's own.
+    pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
+        self.sources.iter().map(|&(address, _)| address)
+    }
+
+    #[inline]
+    pub fn is_ours(&self, address: IpAddr) -> bool {
+        self.sources.binary_search_by_key(&address, |&(ours, _)| ours).is_ok()
     }
 
     /// Reads the kernel's present state, for a server at `address`.

@@ -1,0 +1,68 @@
+//! The calls of bpf(2) that make maps, load a program and attach it. Each returns a descriptor, with which its object ends.
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+
+const MAP_CREATE: u32 = 0;
+const PROG_LOAD: u32 = 5;
+const LINK_CREATE: u32 = 28;
+const MAP_TYPE_ARRAY: u32 = 2;
+const MAP_TYPE_RINGBUF: u32 = 27;
+const F_MMAPABLE: u32 = 1 << 10;
+const PROG_TYPE_SCHED_CLS: u32 = 3;
+/// Since Linux 6.6.
+const TCX_INGRESS: u32 = 46;
+
+/// # Safety
+/// `attributes` must be the start of the command's `bpf_attr`, with valid pointers. The command must return a descriptor.
+unsafe fn create<T>(command: u32, attributes: &T) -> io::Result<OwnedFd> {
+    // SAFETY: the caller's promise. The descriptor is new, so it has no other owner.
+    unsafe {
+        match libc::syscall(libc::SYS_bpf, command, &raw const *attributes, size_of::<T>()) {
+            ..0 => Err(io::Error::last_os_error()),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as _)),
+        }
+    }
+}
+
+/// `len` zeros, which the process can map and a program can address directly.
+pub fn shared_memory(len: usize) -> io::Result<OwnedFd> {
+    let (key_len, entries) = (4, 1);
+    // SAFETY: it has no pointers.
+    unsafe { create(MAP_CREATE, &[MAP_TYPE_ARRAY, key_len, len as u32, entries, F_MMAPABLE]) }
+}
+
+pub fn ring_buffer(len: usize) -> io::Result<OwnedFd> {
+    // SAFETY: it has no pointers.
+    unsafe { create(MAP_CREATE, &[MAP_TYPE_RINGBUF, 0, 0, len as u32]) }
+}
+
+/// `bpf_insn`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Instruction {
+    pub opcode: u8,
+    pub registers: u8,
+    pub offset: i16,
+    pub immediate: u32,
+}
+
+pub fn load(code: &[Instruction]) -> io::Result<OwnedFd> {
+    #[repr(C)]
+    struct Load([u32; 2], [u64; 2]);
+    let pointers = [code.as_ptr() as u64, c"MIT OR Apache-2.0".as_ptr() as u64];
+    loop {
+        // SAFETY: the kernel only reads the instructions, which are counted, and the licence, which ends in a zero.
+        match unsafe { create(PROG_LOAD, &Load([PROG_TYPE_SCHED_CLS, code.len() as u32], pointers)) } {
+            // A signal has interrupted the verifier.
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return result,
+        }
+    }
+}
+
+/// Runs the program on what the device receives, after the programs that it has already.
+pub fn attach(program: &OwnedFd, device: u32) -> io::Result<OwnedFd> {
+    // SAFETY: it has no pointers.
+    unsafe { create(LINK_CREATE, &[program.as_raw_fd() as u32, device, TCX_INGRESS]) }
+}
