@@ -1,8 +1,8 @@
 //! The Ethernet, IP and UDP headers that the kernel would have written.
 
-use internet_checksum::{Checksum, checksum};
+use internet_checksum::checksum;
 use moorline_core::Ecn;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 pub(super) const ETHERNET_LEN: usize = 14;
 pub(super) const IPV4_LEN: usize = 20;
@@ -31,51 +31,75 @@ pub(super) fn write(
     ecn: Ecn,
     payload: &[u8],
 ) -> usize {
-    let udp_len = ((UDP_LEN + payload.len()) as u16).to_be_bytes();
-    let mut sum = Checksum::new();
+    // The headers are summed as numbers, since reading back bytes that were just written stalls the processor.
+    let udp_len = (UDP_LEN + payload.len()) as u32;
     frame[..12].copy_from_slice(macs);
-    let udp_at = match (from.ip(), to.ip()) {
+    let (udp_at, addresses) = match (from.ip(), to.ip()) {
         (IpAddr::V4(from), IpAddr::V4(to)) => {
-            let [high, low] = ((IPV4_LEN + UDP_LEN + payload.len()) as u16).to_be_bytes();
-            let mut header = [0; IPV4_LEN];
+            let first = 0x45 << 24 | (ecn as u32) << 16 | (IPV4_LEN as u32 + udp_len);
             // With DF set, the identification may be anything (RFC 6864 4.1).
-            header[..10].copy_from_slice(&[0x45, ecn as u8, high, low, 0, 0, 0x40, 0, HOP_LIMIT, UDP]);
-            header[12..16].copy_from_slice(&from.octets());
-            header[16..].copy_from_slice(&to.octets());
-            let header_sum = checksum(&header);
-            header[10..12].copy_from_slice(&header_sum);
-            sum.add_bytes(&header[12..]);
-            put_ip_header(frame, libc::ETH_P_IP, &header)
+            let mut header = [first, 0x4000, u32::from_be_bytes([HOP_LIMIT, UDP, 0, 0]), from.to_bits(), to.to_bits()];
+            header[2] |= u32::from(!fold(sum(&header)));
+            (put_ip_header(frame, libc::ETH_P_IP, &header), sum(&header[3..]))
         }
         (IpAddr::V6(from), IpAddr::V6(to)) => {
-            let mut header = [0; IPV6_LEN];
-            header[..8].copy_from_slice(&[0x60, (ecn as u8) << 4, 0, 0, udp_len[0], udp_len[1], UDP, HOP_LIMIT]);
-            header[8..24].copy_from_slice(&from.octets());
-            header[24..].copy_from_slice(&to.octets());
-            sum.add_bytes(&header[8..]);
-            put_ip_header(frame, libc::ETH_P_IPV6, &header)
+            let ([a, b, c, d], [e, f, g, h]) = (words(from), words(to));
+            let header = [
+                6 << 28 | (ecn as u32) << 20,
+                udp_len << 16 | u32::from_be_bytes([0, 0, UDP, HOP_LIMIT]),
+                a,
+                b,
+                c,
+                d,
+                e,
+                f,
+                g,
+                h,
+            ];
+            (put_ip_header(frame, libc::ETH_P_IPV6, &header), sum(&header[2..]))
         }
         _ => unreachable!("no route joins two families"),
     };
-    let ([from_high, from_low], [to_high, to_low]) = (from.port().to_be_bytes(), to.port().to_be_bytes());
-    // The rest of the pseudo-header, and then the UDP header up to its checksum.
-    let words = [0, UDP, udp_len[0], udp_len[1], from_high, from_low, to_high, to_low, udp_len[0], udp_len[1]];
-    sum.add_bytes(&words);
-    sum.add_bytes(payload);
+    let (ports, of_payload) =
+        (u32::from(from.port()) << 16 | u32::from(to.port()), !u16::from_be_bytes(checksum(payload)));
+    // The length is in the pseudo-header too. A checksum of zero would mean that there is none (RFC 768).
+    let udp_sum = match !fold(addresses + sum(&[UDP.into(), 2 * udp_len, ports, of_payload.into()])) {
+        0 => 0xffff,
+        other => other,
+    };
     let end = udp_at + UDP_LEN + payload.len();
-    let udp = &mut frame[udp_at..end];
-    udp[..6].copy_from_slice(&words[4..]);
-    // Zero would mean that there is none (RFC 768).
-    udp[6..8].copy_from_slice(&Some(sum.checksum()).filter(|&sum| sum != [0; 2]).unwrap_or([0xff; 2]));
-    udp[UDP_LEN..].copy_from_slice(payload);
+    put(&mut frame[udp_at..], &[ports, udp_len << 16 | u32::from(udp_sum)]);
+    frame[udp_at + UDP_LEN..end].copy_from_slice(payload);
     end
 }
 
 #[inline]
-fn put_ip_header<const LEN: usize>(frame: &mut [u8], ether_type: libc::c_int, header: &[u8; LEN]) -> usize {
+fn words(address: Ipv6Addr) -> [u32; 4] {
+    [96, 64, 32, 0].map(|shift| (address.to_bits() >> shift) as u32)
+}
+
+#[inline]
+fn sum(words: &[u32]) -> u64 {
+    words.iter().copied().map(u64::from).sum()
+}
+
+/// To 16 bits, in ones' complement (RFC 1071).
+#[inline]
+fn fold(sum: u64) -> u16 {
+    let half = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
+    (half.wrapping_add(half.rotate_left(16)) >> 16) as u16
+}
+
+#[inline]
+fn put(bytes: &mut [u8], words: &[u32]) {
+    bytes[..size_of_val(words)].as_chunks_mut().0.iter_mut().zip(words).for_each(|(to, word)| *to = word.to_be_bytes());
+}
+
+#[inline]
+fn put_ip_header(frame: &mut [u8], ether_type: libc::c_int, header: &[u32]) -> usize {
     frame[12..ETHERNET_LEN].copy_from_slice(&(ether_type as u16).to_be_bytes());
-    frame[ETHERNET_LEN..][..LEN].copy_from_slice(header);
-    ETHERNET_LEN + LEN
+    put(&mut frame[ETHERNET_LEN..], header);
+    ETHERNET_LEN + size_of_val(header)
 }
 
 #[cfg(test)]
@@ -96,6 +120,7 @@ mod tests {
                     (IpAddr::V6(from), IpAddr::V6(to)) => PacketBuilder::ipv6(from.octets(), to.octets(), 1),
                     _ => unreachable!(),
                 };
+                assert!(from.is_ipv6() || checksum(&frame[ETHERNET_LEN..][..IPV4_LEN]) == [0; 2]);
                 let mut expected = Vec::new();
                 builder.udp(from.port(), to.port()).write(&mut expected, &payload).unwrap();
                 let Some(TransportSlice::Udp(udp)) = SlicedPacket::from_ethernet(&frame[..len]).unwrap().transport

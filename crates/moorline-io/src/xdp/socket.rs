@@ -95,10 +95,9 @@ impl XdpSocket {
 
     /// The frame is addressed to the device itself, so a switch passes it to nobody.
     fn prove(&mut self, device: &Device) -> io::Result<()> {
-        self.ring.push(|frame| {
+        self.ring.push(libc::ETH_ZLEN as usize, |frame| {
             frame[..ETHERNET_LEN]
                 .copy_from_slice(&[&device.mac[..], &device.mac, &PROOF_ETHER_TYPE.to_be_bytes()].concat());
-            libc::ETH_ZLEN as usize
         });
         let deadline = now() + PROOF_WAIT;
         while !self.ring.reclaim() {
