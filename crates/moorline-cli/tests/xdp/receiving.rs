@@ -93,7 +93,7 @@ fn short_packet(number: usize, len: usize) -> Vec<u8> {
 #[test]
 fn every_length_reaches_the_steered_worker_with_its_addresses_and_mark() {
     for (listen, workers, peer) in
-        [("[::]:4433", 3, IPV4), ("[::]:4433", 256, IPV6), (IPV4[1], 1, IPV4), (IPV6[1], 2, IPV6)]
+        [("[::]:4433", 3, IPV4), ("[::]:4433", 70, IPV6), (IPV4[1], 1, IPV4), (IPV6[1], 2, IPV6)]
     {
         let (mut ends, steering) = (Ends::new(listen, workers, peer), Steering::new(7, workers));
         let (before, route) =

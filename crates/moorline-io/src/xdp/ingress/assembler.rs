@@ -14,7 +14,7 @@ const ATOMIC: u32 = 0xc0;
 const FETCH_ADD: u32 = 0x01;
 const MAP_BY_DESCRIPTOR: Register = Register(1);
 const MAP_VALUE_BY_DESCRIPTOR: Register = Register(2);
-const STACK: Register = Register(10);
+pub const STACK: Register = Register(10);
 const UNUSED: Register = Register(0);
 
 #[derive(Clone, Copy)]
@@ -74,7 +74,7 @@ impl Assembler {
         self.operate(BPF_ALU | operation, to, with.into());
     }
 
-    pub fn advance(&mut self, pointer: Register, bytes: u32) {
+    pub fn advance(&mut self, pointer: Register, bytes: impl Into<Operand>) {
         self.operate(ALU64 | libc::BPF_ADD, pointer, bytes.into());
     }
 
@@ -92,16 +92,16 @@ impl Assembler {
     }
 
     pub fn load_map(&mut self, to: Register, map: &OwnedFd) {
-        self.load_wide(to, MAP_BY_DESCRIPTOR, map, 0);
+        self.load_wide(to, MAP_BY_DESCRIPTOR, map);
     }
 
-    pub fn load_address(&mut self, to: Register, shared_memory: &OwnedFd, offset: usize) {
-        self.load_wide(to, MAP_VALUE_BY_DESCRIPTOR, shared_memory, offset as u32);
+    pub fn load_address(&mut self, to: Register, shared_memory: &OwnedFd) {
+        self.load_wide(to, MAP_VALUE_BY_DESCRIPTOR, shared_memory);
     }
 
-    fn load_wide(&mut self, to: Register, kind: Register, map: &OwnedFd, second: u32) {
+    fn load_wide(&mut self, to: Register, kind: Register, map: &OwnedFd) {
         self.push(BPF_LD | DOUBLE_WORD, to, kind, 0, map.as_raw_fd() as u32);
-        self.push(0, UNUSED, UNUSED, 0, second);
+        self.push(0, UNUSED, UNUSED, 0, 0);
     }
 
     /// BPF has no fence, but an atomic operation that returns a value is fully ordered.

@@ -5,8 +5,10 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
 const MAP_CREATE: u32 = 0;
 const PROG_LOAD: u32 = 5;
+const MAP_UPDATE_BATCH: u32 = 26;
 const LINK_CREATE: u32 = 28;
 const MAP_TYPE_ARRAY: u32 = 2;
+const MAP_TYPE_ARRAY_OF_MAPS: u32 = 12;
 const MAP_TYPE_RINGBUF: u32 = 27;
 const F_MMAPABLE: u32 = 1 << 10;
 const PROG_TYPE_SCHED_CLS: u32 = 3;
@@ -35,6 +37,20 @@ pub fn shared_memory(len: usize) -> io::Result<OwnedFd> {
 pub fn ring_buffer(len: usize) -> io::Result<OwnedFd> {
     // SAFETY: it has no pointers.
     unsafe { create(MAP_CREATE, &[MAP_TYPE_RINGBUF, 0, 0, len as u32]) }
+}
+
+/// Of at least one map, all alike. A program may name only 64 maps itself.
+pub fn array_of(maps: &[OwnedFd]) -> io::Result<OwnedFd> {
+    #[repr(C)]
+    struct Batch([u64; 4], [u32; 2]);
+    let (keys, values): (Vec<u32>, Vec<u32>) = (0..).zip(maps.iter().map(|map| map.as_raw_fd() as u32)).unzip();
+    // SAFETY: it has no pointers.
+    let array = unsafe { create(MAP_CREATE, &[MAP_TYPE_ARRAY_OF_MAPS, 4, 4, maps.len() as u32, 0, values[0]])? };
+    let batch =
+        &mut Batch([0, 0, keys.as_ptr() as u64, values.as_ptr() as u64], [maps.len() as u32, array.as_raw_fd() as u32]);
+    // SAFETY: the kernel reads as many keys and values as are counted, and writes only that count.
+    let result = unsafe { libc::syscall(libc::SYS_bpf, MAP_UPDATE_BATCH, &raw mut *batch, size_of::<Batch>()) };
+    if result == 0 { Ok(array) } else { Err(io::Error::last_os_error()) }
 }
 
 /// `bpf_insn`.

@@ -33,6 +33,7 @@ pub(super) struct Maps {
     shared: OwnedFd,
     mapping: Mapping,
     rings: Vec<OwnedFd>,
+    rings_by_worker: OwnedFd,
 }
 
 // SAFETY: the mapping is only used through atomics.
@@ -47,8 +48,9 @@ impl Maps {
     pub fn new(workers: usize) -> io::Result<Self> {
         let shared = bpf::shared_memory(gate_offset(workers)).map_err(explain)?;
         let rings =
-            (0..workers).map(|_| bpf::ring_buffer(inbox::RING_LEN).map_err(explain)).collect::<Result<_, _>>()?;
-        Ok(Self { mapping: Mapping::shared(shared.as_fd(), 0, gate_offset(workers))?, shared, rings })
+            (0..workers).map(|_| bpf::ring_buffer(inbox::RING_LEN).map_err(explain)).collect::<Result<Vec<_>, _>>()?;
+        let rings_by_worker = bpf::array_of(&rings).map_err(explain)?;
+        Ok(Self { mapping: Mapping::shared(shared.as_fd(), 0, gate_offset(workers))?, shared, rings, rings_by_worker })
     }
 
     fn word(&self, offset: usize) -> &AtomicU32 {

@@ -1,7 +1,7 @@
 //! The program that copies a server's short-header packets into their workers' inboxes. It leaves to the kernel whatever
 //! it is not sure of: other addresses and ports, long headers, fragments, options, VLAN tags and link-local peers.
 
-use super::assembler::{Assembler, Is, Label, Register};
+use super::assembler::{Assembler, Is, Label, Register, STACK};
 use super::bpf::Instruction;
 use super::inbox::{CLOSED, PREFIX_LEN, RECORD_HEADER_LEN};
 use super::{Maps, gate_offset};
@@ -26,6 +26,7 @@ const VLAN_PRESENT: i16 = 20;
 const GSO_SIZE: i16 = 176;
 
 /// Of bpf-helpers(7).
+const MAP_LOOKUP_ELEM: u32 = 1;
 const SKB_LOAD_BYTES: u32 = 26;
 const RINGBUF_RESERVE: u32 = 131;
 const RINGBUF_SUBMIT: u32 = 132;
@@ -49,7 +50,7 @@ pub fn write(maps: &Maps, addresses: &[IpAddr], port: u16) -> Vec<Instruction> {
         code.jump_if(RESULT, Is::Not, wanted, pass);
     }
     code.load_word(LEN, PACKET, FRAME_LEN);
-    code.load_address(SHARED, &maps.shared, 0);
+    code.load_address(SHARED, &maps.shared);
     for is_v4 in [true, false].into_iter().filter(|&is_v4| addresses.iter().any(|it| it.is_ipv4() == is_v4)) {
         let other = code.label();
         let quic = match_headers(&mut code, is_v4, port, other);
@@ -61,7 +62,7 @@ pub fn write(maps: &Maps, addresses: &[IpAddr], port: u16) -> Vec<Instruction> {
     code.jump(pass);
     code.place(ours);
     code.compute(LEN, BPF_SUB, IP);
-    choose_inbox(&mut code, maps);
+    choose_inbox(&mut code, maps, pass);
     copy(&mut code, pass);
     code.place(pass);
     code.exit(TCX_NEXT);
@@ -128,20 +129,25 @@ fn hash_id(code: &mut Assembler, id: u32) {
 }
 
 /// The first argument gets the ring.
-fn choose_inbox(code: &mut Assembler, maps: &Maps) {
-    let chosen = code.label();
+fn choose_inbox(code: &mut Assembler, maps: &Maps, pass: Label) {
+    let [bounded, found] = [(); 2].map(|()| code.label());
     code.compute(HASH, BPF_MOD, maps.rings.len() as u32);
-    for (worker, ring) in maps.rings.iter().enumerate().rev() {
-        let next = code.label();
-        if worker > 0 {
-            code.jump_if(HASH, Is::Below, worker as u32, next);
-        }
-        code.load_map(ARGUMENT[0], ring);
-        code.load_address(SHARED, &maps.shared, gate_offset(worker));
-        code.jump(chosen);
-        code.place(next);
-    }
-    code.place(chosen);
+    // The verifier does not know what a remainder is below.
+    code.jump_if(HASH, Is::Below, maps.rings.len() as u32, bounded);
+    code.jump(pass);
+    code.place(bounded);
+    code.store_word(STACK, -4, HASH);
+    code.compute(HASH, BPF_MUL, (gate_offset(1) - gate_offset(0)) as u32);
+    code.advance(SHARED, HASH);
+    code.advance(SHARED, gate_offset(0) as u32);
+    code.load_map(ARGUMENT[0], &maps.rings_by_worker);
+    code.set(ARGUMENT[1], STACK);
+    code.advance(ARGUMENT[1], -4i32 as u32);
+    code.call(MAP_LOOKUP_ELEM);
+    code.jump_unless_null(RESULT, found);
+    code.jump(pass);
+    code.place(found);
+    code.set(ARGUMENT[0], RESULT);
 }
 
 fn copy(code: &mut Assembler, pass: Label) {
