@@ -383,7 +383,8 @@ fn a_gateway_that_has_just_the_locked_memory_that_it_needs_can_be_replaced() {
     let (site, network) = (Site::new(), Network::new(2));
     // Locked memory counts by user, so this one is no other test's.
     let user = 40_000 + std::process::id() % 20_000;
-    std::fs::copy(env!("CARGO_BIN_EXE_moorline"), site.path("moorline")).unwrap();
+    // If this process wrote it, a child that another test had just forked could keep it open, and so from running.
+    assert!(patience::status(Command::new("cp").arg(env!("CARGO_BIN_EXE_moorline")).arg(site.path(""))).success());
     assert!(patience::status(Command::new("chown").args(["-R", &user.to_string()]).arg(site.path(""))).success());
     let start = |flags: &str| {
         let rights = "--clear-groups --inh-caps +net_raw --ambient-caps +net_raw";
