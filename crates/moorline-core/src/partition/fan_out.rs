@@ -93,7 +93,7 @@ impl Partition {
             *position = self.connections.prefetch_entry(key.slot);
         }
         for (index, (key, subscription)) in self.fan_out.due.drain(..).enumerate() {
-            self.connections.load_ahead(Use::Turn, index, positions[index..].iter().copied());
+            self.connections.look_ahead(Use::Turn, index == 0, |ahead| *positions.get(index + ahead)?);
             if let Some(position) = self.connections.find(key) {
                 self.connections.visit(&mut self.cx, position, class, out, |connection, cx| {
                     subscription.supply(connection, cx);
