@@ -102,7 +102,9 @@ struct Source {
 
 struct Phone {
     sources: Vec<Source>,
-    shared: Arc<Mutex<(StdRng, Vec<Micros>)>>,
+    /// Its own, so that the traffic does not depend on the gateway.
+    rng: StdRng,
+    delays: Arc<Mutex<Vec<Micros>>>,
 }
 
 fn post(turn: &mut Turn<'_>, source: usize, len: usize, room: u64) {
@@ -125,7 +127,7 @@ impl Handler for Phone {
     }
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
-        let (rng, now) = (&mut self.shared.lock().expect("nothing panics").0, turn.now());
+        let (rng, now) = (&mut self.rng, turn.now());
         for (index, source) in self.sources.iter_mut().enumerate().filter(|(_, source)| source.due <= now) {
             post(turn, index, draw(rng, source.traffic.bytes), source.room);
             source.due = now + gap(rng, source.traffic.hz);
@@ -134,7 +136,7 @@ impl Handler for Phone {
     }
 
     fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
-        let delays = &mut self.shared.lock().expect("nothing panics").1;
+        let delays = &mut self.delays.lock().expect("nothing panics");
         read(data, |_, _, sent| delays.push(turn.now() - (sent + 2 * World::ONE_WAY)))
     }
 }
@@ -149,9 +151,9 @@ fn play(mix: &'static [Traffic], phones: usize) -> String {
     world.add_host(EndpointSetup::new(1));
     world.hosts.iter_mut().for_each(|host| host.socket_capacity = 1 << 30);
     let tls = credentials.client().post_quantum(false).build().expect("the settings are valid");
-    let shared = Arc::new(Mutex::new((StdRng::seed_from_u64(1), Vec::new())));
-    let dial = |world: &mut World, sources| {
-        let phone = Box::new(Phone { sources, shared: shared.clone() });
+    let shared = Arc::new(Mutex::new(Vec::new()));
+    let dial = |world: &mut World, sources, seed| {
+        let phone = Box::new(Phone { sources, rng: StdRng::seed_from_u64(seed), delays: shared.clone() });
         world
             .endpoint(PHONES)
             .dial(Dial::new(tls.clone(), GATEWAY.address(), Credentials::NAME), phone)
@@ -175,22 +177,22 @@ fn play(mix: &'static [Traffic], phones: usize) -> String {
             let due = if speaks { start + gap(&mut rng, traffic.hz) } else { Instant::NEVER };
             sources.push(Source { traffic, room: *room, due });
         }
-        dial(&mut world, sources);
+        dial(&mut world, sources, rng.random());
         world.run_for(MS * Micros::from(phone % 20 == 0));
     }
     world.run_for(start + 3 * SECOND - world.now());
     world[GATEWAY].costs = COSTS;
     world.run_for(3 * SECOND);
 
-    shared.lock().expect("nothing panics").1.clear();
+    shared.lock().expect("nothing panics").clear();
     let packets = |world: &World| [Metric::DatagramsReceived, Metric::DatagramsSent].map(|it| world[GATEWAY].count(it));
-    let (before, end, mut loads) = (packets(&world), world.now() + 6 * SECOND, Vec::new());
+    let (before, end, mut loads) = (packets(&world), world.now() + 10 * SECOND, Vec::new());
     while world.now() < end {
-        dial(&mut world, Vec::new());
+        dial(&mut world, Vec::new(), 0);
         world.run_for(gap(&mut rng, (phones as u64 * SECOND / LIFE) as f64));
         loads.push(world[GATEWAY].count(Metric::LoadPermille));
     }
-    let mut delays = std::mem::take(&mut shared.lock().expect("nothing panics").1);
+    let mut delays = std::mem::take(&mut *shared.lock().expect("nothing panics"));
     delays.sort_unstable();
     let [p50, p99, p999] = [500, 990, 999].map(|it| delays[delays.len() * it / 1000] as f64 / MS as f64);
     let [received, sent] = [0, 1].map(|way| (packets(&world)[way] - before[way]) as f64 / delays.len() as f64);
