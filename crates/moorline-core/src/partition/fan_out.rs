@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 
 /// With at most 32 KiB each, this is about a slice of work.
 const MEMBERS_PER_VISIT: usize = 8;
-/// A sweep is rising for so many visits, which are enough for one message to a few hundred members. Then it is heavy.
-const RISING_VISITS: u32 = 64;
+/// A sweep is rising for so many visits, which are enough for two messages to a few hundred members. Then it is heavy.
+const RISING_VISITS: u32 = 128;
 
 struct Sweep {
     group: Group,
@@ -86,7 +86,7 @@ impl Partition {
     }
 
     /// Gives the next few members of a group their turns, and queues that group again.
-    fn visit_members(&mut self, Sweep { group, visits, .. }: Sweep, class: Class, out: &mut Outbox) {
+    fn visit_members(&mut self, Sweep { group, visits, since }: Sweep, class: Class, out: &mut Outbox) {
         let goes_on = group.sweep(self.cx.partition, MEMBERS_PER_VISIT, &mut self.fan_out.due);
         let mut positions = [None; MEMBERS_PER_VISIT];
         for (position, (key, _)) in positions.iter_mut().zip(&self.fan_out.due) {
@@ -103,7 +103,10 @@ impl Partition {
                 group.tell(key, Operation::Supply(subscription));
             }
         }
-        if goes_on {
+        if goes_on && visits + 1 < RISING_VISITS {
+            // Sweeps that took turns would all end as late as the last.
+            self.fan_out.sweeping[class as usize].push_front(Sweep { group, visits: visits + 1, since });
+        } else if goes_on {
             self.fan_out.queue_sweep(self.cx.now, group, visits.saturating_add(1));
         }
     }
