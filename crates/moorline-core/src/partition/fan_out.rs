@@ -24,6 +24,8 @@ struct Sweep {
 
 #[derive(Default)]
 pub(super) struct FanOut {
+    /// The small groups that have something for members here. In a freeze those stay parked.
+    pub called: Vec<Group>,
     /// For each class, the groups that have members to sweep, in turn.
     sweeping: [VecDeque<Sweep>; Class::ALL.len()],
     /// For each class, whether its last slice went to them. Sweeps and connections take turns.
@@ -60,7 +62,7 @@ impl FanOut {
     }
 
     pub fn is_sweeping(&self) -> bool {
-        self.sweeping.iter().any(|sweeps| !sweeps.is_empty())
+        !self.called.is_empty() || self.sweeping.iter().any(|sweeps| !sweeps.is_empty())
     }
 
     pub fn next_review(&self) -> Instant {
@@ -77,6 +79,15 @@ impl FanOut {
 }
 
 impl Partition {
+    /// Queues small groups' members for turns of their own.
+    pub(super) fn fetch_members(&mut self) {
+        let FanOut { called, due, .. } = &mut self.fan_out;
+        called.drain(..).for_each(|group| group.fetch(self.cx.partition, due));
+        due.iter().for_each(|(key, _)| self.connections.prefetch_position(key.slot));
+        due.iter().for_each(|(key, _)| _ = self.connections.prefetch_entry(key.slot));
+        due.drain(..).for_each(|(key, subscription)| self.connections.schedule_supply(key, subscription));
+    }
+
     /// Gives a class's sweeps a slice.
     pub(super) fn serve_sweeps(&mut self, class: Class, out: &mut Outbox) {
         for _ in 0..BATCH / MEMBERS_PER_VISIT {
