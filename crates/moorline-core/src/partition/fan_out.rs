@@ -7,18 +7,18 @@ use super::schedule::Class;
 use super::tuning::LATE;
 use crate::connection::Use;
 use crate::driver::BATCH;
-use crate::endpoint::{GROUP_REVIEW_EVERY, Inspection, Key, Operation, SlowMembers, Subscription};
+use crate::endpoint::{GROUP_REVIEW_EVERY, Inspection, Key, Operation, SlowMembers, Subscription, Visit};
 use crate::{Endpoint, Group, Instant, Metric, Outbox, SECOND, micros};
 use std::collections::VecDeque;
 
-/// With at most 32 KiB each, this is about a slice of work.
-const MEMBERS_PER_VISIT: usize = 8;
-/// A sweep is rising for so many visits, which are enough for two messages to a few hundred members. Then it is heavy.
-const RISING_VISITS: u32 = 128;
+/// A sweep is rising for so many members' turns, which are enough for two messages to a few hundred. Then it is heavy.
+const RISING_TURNS: usize = 1024;
+/// A visit counts as at least so many, for its search.
+const VISIT_TURNS_MIN: usize = 8;
 
 struct Sweep {
     group: Group,
-    visits: u32,
+    turns: usize,
     since: Instant,
 }
 
@@ -32,6 +32,7 @@ pub(super) struct FanOut {
     had_last_slice: [bool; Class::ALL.len()],
     /// Empty between visits, and kept for its capacity.
     due: Vec<(Key, Subscription)>,
+    visit: Visit,
     /// Each with the time of its next review, earliest first.
     watched: VecDeque<(Instant, Group, SlowMembers)>,
     /// How many parts of the endpoint's groups the auditor has passed.
@@ -41,9 +42,8 @@ pub(super) struct FanOut {
 }
 
 impl FanOut {
-    pub fn queue_sweep(&mut self, since: Instant, group: Group, visits: u32) {
-        let class = if visits < RISING_VISITS { Class::Rising } else { Class::Heavy };
-        self.sweeping[class as usize].push_back(Sweep { group, visits, since });
+    pub fn queue_sweep(&mut self, since: Instant, group: Group) {
+        self.sweeping[Class::Rising as usize].push_back(Sweep { group, turns: 0, since });
     }
 
     pub fn waiting_since(&self, class: Class) -> Option<Instant> {
@@ -90,36 +90,47 @@ impl Partition {
 
     /// Gives a class's sweeps a slice.
     pub(super) fn serve_sweeps(&mut self, class: Class, out: &mut Outbox) {
-        for _ in 0..BATCH / MEMBERS_PER_VISIT {
-            let Some(sweep) = self.fan_out.sweeping[class as usize].pop_front_if(|_| !out.is_full()) else { return };
-            self.visit_members(sweep, class, out);
+        let mut left = BATCH;
+        while left > 0
+            && let Some(mut sweep) = self.fan_out.sweeping[class as usize].pop_front_if(|_| !out.is_full())
+        {
+            let (turns, goes_on) = self.visit_members(&sweep.group, left, class, out);
+            let turns = turns.max(VISIT_TURNS_MIN);
+            (left, sweep.turns) = (left.saturating_sub(turns), sweep.turns.saturating_add(turns));
+            if goes_on && sweep.turns < RISING_TURNS {
+                // Sweeps that took turns would all end as late as the last.
+                self.fan_out.sweeping[class as usize].push_front(sweep);
+            } else if goes_on {
+                self.fan_out.sweeping[Class::Heavy as usize].push_back(Sweep { since: self.cx.now, ..sweep });
+            }
         }
     }
 
-    /// Gives the next few members of a group their turns, and queues that group again.
-    fn visit_members(&mut self, Sweep { group, visits, since }: Sweep, class: Class, out: &mut Outbox) {
-        let goes_on = group.sweep(self.cx.partition, MEMBERS_PER_VISIT, &mut self.fan_out.due);
-        let mut positions = [None; MEMBERS_PER_VISIT];
-        for (position, (key, _)) in positions.iter_mut().zip(&self.fan_out.due) {
-            *position = self.connections.prefetch_entry(key.slot);
+    /// Gives up to `count` members their turns. Returns how many, and whether the sweep goes on.
+    fn visit_members(&mut self, group: &Group, count: usize, class: Class, out: &mut Outbox) -> (usize, bool) {
+        let Self { fan_out: FanOut { visit, due, .. }, connections, cx, .. } = self;
+        let goes_on = visit.begin(group, cx.partition, count, due);
+        let (seats, mut positions) = (visit.connections().len(), [None; BATCH]);
+        let turns = seats + due.len();
+        visit.connections().for_each(|key| connections.prefetch_position(key.slot));
+        for (position, key) in positions.iter_mut().zip(visit.connections()) {
+            *position = connections.prefetch_entry(key.slot);
         }
-        for (index, (key, subscription)) in self.fan_out.due.drain(..).enumerate() {
-            self.connections.look_ahead(Use::Turn, index == 0, |ahead| *positions.get(index + ahead)?);
-            if let Some(position) = self.connections.find(key) {
-                self.connections.visit(&mut self.cx, position, class, out, |connection, cx| {
-                    subscription.supply(connection, cx);
-                });
-            } else {
-                // The connection has moved. Its queue leads to its owner, where the member is parked next.
-                group.tell(key, Operation::Supply(subscription));
+        for seat in 0..seats {
+            connections.look_ahead(Use::Turn, seat == 0, |ahead| *positions.get(seat + ahead)?);
+            if let Some(position) = connections.find(visit.connection(seat)) {
+                connections.visit(cx, position, class, out, |connection, _| visit.send(seat, connection));
             }
         }
-        if goes_on && visits + 1 < RISING_VISITS {
-            // Sweeps that took turns would all end as late as the last.
-            self.fan_out.sweeping[class as usize].push_front(Sweep { group, visits: visits + 1, since });
-        } else if goes_on {
-            self.fan_out.queue_sweep(self.cx.now, group, visits.saturating_add(1));
+        visit.end(group, cx.partition, due);
+        for (key, subscription) in due.drain(..) {
+            match connections.find(key) {
+                Some(position) => connections.visit(cx, position, class, out, |it, cx| _ = subscription.supply(it, cx)),
+                // The connection has moved. Its queue leads to its owner, where the member is parked next.
+                None => group.tell(key, Operation::Supply(subscription)),
+            }
         }
+        (turns, goes_on)
     }
 
     /// Tells a group's next review whether its blocked members here have been waiting for us.
