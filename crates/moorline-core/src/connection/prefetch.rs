@@ -18,14 +18,6 @@ impl Connection {
         prefetch(&self.path);
     }
 
-    #[inline]
-    pub fn prefetch_pointers(&self) {
-        prefetch(&self.keys);
-        prefetch(&self.space.sent);
-        Reach::Page.load(&self.handler);
-        self.streams.prefetch_pointers();
-    }
-
     #[inline(always)]
     pub fn prefetch_parts(&self, next_use: Use, reach: Reach) {
         self.space.sent.prefetch(next_use, reach);
@@ -54,18 +46,16 @@ impl Connection {
 
     pub fn prefetch_all_buffers(&self) {
         self.streams.prefetch_all_buffers();
-        self.prefetch_buffers(Use::Packet, Reach::Page);
+        self.prefetch_buffers(Use::Packet);
     }
 
-    #[inline]
-    pub fn prefetch_buffers(&self, next_use: Use, reach: Reach) {
-        match (next_use, reach, &self.handler) {
-            (Use::Turn, ..) => self.streams.prefetch_buffer(reach),
+    #[inline(always)]
+    pub fn prefetch_buffers(&self, next_use: Use) {
+        match (next_use, &self.handler) {
+            (Use::Turn, _) => self.streams.prefetch_buffer(Reach::Whole),
             // A panic in the application's hint loses nothing, and so ends nothing.
-            (Use::Packet, Reach::Page, Some(handler)) => {
-                _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state()))
-            }
-            (Use::Packet, ..) => {}
+            (Use::Packet, Some(handler)) => _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state())),
+            (Use::Packet, None) => {}
         }
     }
 }
