@@ -6,45 +6,9 @@
 use super::lifecycle::{CloseFrame, Farewell};
 use super::recovery::Warning;
 use super::{Connection, Context};
-use crate::wire::{Frame, Writer};
+use crate::wire::Framing;
 use crate::{ConnectionError, Instant, Side, StreamId, TransportConfig};
 use std::sync::Arc;
-
-pub(super) const PREFIX_LEN: usize = 3;
-
-/// How a [`Layer`](crate::Layer) wraps what the application sends.
-#[derive(Debug)]
-pub struct Framing {
-    /// The first bytes of each stream that this end opens, by [`Direction`](crate::Direction).
-    pub stream_prefixes: [[u8; PREFIX_LEN]; 2],
-    /// The first bytes of each datagram.
-    pub datagram_prefix: &'static [u8],
-    /// What stands on the wire for the code of a reset, a stop or a close.
-    pub code_to_wire: fn(u64) -> u64,
-    /// The reverse.
-    pub code_from_wire: fn(u64) -> u64,
-    /// Streams that are never the application's. Memory pressure does not reset them, and they are read during a close.
-    pub control_streams: &'static [StreamId],
-    /// Where the peer hears of a close, if the layer has begun to send there. The peer answers by ending its own half.
-    pub farewell_stream: StreamId,
-    /// That stream's last bytes, from a close's code and reason.
-    pub farewell: fn(u64, &str) -> Vec<u8>,
-}
-
-impl Framing {
-    /// [`Frame::write`] for a frame that has the application's code or datagram.
-    pub(super) fn write(&self, frame: Frame<'_>, writer: &mut Writer<'_>) -> bool {
-        let to_wire = self.code_to_wire;
-        match frame {
-            Frame::ResetStream { stream, code, final_size } => {
-                Frame::ResetStream { stream, code: to_wire(code), final_size }.write(writer)
-            }
-            Frame::StopSending { stream, code } => Frame::StopSending { stream, code: to_wire(code) }.write(writer),
-            Frame::Datagram(data) => Frame::Datagram(&[self.datagram_prefix, data].concat()).write(writer),
-            _ => frame.write(writer),
-        }
-    }
-}
 
 impl Warning {
     pub(super) fn framed(mut self, framing: Option<&Framing>) -> Self {

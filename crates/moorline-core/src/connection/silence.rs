@@ -11,8 +11,6 @@ use std::time::Duration;
 const NARROWED_PROBE_PERIOD_MAX: Micros = 750 * MILLISECOND;
 /// A short idle timeout is for a silent peer. It must not end a connection over a spell of heavy loss.
 const UNFIT_MIN: Micros = 30 * SECOND;
-/// No outage lets this many ACKs through.
-pub(super) const ACKS_OF_NARROW_PATH: u8 = 200;
 
 impl Connection {
     #[inline]

@@ -4,10 +4,9 @@
 //! its limit for good. RESET_STREAM_AT is made for this, but this way needs nothing of the peer.
 
 use super::{SendBuffer, SendHalf, State};
-use crate::connection::framing::PREFIX_LEN;
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::connection::streams::Streams;
-use crate::wire::Frame;
+use crate::wire::{Frame, PREFIX_LEN};
 use crate::{SendError, StreamId};
 use std::ops::Range;
 
