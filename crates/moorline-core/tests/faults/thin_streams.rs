@@ -151,3 +151,29 @@ fn a_thin_connection_shrinks_its_window_under_heavy_loss_but_not_under_light() {
         assert!(window.contains(&stats.congestion_window), "{stats:?}");
     }
 }
+
+#[test]
+fn only_a_busy_worker_that_may_confirm_lazily_asks_for_no_ack_of_an_answer_while_streams_are_plenty() {
+    let asks = |is_lazy: bool, busy_permille, streams: u32| {
+        let (mut world, client, server) = World::connected(|config| {
+            (config.transport.confirm_answers_lazily, config.transport.bidirectional_streams) = (is_lazy, streams);
+        });
+        let mut request = || {
+            let load = moorline_core::driver::Load { busy_permille, ..Default::default() };
+            let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
+            world.write(&client, stream, pattern(10), true);
+            world.run_for(RTT);
+            world.wire.clear();
+            (0..2).for_each(|index| world[SERVER].partition(index).set_load(load));
+            world.write(&server, stream, pattern(10), true);
+            world.run_for(4 * RTT);
+            stream
+        };
+        let last = (0..250).map(|_| request()).max().unwrap();
+        let has_asked = world.sent_by(SERVER).any(|it| it.has(|frame| matches!(frame, Frame::ImmediateAck)));
+        world.expect(500 * MS, |_| server.send_end(last) == Some(Ok(())));
+        has_asked
+    };
+    assert!(!asks(true, 900, 100));
+    assert!(asks(false, 900, 100) && asks(true, 100, 100) && asks(true, 900, 4));
+}
