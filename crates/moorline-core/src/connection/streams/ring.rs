@@ -12,7 +12,7 @@ pub(super) const CAPACITY_MAX: usize = 16 << 10;
 /// The stock has the powers of two between those.
 const SIZES: usize = (CAPACITY_MAX / CAPACITY_MIN).ilog2() as usize + 1;
 /// Of each size, a thread keeps this many bytes.
-const STOCK_MAX: usize = 128 << 10;
+const STOCK_MAX: usize = 256 << 10;
 
 thread_local! {
     /// A thread that is ending may have dropped it already.
