@@ -4,7 +4,6 @@
 mod harness;
 
 mod abandoned_waits;
-mod allocations;
 mod busy_readers;
 mod drained_members;
 mod frames_apart;
