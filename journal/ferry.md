@@ -47,3 +47,20 @@ sends nothing, so a tunnel that has owed an answer for 5 s is dialled again.
 `moorline-sim --ferry` plays five phones and three gateways, with ordered links that stall, lose segments, end and vanish. The first 3,000 seeds passed, so I planted
 the bugs in `planted/ferry/` to see the rules fail.
 They were caught at seeds 15 (a new tunnel untold), 0 (no repeat of the Initial), 1 (a dead tunnel kept) and 0 (any key believed).
+
+## Figures
+
+All are from `--profile quick`, on a machine whose load was 27 to 41 on 32 cores.
+
+| | |
+|---|---|
+| A dial whose UDP is unanswered, through a relay that adds 40 ms of round trip | 420 to 443 ms in 8 runs. Seeds demand 1 s. |
+| The ferry, for 2,500 phones of `harbor.toml` among 5,000 | 0.44 of a core, and 0.55 under `perf`. The aim is 0.35 in all. |
+| Its memory | 21 KB a tunnel, besides the kernel's. The prototype had 8. |
+| A download of 100 MB on loopback | 0.5 s |
+
+The phones found every promise kept, but called the run invalid for their own lag, so the delay budget is unmeasured. The kernel has 70% of the ferry's time, and
+two of its functions that suggest wake-ups have 22%. "Have a ferry's worker pause before it sleeps" tries 300 µs of batching. It is taken out again, since it adds delay
+and its gain is unmeasured. `testbed/ferry/cost` compares the two on a quiet machine.
+
+The C library is built without the feature `tcp`, so it depends on no WebSocket code. Its size was not measured.
