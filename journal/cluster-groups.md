@@ -108,3 +108,25 @@ Scripted tests, written from a second reading, found four more:
 - An entry goes back to its publisher's gateway with its bytes, even if nobody else is there.
 - Busy members of a small room are not gathered at its home.
 - A take-over carries no log, since it is refused in a cluster.
+
+## What it costs
+
+`harbor.toml` with 50,000 quinn phones on 8 gateways of one worker behind ECMP, on a quiet 32-core machine, in three alternating runs
+of 8 s. The CPU is all that ran on the gateways' cores, the balancer included. Every run kept every promise and the delay budget.
+
+| | µs for each delivery | over local rooms | rooms' p50, ms | p99 |
+|---|---|---|---|---|
+| Local rooms: one gateway with 6,250 phones | 19.6, 18.0, 17.5 | | 1.0 | 2.0, 1.8, 1.7 |
+| Links flushed at most every 1 ms | 30.3, 29.7, 28.6 | 1.65 | 3.4 | 8.2, 5.5, 5.1 |
+| The same, and members get a link's entries in the round that reads them | 28.9, 28.9, 28.5 | 1.61 | 2.8 | 5.2, 5.0, 4.9 |
+| That, every 50 µs | 28.8, 30.1, 29.8 | 1.66 | 2.8 | 4.3, 4.6, 5.2 |
+| That, every 2 ms | 27.9, 27.1, 27.3 | 1.52 | 3.8 | 6.9, 6.7, 6.7 |
+
+**The target of 1.5 is missed by these figures.** The flush now waits 250 µs for each link in the last one, up to 2.5 ms. That is about the
+last row with eight gateways, and less delay with fewer. It has not been measured itself.
+
+The baseline is probably too kind: its gateway had the machine to itself, and forwards nothing when a phone changes address. Eight
+such gateways side by side would be the fair one. That was not run.
+
+On a busy machine with 4 gateways and 4,000 phones, replacing each in turn ended no stream, and the worst room message took 33 ms. Losing one
+gave no wrong byte, and code 3 to 720 streams, 719 of them within one second.
