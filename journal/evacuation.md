@@ -57,3 +57,35 @@ The cost: a cluster with no shared address can deploy only by draining, and so c
 The tick thread posts from outside the connection. A post is in the record or is refused, so the bytes on the stream say which
 record is next. The phase passes by the wall clock. "At once" would speed a tick up with each move, and "in one period" would
 leave gaps of two. The FIN is sent by that thread too, so `save` says "not yet" while one is on its way.
+
+## Measured
+
+A release build on one quiet virtual machine with 32 cores, `harbor.toml`, UDP sockets, and 8 gateways of one worker unless
+a row says otherwise. Each row is one run, but for the first. No run had a wrong byte, a stalled stream or an unexpected close.
+
+| what | target | result |
+|---|---|---|
+| Rooms spread against local ones, 80,000 phones, three alternating runs | 1.5 times the CPU | 5.18, 5.09 and 5.10 cores against 4.01, 3.99 and 4.25, so 1.25 times. p99 4.8 ms against 2.0. Phones dialled the gateways' own addresses. |
+| Machines replaced in turn behind the kernel's ECMP, 56,000 quinn phones, cores 85% busy when calm | Nothing ends, each empty in 30 s | Seven were replaced before the run ended, in 3.6 to 7.8 s each. No connection or stream ended. 118 handshakes were refused. |
+| The same | No message over 50 ms | **Missed.** p99 95 ms and at worst 1,040, which failed the run. Calm, it was 21 and 101. |
+| The same with 80,000 phones, 97% busy when calm | | Up to 5.5 s, 3,705 refusals, and 5 room streams reset with code 3. |
+| One of 3 gateways of 6 workers leaves with 50,000 phones, about 50% busy | 10 s | It exited in 3.5 s. The worst message took 197 ms in the first second, and 18 in the next. |
+| One of 8 killed, 80,000 phones with failover | 1.5 s for its phones, 2 s for its rooms | **Not shown.** Matches were whole again in 1.4 s at the median, 2.2 s at p99 and 2.7 s at worst. The two causes were not timed apart. |
+| A pause of 200 ms | Nobody goes out | No term ended. |
+| 400 gateways with a shared address, started together | It holds | **Missed.** They did not all count each other in within 30 s. |
+| 1% loss, with slow readers | | Not measured: the workload file was invalid. The demo and a test have a gateway leave under 1% and 3% loss. |
+
+Neither miss was traced, so these are guesses:
+
+- Plain ECMP gives nearly every phone another gateway when the oldest goes and a new one comes. So all gateways forward
+  nearly every packet, and move all their phones, at once and with no CPU to spare. The run with 50,000 had a hash that moves only the
+  leaving gateway's share. Its first second may be the pace: 6 workers send up to 24,000 connections a second, and one worker of each target reads the link.
+- With a shared address, each gateway that starts asks every sibling for its claims, and asks again at each change of its view. That is 80,000 links in
+  a cold start of 400. A flag on the roll could say who has no claims to give.
+
+A gateway that is empty can stay for up to 10 s more, for the timeouts of abandoned handshakes.
+
+## Behind a balancer that rewrites addresses
+
+No connection moves there, so SIGTERM drains at once. In the fleet lab all 155 phones of the leaving gateway were told before their close.
+An invitation could also save a phone that lands on another gateway, since the inviter holds the address that its packets now have. That is not built.
