@@ -21,12 +21,13 @@ EXAMPLES = 5
 CAUGHT = 3
 PROCESSES = 4
 LANES: list[Lane] = []
-# These are judged only on a clean path with CPU to spare, or need two phones that happen to overlap, or a long outage.
-MAY_GO_UNTESTED = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
+# A quick run may have no case of these. They are judged only on a clean path with CPU to spare,
+# or need two phones that happen to overlap, or a long outage.
+RARE = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
 # These need a path that loses nothing, or a request that is under way at a drain.
-MAY_GO_UNTESTED |= {"P5 overload bound", "P5 prompt return", "drain answers"}
+RARE |= {"P5 overload bound", "P5 prompt return", "drain answers"}
 # Only Moorline confirms a close.
-MAY_GO_UNTESTED |= {"P1 true close"}
+RARE |= {"P1 true close"}
 
 
 @dataclass
@@ -44,7 +45,7 @@ class Verdict:
         if self.complaints:
             return "BROKEN"
         if not self.cases:
-            return "not judged" if self.rule in MAY_GO_UNTESTED else "UNTESTED"
+            return "UNTESTED"
         return "kept" if all(self.caught) else "UNPROVEN"
 
 
@@ -117,21 +118,26 @@ def describe_take_overs(lane: Lane) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
     parser.add_argument("record", type=Path, help="a directory with the pad, and a folder for each lane")
+    parser.add_argument("--quick", action="store_true", help="the record is too short to have a case of every rule")
+    options = parser.parse_args()
     # The record is millions of objects that live to the end, and that the judging processes share.
     gc.disable()
-    LANES.extend(Lane(path) for path in sorted(parser.parse_args().record.iterdir(), reverse=True) if path.is_dir())
+    LANES.extend(Lane(path) for path in sorted(options.record.iterdir(), reverse=True) if path.is_dir())
     taken_over = [lane for lane in LANES if lane.take_overs]
     print(*map(describe, LANES), *map(describe_take_overs, taken_over), sep="\n", flush=True)
     names = [name for name in CONNECTION_RULES | LANE_RULES if taken_over or not name.startswith("take-over")]
     with get_context("fork").Pool(min(PROCESSES, len(os.sched_getaffinity(0)))) as pool:
         verdicts = pool.map(judge, names, chunksize=1)
+    if options.quick and (left_out := [it for it in verdicts if it.rule in RARE and not it.cases]):
+        print("\nLeft to the whole audit:", ", ".join(it.rule for it in left_out))
+        verdicts = [it for it in verdicts if it not in left_out]
     print(f"\n{'rule':22}{'cases':>9}{'broken':>8}{'doctored caught':>17}")
     for verdict in verdicts:
         caught = f"{sum(verdict.caught)} of {len(verdict.caught)}"
         print(f"{verdict.rule:22}{len(verdict.cases):9}{len(verdict.complaints):8}{caught:>17}  {verdict.word}")
         for complaint in verdict.complaints[:EXAMPLES]:
             print(f"    {complaint}")
-    return int(any(verdict.word not in ("kept", "not judged") for verdict in verdicts))
+    return int(any(verdict.word != "kept" for verdict in verdicts))
 
 
 sys.exit(main())
