@@ -7,6 +7,8 @@ use std::hint::black_box;
 
 const NUMBER_OFFSET: usize = 18;
 const PACKETS: usize = 100_000;
+/// How many connections are touched before the first of them is used.
+const BATCH: usize = 8;
 
 struct Gateway {
     connections: Vec<OneRttKeys>,
@@ -44,14 +46,22 @@ impl Gateway {
     }
 
     /// The median time of `step` on random connections.
-    fn nanoseconds(&mut self, step: impl Fn(&mut Self, usize)) -> u128 {
+    fn nanoseconds(&mut self, touch: bool, step: impl Fn(&mut Self, usize)) -> u128 {
         let mut rng = StdRng::seed_from_u64(1);
         let mut runs = [(); 7].map(|()| {
             let order: Vec<usize> = (0..PACKETS).map(|_| rng.random_range(0..self.connections.len())).collect();
             let (zero, start) = (black_box(0), std::time::Instant::now());
-            // Each index waits for the last result, or the processor would overlap the cache
-            // misses, which it cannot do across a real packet's other work.
-            order.iter().for_each(|index| step(self, index + usize::from(self.buffer[0] & zero)));
+            for batch in order.chunks(BATCH) {
+                if touch {
+                    for index in batch {
+                        self.connections[*index].prefetch_for_opening();
+                        self.connections[*index].prefetch_for_sealing();
+                    }
+                }
+                // Each index waits for the last result, or the processor would overlap the cache
+                // misses, which it cannot do across a real packet's other work.
+                batch.iter().for_each(|index| step(self, index + usize::from(self.buffer[0] & zero)));
+            }
             start.elapsed().as_nanos() / PACKETS as u128
         });
         runs.sort_unstable();
@@ -61,17 +71,18 @@ impl Gateway {
 
 fn main() {
     println!("{} bytes inline; ns a packet", size_of::<OneRttKeys>());
-    println!("connections bytes  state  seal  open  open and seal");
+    println!("connections bytes  state  seal  open  open and seal  the same, touched first");
     for (connections, size) in [(1, 64), (1, 150), (1, 1472), (6_000, 150), (50_000, 150), (500_000, 150)] {
-        // Only long packets get kept schedules.
-        for (state, busy) in [("quiet", false), ("busy", true)].into_iter().filter(|it| !it.1 || size > 1000) {
+        for (state, busy) in [("quiet", false), ("busy", true)] {
             let mut gateway = Gateway::new(connections, size, busy);
-            let (seal, open) = (gateway.nanoseconds(Gateway::seal), gateway.nanoseconds(Gateway::open));
-            let echo = gateway.nanoseconds(|gateway, index| {
-                gateway.open(index);
-                gateway.seal(index);
+            let (seal, open) = (gateway.nanoseconds(false, Gateway::seal), gateway.nanoseconds(false, Gateway::open));
+            let [echo, touched] = [false, true].map(|touch| {
+                gateway.nanoseconds(touch, |gateway, index| {
+                    gateway.open(index);
+                    gateway.seal(index);
+                })
             });
-            println!("{connections:11} {size:5} {state:>6} {seal:5} {open:5} {echo:14}");
+            println!("{connections:11} {size:5} {state:>6} {seal:5} {open:5} {echo:14} {touched:24}");
         }
     }
 }

@@ -26,14 +26,20 @@ impl Connection {
             self.space.received.prefetch();
         }
         self.streams.prefetch(reach);
-        if let (Use::Packet, Some(handler)) = (next_use, &self.handler) {
-            reach.load(&**handler);
+        match (next_use, &self.keys, &self.handler) {
+            (Use::Packet, Some(keys), Some(handler)) => {
+                keys.load_for_opening(reach);
+                reach.load(&**handler);
+            }
+            (Use::Turn, Some(keys), _) => keys.load_for_sealing(reach),
+            _ => {}
         }
     }
 
     /// All that a snapshot reads but the streams' buffers, which [`Self::prefetch_all_buffers`] then finds.
     pub fn prefetch_all_parts(&self) {
         self.prefetch_parts(Use::Packet, Reach::Whole);
+        self.keys.iter().for_each(|keys| keys.load_for_sealing(Reach::Whole));
         self.ids.peer.prefetch();
         self.streams.prefetch_all();
     }

@@ -1,6 +1,6 @@
 //! Applies and removes the two layers of a packet's protection (RFC 9001 5.3, 5.4).
 
-use super::cipher::{HeaderKey, SAMPLE_LEN};
+use super::cipher::{HeaderKey, PacketCipher, SAMPLE_LEN};
 use super::suite::Suite;
 use crate::wire::{TAG_LEN, expand_packet_number};
 use std::ops::Range;
@@ -49,13 +49,14 @@ fn mask_number(packet: &mut [u8], number_offset: usize, len: usize, mask: u32) -
 pub(super) fn seal(
     suite: Suite,
     header: &HeaderKey,
+    cipher: &PacketCipher,
+    number: u64,
     packet: &mut [u8],
     number_offset: usize,
-    encrypt: impl FnOnce(&[u8], &mut [u8]),
 ) {
     let len = number_len(packet[0]);
     let (clear, body) = packet.split_at_mut(number_offset + len);
-    encrypt(clear, body);
+    cipher.seal(number, clear, body);
     let (first_mask, number_mask) =
         masks(suite, header, packet, number_offset).expect("the packet was padded for the sample");
     packet[0] ^= first_mask;
@@ -88,11 +89,11 @@ impl<'a> Unmasked<'a> {
         self.packet[0] & KEY_PHASE_BIT != 0
     }
 
-    pub(super) fn open(self, decrypt: impl FnOnce(u64, &[u8], &mut [u8]) -> bool) -> Option<Opened> {
+    pub(super) fn open(self, cipher: &PacketCipher) -> Option<Opened> {
         let payload = self.header_len..self.packet.len() - TAG_LEN;
         let (header, body) = self.packet.split_at_mut(self.header_len);
         let reserved_bits_set = header[0] & if is_long(header[0]) { 0x0c } else { 0x18 } != 0;
         let opened = Opened { number: self.number, payload, reserved_bits_set, keys_updated: false };
-        decrypt(self.number, header, body).then_some(opened)
+        cipher.open(self.number, header, body).then_some(opened)
     }
 }

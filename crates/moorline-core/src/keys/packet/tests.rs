@@ -68,15 +68,10 @@ fn ends(suite: Suite) -> [End; 2] {
     })
 }
 
-/// Short and long by turns, since those take different ciphers.
-fn payload(number: u64) -> Vec<u8> {
-    PAYLOAD.repeat(if number % 3 == 2 { 1000 / PAYLOAD.len() } else { 1 })
-}
-
 impl End {
     fn seal_with(&mut self, first_byte: u8) -> Vec<u8> {
         let number = &self.next_number.to_be_bytes()[7 - usize::from(first_byte & 3)..];
-        let mut packet = [&[first_byte; NUMBER_OFFSET], number, &payload(self.next_number), &[0; TAG_LEN]].concat();
+        let mut packet = [&[first_byte; NUMBER_OFFSET], number, PAYLOAD, &[0; TAG_LEN]].concat();
         self.keys.seal(self.next_number, &mut packet, NUMBER_OFFSET);
         self.next_number += 1;
         packet
@@ -89,7 +84,7 @@ impl End {
     fn try_open(&mut self, packet: &[u8]) -> Result<Option<Opened>, TransportError> {
         let mut packet = packet.to_vec();
         let opened = self.keys.open(&mut packet, NUMBER_OFFSET, 0, self.now, PTO)?;
-        Ok(opened.inspect(|opened| assert_eq!(packet[opened.payload.clone()], payload(opened.number))))
+        Ok(opened.inspect(|opened| assert_eq!(&packet[opened.payload.clone()], PAYLOAD)))
     }
 
     fn open(&mut self, packet: &[u8]) -> Opened {
@@ -136,19 +131,6 @@ fn every_suite_and_number_length_survives_updates_whether_quiet_or_busy() {
         }
         assert!(a.keys.generation() >= 4);
         assert_eq!(a.keys.generation(), b.keys.generation());
-    }
-}
-
-#[test]
-fn a_raw_key_and_its_schedule_agree_at_every_length() {
-    let key = TrafficSecret::new(&[1; 32]).keys(Suite::Aes128).packet;
-    for len in TAG_LEN..1500 {
-        let plain = Vec::from_iter((0..len).map(|at| at as u8));
-        let (mut raw, mut kept) = (plain.clone(), plain.clone());
-        key.seal(Suite::Aes128, 1 << 40, b"header", &mut raw);
-        key.expand(Suite::Aes128).seal(1 << 40, b"header", &mut kept);
-        assert_eq!(raw, kept);
-        assert!(key.open(Suite::Aes128, 1 << 40, b"header", &mut kept) && kept.starts_with(&plain[..len - TAG_LEN]));
     }
 }
 
