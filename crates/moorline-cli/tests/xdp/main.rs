@@ -131,6 +131,17 @@ fn a_real_stack_accepts_frames_of_every_length_in_both_families() {
 }
 
 #[test]
+fn handshakes_are_answered_by_frames() {
+    let lab = Lab::new(Network::new(1), IPV4[1]);
+    block_on(async {
+        let _first = lab.phone(IPV4).await;
+        let before = lab.sent_by_sockets();
+        let _crowd = lab.crowd(50).await;
+        assert!(lab.sent_by_sockets() - before < 5);
+    });
+}
+
+#[test]
 fn a_phone_on_the_link_gets_frames_and_one_on_the_same_host_gets_the_socket() {
     let lab = Lab::new(Network::new(2), "[::]:4433");
     block_on(async {
