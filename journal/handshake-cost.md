@@ -86,3 +86,24 @@ our own curve. Key pairs made ahead in batches would save about 2%, and keep fut
   P-384 but had sent an X25519 share. Neither side offers that group now. P-384 certificates still work.
 - **The first random number is slow.** aws-lc gathers jitter entropy on first use, about 30 ms in the
   profile. Building the TLS settings now draws one byte, so no worker pays for it.
+
+## Looked at again for 0.2.0
+
+In a loaded gateway a handshake's own code took 135 µs, against 73 in a hot loop. **That gap remains.** What was won is in the kernel:
+with AF_XDP the first flight now [leaves as a frame](receiving-past-udp.md), for about 14 µs less.
+
+**A wrong guess: that the curves' cold tables were the gap.** Medians of three runs in µs, hot and then after 8 MB of other memory, which empties L2 but not L3
+(`curves.rs` in "Measure four libraries' packet protection"):
+
+| | key pair | agreement | P-256 signature |
+|---|---|---|---|
+| aws-lc-rs 1.20 | 8.6, 9.7 | 24.8, 24.9 | 17.8, 20.1 |
+| The same, for each of 8 in a row | 8.6, 8.6 | | |
+| graviola 0.4.6 | 7.5, 7.9 | 26.5, 27.9 | 16.3, 16.9 |
+| ring 0.17.14 | 24.8, 25.3 | | 17.2, 19.0 |
+
+So making key pairs ahead would save 1 µs, and another library 2.
+
+The rest is spread thin. By callgrind a visit has 147 allocations, 23 reallocations and 223 calls of SHA-256's compression. In the profile the allocator is a tenth of
+the user time, hashing about as much, copies 5%, and no other function outside the curves reaches 2%. rustls's unused keys are about a quarter of the hashing, or 2 µs. Skipping
+them by their labels [was removed as unsafe](reviewed-faults.md). The prototype ran handshakes together every 16 ms, for 1 to 6% of all CPU, but made their median three times as long.

@@ -77,3 +77,16 @@ These turns were not repeated with four workers, where sockets might contend mor
 Eleven other ways to send and four to receive came within the method's error of today's, or lost. What a call does for
 each packet is fixed by the kernel, and a third of a send is the delivery, which a real network would do elsewhere. So
 on plain sockets only fewer packets lower the kernel's share.
+
+## Looked at again for 0.2.0
+
+`harbor.toml` on the wire, one worker, 14,000 phones, 11.3 µs a message. The worker's system calls were 45% of the busy time, and the device's receiving 11%.
+
+| part of a send | share of the busy time | could a plain socket avoid it? |
+|---|---|---|
+| A BPF hook that is resident on that machine, with its hash map | 8% | It is the machine's, and was left alone. |
+| Finding the route | 3% | Only a connected socket, which loses more by its own call. |
+| Copying and checking the arguments | 4% | io_uring skips some, and measured 5% slower above. |
+| Socket buffers, the queueing discipline and the device | The rest, with no function above 2% but the interrupts that hand buffers back | No |
+
+Nothing new was built. On plain sockets the gain must come from our own code, fewer packets and fewer wake-ups.

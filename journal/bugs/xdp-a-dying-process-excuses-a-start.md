@@ -21,3 +21,6 @@ queue before it says that it listens.
 
 **The wait.** Tests now wait for child processes through `moorline-patience`, which has a limit and names the command. The `process_control`
 crate limits an exit, but half of our waits are for a line of output.
+
+**Also found by repeating the suite.** Another test failed now and then with "Text file busy". It copied the program while other tests
+forked, and a child held the copy open for writing. `cp` now makes the copy.

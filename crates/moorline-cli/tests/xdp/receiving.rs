@@ -3,11 +3,12 @@
 use crate::network::Network;
 use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on, open, pattern};
 use crate::{IPV4, IPV6, Lab};
-use moorline::Connection;
+use moorline::{Connection, Datapath, Handler, Next, Server, ServerBuilder, ServerTls, Service, Turn};
 use moorline_core::driver::{Interest, SocketId};
 use moorline_core::keys::Steering;
 use moorline_core::{Ecn, Route, Transmit};
 use moorline_io::{Io, SocketOptions};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Signal;
 use std::net::{SocketAddr, UdpSocket};
 use std::process::{Command, Stdio};
@@ -275,4 +276,52 @@ fn deploys_to_and_from_it_lose_no_packet_of_a_phones() {
         }
         assert_eq!(four.stats().await.unwrap().packets_lost, 0);
     });
+}
+
+/// As a successor, it fails at the last step before the commit.
+struct FailingHeir;
+
+impl Service for FailingHeir {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        unreachable!("nobody dials")
+    }
+
+    fn on_taken_over(&self, _: &[u8]) {
+        panic!("as planned");
+    }
+}
+
+fn builder(site: &Site) -> ServerBuilder {
+    let [chain, key] = ["cert.pem", "key.pem"].map(|name| std::fs::read(site.path(name)).unwrap());
+    Server::builder(ServerTls::from_pem(&chain, &key).unwrap().build().unwrap()).workers(1).datapath(Datapath::XdpBoth)
+}
+
+/// Sends a packet, and says whether it has passed the gateway's IP layer by.
+fn is_taken(network: &Network) -> bool {
+    let before = network.gateway.count("IpInReceives");
+    network.router.enter(|| UdpSocket::bind(IPV4[0]).unwrap().send_to(&short_packet(1, 50), IPV4[1]).unwrap());
+    network.gateway.count("IpInReceives") == before
+}
+
+#[test]
+fn a_host_that_does_its_own_waiting_hears_of_a_packet_in_the_inbox() {
+    let (site, network, address) = (Site::new(), Network::new(1), IPV4[1].parse().unwrap());
+    let (_server, mut drivers) = network.gateway.enter(|| builder(&site).serve_hosted(address, FailingHeir).unwrap());
+    assert!((0..1000).any(|_| matches!(drivers[0].step(), Next::Sleep(_))));
+    assert!(is_taken(&network));
+    let mut watched =
+        Vec::from_iter(drivers[0].sockets().map(|(_, socket)| PollFd::from_borrowed_fd(socket, PollFlags::IN)));
+    assert_eq!(poll(&mut watched, Some(&PATIENCE.try_into().unwrap())), Ok(1));
+}
+
+#[test]
+fn the_inbox_is_used_again_after_an_abandoned_take_over() {
+    let (site, network, address) = (Site::new(), Network::new(1), IPV4[1].parse().unwrap());
+    let _server = network.gateway.enter(|| builder(&site).hand_over(|_| {}).serve(address, FailingHeir).unwrap());
+    let error = network.gateway.enter(|| builder(&site).take_over(true).serve(address, FailingHeir).unwrap_err());
+    assert!(error.to_string().contains("panicked"), "{error}");
+    let deadline = Instant::now() + PATIENCE;
+    while !is_taken(&network) {
+        assert!(Instant::now() < deadline, "the socket still receives");
+    }
 }
