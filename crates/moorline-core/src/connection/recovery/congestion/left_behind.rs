@@ -31,16 +31,18 @@ impl Recovery {
         self.congestion.bulk.as_ref().is_some_and(|bulk| !bulk.left_behind.0.is_empty())
     }
 
-    /// Appends those that `ack` covers, newest first. Those that it has passed are forgotten.
+    /// Takes those that `ack` covers, oldest first. Those that it has passed are forgotten.
     #[cold]
-    pub fn take_left_behind(&mut self, ack: &Ack<'_>, acked: &mut Vec<SentPacket>) {
-        let Some(kept) = self.left_behind() else { return };
+    pub fn take_left_behind(&mut self, ack: &Ack<'_>) -> Vec<SentPacket> {
+        let Some(kept) = self.left_behind() else { return Vec::new() };
         let later = kept.split_off(kept.partition_point(|packet| packet.number <= ack.largest));
         let mut ranges = ack.ranges().peekable();
-        acked.extend(std::mem::replace(kept, later).into_iter().rev().filter(|packet| {
+        let mut acked = Vec::from_iter(std::mem::replace(kept, later).into_iter().rev().filter(|packet| {
             while ranges.next_if(|range| range.start > packet.number).is_some() {}
             ranges.peek().is_some_and(|range| packet.number < range.end)
         }));
+        acked.reverse();
+        acked
     }
 
     /// All else that was known of the old path is forgotten.
