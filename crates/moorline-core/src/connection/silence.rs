@@ -80,7 +80,12 @@ impl Connection {
     #[inline]
     pub(super) fn end_if_path_is_unfit(&mut self, cx: &mut Context) {
         let heard = self.idle.last_received();
-        let since = [self.streams.stuck_since(heard), self.path.unproved_since()].into_iter().flatten().min();
+        let doubts = [self.streams.stuck_since(heard), self.path.unproved_since()];
+        if let [None, None] = doubts {
+            return;
+        }
+        std::hint::cold_path();
+        let since = doubts.into_iter().flatten().min();
         let is_live = || self.streams.is_stuck_on_live_path() || self.path.is_unproved_on_live_path();
         let patience_max = || if is_live() { 2 * UNFIT_MIN } else { Micros::MAX };
         let patience = || (2 * self.idle.timeout(self.idle_context())).clamp(UNFIT_MIN, patience_max());

@@ -47,6 +47,11 @@ impl ConnectionIds {
         Self { local: LocalIds::new(stamp, counter), peer: PeerIds::new(peer), in_use }
     }
 
+    #[inline(always)]
+    pub fn has_unacknowledged(&self) -> bool {
+        self.local.has_unacknowledged() || self.peer.has_unacknowledged()
+    }
+
     pub fn has_frames(&self) -> bool {
         self.local.has_frames() || self.peer.has_frames()
     }

@@ -45,8 +45,8 @@ impl Connection {
             // The receiver discards what is no packet (RFC 9000 14.1).
             _ => datagram[last.end().min(size_min)..size_min].fill(0),
         }
-        let (route, unsent) = (self.path.route, self.streams.unsent());
-        let ends = drafts.into_iter().map(|draft| self.seal(cx, draft, datagram, (route, Ecn::NotEct), unsent));
+        let unsent = self.streams.unsent();
+        let ends = drafts.into_iter().map(|draft| self.seal(cx, draft, datagram, (None, Ecn::NotEct), unsent));
         let size = ends.fold(size_min, usize::max);
         if let Some(handshake) = &mut self.handshake {
             handshake.last_sent = cx.now;

@@ -22,13 +22,13 @@ impl Connection {
             return;
         }
         // Most are never sent.
-        let (tap, id, route) = (self.tap.take(), *self.ids.peer.current(), self.path.route);
+        let (tap, id) = (self.tap.take(), *self.ids.peer.current());
         let seal = |_| {
             let datagram = &mut [0; SIZE_MAX];
             let draft = self.draft(Level::Handshake, &id, datagram, 0, |this, sink| {
                 this.space_mut(Level::Handshake).map_or(0, |space| space.received.write(cx.now, &mut sink.writer))
             })?;
-            let size = self.seal(cx, draft, datagram, (route, Ecn::NotEct), 0);
+            let size = self.seal(cx, draft, datagram, (None, Ecn::NotEct), 0);
             Some(datagram[..size].into())
         };
         let acks = (0..COUNT).filter_map(seal).collect();
