@@ -4,7 +4,7 @@
 pub const VARINT_MAX: u64 = (1 << 62) - 1;
 
 /// The bytes that the shortest encoding of `value` takes.
-#[inline]
+#[inline(always)]
 pub const fn varint_len(value: u64) -> usize {
     match value {
         0..0x40 => 1,
@@ -20,37 +20,37 @@ pub struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
     /// Starts at the first byte.
-    #[inline]
+    #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self(bytes)
     }
 
     /// What has not been read, without consuming it.
-    #[inline]
+    #[inline(always)]
     pub fn rest(&self) -> &'a [u8] {
         self.0
     }
 
     /// What has not been read, which then has.
-    #[inline]
+    #[inline(always)]
     pub fn take_rest(&mut self) -> &'a [u8] {
         std::mem::take(&mut self.0)
     }
 
     /// Whether everything has been read.
-    #[inline]
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// The next `count` bytes.
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
         self.0.split_off(..count)
     }
 
     /// The next `N` bytes, copied.
-    #[inline]
+    #[inline(always)]
     pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
         let (first, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
@@ -58,25 +58,25 @@ impl<'a> Reader<'a> {
     }
 
     /// One byte.
-    #[inline]
+    #[inline(always)]
     pub fn u8(&mut self) -> Option<u8> {
         self.array().map(u8::from_be_bytes)
     }
 
     /// Two bytes.
-    #[inline]
+    #[inline(always)]
     pub fn u16(&mut self) -> Option<u16> {
         self.array().map(u16::from_be_bytes)
     }
 
     /// Four bytes.
-    #[inline]
+    #[inline(always)]
     pub fn u32(&mut self) -> Option<u32> {
         self.array().map(u32::from_be_bytes)
     }
 
     /// Eight bytes.
-    #[inline]
+    #[inline(always)]
     pub fn u64(&mut self) -> Option<u64> {
         self.array().map(u64::from_be_bytes)
     }
@@ -84,11 +84,16 @@ impl<'a> Reader<'a> {
     /// A varint of any length.
     #[inline(always)]
     pub fn varint(&mut self) -> Option<u64> {
-        Some(match self.0.first()? >> 6 {
-            0 => u64::from(self.u8()?),
-            1 => u64::from(self.u16()? & 0x3fff),
-            2 => u64::from(self.u32()? & 0x3fff_ffff),
-            _ => self.u64()? & VARINT_MAX,
+        // A `match` would compile to an indirect jump, which is predicted far worse.
+        let first = *self.0.first()?;
+        Some(if first < 0x40 {
+            u64::from(self.u8()?)
+        } else if first < 0x80 {
+            u64::from(self.u16()? & 0x3fff)
+        } else if first < 0xc0 {
+            u64::from(self.u32()? & 0x3fff_ffff)
+        } else {
+            self.u64()? & VARINT_MAX
         })
     }
 
@@ -100,7 +105,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Bytes that follow their count, which is one byte.
-    #[inline]
+    #[inline(always)]
     pub fn u8_prefixed(&mut self) -> Option<&'a [u8]> {
         let count = self.u8()?;
         self.bytes(count.into())
@@ -116,25 +121,25 @@ pub struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     /// Starts at the first byte.
-    #[inline]
+    #[inline(always)]
     pub fn new(buffer: &'a mut [u8]) -> Self {
         Self { buffer, position: 0 }
     }
 
     /// How many bytes have been written.
-    #[inline]
+    #[inline(always)]
     pub fn position(&self) -> usize {
         self.position
     }
 
     /// How many more bytes fit.
-    #[inline]
+    #[inline(always)]
     pub fn remaining(&self) -> usize {
         self.buffer.len() - self.position
     }
 
     /// Everything written so far.
-    #[inline]
+    #[inline(always)]
     pub fn written(&self) -> &[u8] {
         &self.buffer[..self.position]
     }
@@ -145,40 +150,53 @@ impl<'a> Writer<'a> {
     }
 
     /// Counts the next `count` bytes as written, and lends them to be filled.
-    #[inline]
+    #[inline(always)]
     pub fn reserve(&mut self, count: usize) -> &mut [u8] {
         let reserved = &mut self.buffer[self.position..][..count];
         self.position += count;
         reserved
     }
 
+    /// Runs `write`, which writes `N` bytes at most. Where that many remain, its writes need no check of their own.
+    #[inline(always)]
+    pub(crate) fn at_most<const N: usize>(&mut self, write: impl FnOnce(&mut Writer<'_>)) {
+        match self.buffer[self.position..].first_chunk_mut::<N>() {
+            Some(window) => {
+                let mut window = Writer::new(window);
+                write(&mut window);
+                self.position += window.position;
+            }
+            None => crate::cpu::usual::in_general(move || write(self)),
+        }
+    }
+
     /// Copies `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self, bytes: &[u8]) {
         self.reserve(bytes.len()).copy_from_slice(bytes);
     }
 
     /// Writes `count` zeros, which are also PADDING frames.
-    #[inline]
+    #[inline(always)]
     pub fn zeros(&mut self, count: usize) {
         self.reserve(count).fill(0);
     }
 
     /// One byte.
-    #[inline]
+    #[inline(always)]
     pub fn u8(&mut self, value: u8) {
         self.buffer[self.position] = value;
         self.position += 1;
     }
 
     /// Two bytes.
-    #[inline]
+    #[inline(always)]
     pub fn u16(&mut self, value: u16) {
         self.bytes(&value.to_be_bytes());
     }
 
     /// Four bytes.
-    #[inline]
+    #[inline(always)]
     pub fn u32(&mut self, value: u32) {
         self.bytes(&value.to_be_bytes());
     }
@@ -195,14 +213,14 @@ impl<'a> Writer<'a> {
     }
 
     /// `bytes` after their count as a varint.
-    #[inline]
+    #[inline(always)]
     pub fn varint_prefixed(&mut self, bytes: &[u8]) {
         self.varint(bytes.len() as u64);
         self.bytes(bytes);
     }
 
     /// At most 255 `bytes` after their count as one byte.
-    #[inline]
+    #[inline(always)]
     pub fn u8_prefixed(&mut self, bytes: &[u8]) {
         self.u8(u8::try_from(bytes.len()).expect("a connection ID has at most 255 bytes"));
         self.bytes(bytes);

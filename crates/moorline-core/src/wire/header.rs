@@ -109,7 +109,7 @@ impl<'a> Header<'a> {
 }
 
 /// Writes a 1-RTT header through the packet number, with key phase 0, and returns where the number starts.
-#[inline]
+#[inline(always)]
 pub fn write_short_header(writer: &mut Writer, destination: &[u8], number: u64, number_len: usize) -> usize {
     writer.u8(FIXED_BIT | (number_len as u8 - 1));
     writer.bytes(destination);

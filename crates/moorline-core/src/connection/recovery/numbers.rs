@@ -53,7 +53,7 @@ impl Numbers {
     pub fn descending_from(&self, end: u64) -> impl ExactSizeIterator<Item = Range<u64>> + Clone {
         let lower = || self.lower.as_ref().map_or(0, |lower| lower.iter().take_while(|range| range.end <= end).count());
         let count = if self.end() <= end { self.len() } else { lower() };
-        (0..count).rev().map(|index| self.get(index))
+        Descending { numbers: self, count }
     }
 
     #[inline(always)]
@@ -92,6 +92,29 @@ impl Numbers {
         self.lower.iter_mut().for_each(|lower| lower.shrink());
     }
 }
+
+#[derive(Clone)]
+struct Descending<'a> {
+    numbers: &'a Numbers,
+    count: usize,
+}
+
+impl Iterator for Descending<'_> {
+    type Item = Range<u64>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Range<u64>> {
+        self.count = self.count.checked_sub(1)?;
+        Some(self.numbers.get(self.count))
+    }
+
+    #[inline(always)]
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.count, Some(self.count))
+    }
+}
+
+impl ExactSizeIterator for Descending<'_> {}
 
 impl From<RangeSet> for Numbers {
     fn from(mut all: RangeSet) -> Self {
