@@ -109,7 +109,7 @@ impl Connection {
     }
 
     /// Follows each packet's frames.
-    #[inline]
+    #[inline(always)]
     pub(super) fn tell_heard(&mut self, cx: &mut Context) {
         let is_deaf =
             self.side == Side::Client && cx.now >= self.idle_context().deafness_deadline(self.unacknowledged_since());

@@ -6,8 +6,8 @@ use crate::{Instant, Route, Side};
 impl PathManager {
     /// The client's newest non-probing packet came by another route. Returns whether that route is now in use. It cannot
     /// be while the client has given us no ID for it.
-    pub fn follow_peer(&mut self, cx: &mut PathContext<'_>, origin: Origin) -> bool {
-        let Origin { route, datagram_size, kept_id, .. } = origin;
+    pub fn follow_peer(&mut self, cx: &mut PathContext<'_>, origin: Origin<'_>) -> bool {
+        let Origin { route: &route, datagram_size, kept_id, .. } = origin;
         debug_assert!(cx.terms.side == Side::Server && !self.is_on(route));
         let (old, validated) = (self.route, self.last_validated());
         if changes_local(validated, route) {
@@ -95,11 +95,11 @@ impl PathManager {
 
     /// The client migrated while our close was on its way, so the close follows the client, within the amplification
     /// limit (RFC 9000 10.2.1). Returns whether it could.
-    pub fn redirect_close(&mut self, cx: &mut PathContext<'_>, origin: Origin) -> bool {
-        if changes_local(self.route, origin.route) || !self.adopt_id(cx, origin.route, origin.kept_id, None) {
+    pub fn redirect_close(&mut self, cx: &mut PathContext<'_>, origin: Origin<'_>) -> bool {
+        if changes_local(self.route, *origin.route) || !self.adopt_id(cx, *origin.route, origin.kept_id, None) {
             return false;
         }
-        *self = Self::new(origin.route, false);
+        *self = Self::new(*origin.route, false);
         self.budget.earn(origin.datagram_size);
         true
     }

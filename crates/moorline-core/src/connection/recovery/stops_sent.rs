@@ -33,6 +33,7 @@ impl StopsSent {
     }
 
     /// Calls `on_acked` for each stream whose stop the peer has had, and forgets the packets that `ack` has passed.
+    #[cold]
     pub fn take_acked(&mut self, ack: &Ack<'_>, mut on_acked: impl FnMut(StreamId)) {
         let passed = self.packets.drain(..self.packets.partition_point(|&number| number <= ack.largest));
         let acked = Vec::from_iter(passed.filter(|number| ack.ranges().any(|range| range.contains(number))));

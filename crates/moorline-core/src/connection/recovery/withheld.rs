@@ -122,6 +122,7 @@ impl Withheld {
     }
 
     /// Takes out the packets that waited only for streams that are now `free`.
+    #[cold]
     pub fn release(&mut self, mut is_free: impl FnMut(StreamId) -> bool) -> Vec<Packet> {
         self.packets.iter_mut().for_each(|packet| packet.streams.retain(|&stream| !is_free(stream)));
         self.packets.extract_if(.., |packet| packet.streams.is_empty()).collect()
