@@ -50,6 +50,8 @@ pub(super) struct Idle {
     suspicion_time: Instant,
     /// As negotiated.
     timeout_ms: u32,
+    /// How long a silence surely needs no timer. A client works its timers out each time.
+    calm_ms: u32,
     is_unanswered: bool,
     /// The application has been told of this silence.
     is_silence_told: bool,
@@ -57,8 +59,9 @@ pub(super) struct Idle {
 }
 
 impl Idle {
-    pub fn new(now: Instant, config: &TransportConfig) -> Self {
-        Self {
+    pub fn new(now: Instant, config: &TransportConfig, side: Side) -> Self {
+        let mut idle = Self {
+            calm_ms: 0,
             last_received: now,
             restarted: now,
             suspicion_time: Instant::default(),
@@ -66,7 +69,9 @@ impl Idle {
             is_unanswered: false,
             is_silence_told: false,
             flow_acks: 0,
-        }
+        };
+        idle.find_calm(config, side);
+        idle
     }
 
     /// 0 means that the peer has none.
@@ -142,18 +147,18 @@ impl Idle {
         context.config.keep_alive.map_or(Micros::MAX, micros).min(self.timeout(context) / 3)
     }
 
-    /// A server has no idle timeout or keep-alive before this, whatever the round trip. A client's timers can be sooner.
+    /// No timer of this type fires sooner, whatever the round trip.
     #[inline(always)]
-    pub fn calm_until(&self, config: &TransportConfig, side: Side) -> Instant {
-        let interval =
-            config.keep_alive.map_or(Micros::MAX, micros).min(Micros::from(self.timeout_ms) * (MILLISECOND / 3));
-        if side == Side::Server { self.last_received + interval * 3 / 2 } else { Instant::default() }
+    pub fn calm_until(&self) -> Instant {
+        self.last_received + Micros::from(self.calm_ms) * MILLISECOND
     }
 
-    /// False if [`Self::deadline`] is surely still to come.
-    #[inline(always)]
-    pub fn may_have_expired(&self, now: Instant) -> bool {
-        now - self.last_received >= Micros::from(self.timeout_ms) * MILLISECOND
+    /// Follows each change of the timeout or of the keep-alive. Returns whether that has changed nothing.
+    pub fn find_calm(&mut self, config: &TransportConfig, side: Side) -> bool {
+        let shortest = IdleContext { config, side, is_established: true, pto: 0 };
+        let calm = if side == Side::Server { self.keep_alive_interval(shortest) * 3 / 2 } else { 0 };
+        let calm_ms = (calm / MILLISECOND) as u32;
+        std::mem::replace(&mut self.calm_ms, calm_ms) == calm_ms
     }
 
     /// The first send after a receipt restarts the idle timer, which could double the wait for a lost peer. So it
@@ -243,4 +248,4 @@ impl Idle {
 }
 
 saved!(Idle => Idle { last_received, restarted, timeout_ms, is_unanswered }
-    afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0 });
+    afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0, calm_ms: 0 });

@@ -101,6 +101,7 @@ impl Connection {
             config.validate()?;
             self.config = Arc::new(config);
         }
+        self.idle.find_calm(&self.config, self.side);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The probe timeout (PTO), and the probes that fill the time between PTOs (RFC 9002 6.2).
 
 use super::{HandshakeStatus, MAX_ACK_DELAY, Recovery, SentFrame, SentFrames, SentPacket, SentPackets};
+use crate::cpu::usual::specialised;
 use crate::wire::Level;
 use crate::{Instant, MILLISECOND, Micros};
 
@@ -50,6 +51,12 @@ impl Recovery {
         if sent.is_empty() || sent.probes > 0 {
             return sent.loss_time;
         }
+        let is_usual = sent.loss_time == Instant::NEVER && !self.is_backed_off() && !self.mtu.suspects_black_hole();
+        specialised!(is_usual, self.deadline_in_flight(sent))
+    }
+
+    #[inline(always)]
+    fn deadline_in_flight(&self, sent: &SentPackets) -> Instant {
         // The loss timer replaces the PTO (RFC 9002 6.2.1), unless a wrong estimate has put it far off.
         let period = if sent.loss_time == Instant::NEVER { self.pto_period(true) } else { Micros::MAX };
         sent.loss_time.min(sent.last_eliciting + period.min(self.probe_interval_max()))
