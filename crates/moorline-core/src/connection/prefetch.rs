@@ -20,7 +20,10 @@ impl Connection {
 
     #[inline(always)]
     pub fn prefetch_parts(&self, next_use: Use, reach: Reach) {
-        self.space.sent.prefetch(next_use, reach);
+        match next_use {
+            Use::Packet => self.space.sent.prefetch_oldest(),
+            Use::Turn => self.space.sent.prefetch_next(),
+        }
         self.recovery.prefetch(reach);
         if let Reach::Whole = reach {
             self.space.received.prefetch();

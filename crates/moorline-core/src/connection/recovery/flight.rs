@@ -1,12 +1,27 @@
 //! The packets in flight, in one slice, where an ACK's packets are read without being moved.
 
-use super::SentPacket;
+use super::{SentFrame, SentFrames, SentPacket};
+use crate::cpu::prefetch::Reach;
 use crate::memory::spares::Spares;
 use crate::snapshot::{Loading, Saved, Saving, schema};
 use std::ops::{Deref, DerefMut, Range};
 
 thread_local! {
     static SPARES: Spares<SentPacket, 4> = const { Spares::new() };
+    static SPARE_FRAMES: Spares<SentFrame, 4> = const { Spares::new() };
+}
+
+/// Makes room for a packet's second frame.
+#[inline(never)]
+pub(super) fn spill(frames: &mut SentFrames) {
+    let mut spare = Spares::take(&SPARE_FRAMES);
+    spare.extend_from_slice(frames);
+    *frames = SentFrames::from_vec(spare);
+}
+
+#[inline(never)]
+fn keep_spilled(frames: &mut SentFrames) {
+    Spares::keep(&SPARE_FRAMES, std::mem::take(frames).into_vec());
 }
 
 /// It derefs to those in flight, oldest first.
@@ -36,8 +51,17 @@ impl Flight {
         }
     }
 
+    #[inline(always)]
     fn forget_left(&mut self) {
-        self.packets.drain(..std::mem::take(&mut self.left));
+        let left = std::mem::take(&mut self.left);
+        let frames = self.packets[..left].iter_mut().map(|packet| &mut packet.frames);
+        frames.filter(|frames| frames.spilled()).for_each(keep_spilled);
+        if left == self.packets.len() { self.packets.clear() } else { drop(self.packets.drain(..left)) }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_next(&self) {
+        Reach::Page.load_after(&self.packets, size_of::<SentPacket>());
     }
 
     /// Where the next packets to leave flight will be.
@@ -99,8 +123,7 @@ impl Flight {
     #[inline(always)]
     pub fn tidy(&mut self, is_busy: bool) {
         if self.is_empty() {
-            self.packets.clear();
-            self.left = 0;
+            self.forget_left();
             if !is_busy {
                 Spares::keep(&SPARES, std::mem::take(&mut self.packets));
             }
