@@ -3,13 +3,32 @@
 use crate::wire::range_set::RangeSet;
 use std::ops::Range;
 
+/// Peers skip a few numbers on purpose (RFC 9000 21.4), so even a clean path has some gaps.
+const NEAR_MAX: usize = 3;
+
 /// A [`RangeSet`] whose highest range is at hand, since nearly every packet only lengthens that.
 #[derive(Debug, Default)]
 pub(super) struct Numbers {
     /// Empty only if all is.
     highest: Range<u64>,
-    /// Never empty.
-    lower: Option<Box<RangeSet>>,
+    lower: Lower,
+}
+
+/// The other ranges, ascending.
+#[derive(Debug)]
+enum Lower {
+    /// How far each one's start and end lie below the start of the highest.
+    Near {
+        len: u8,
+        depths: [[u16; 2]; NEAR_MAX],
+    },
+    Far(Box<RangeSet>),
+}
+
+impl Default for Lower {
+    fn default() -> Self {
+        Self::Near { len: 0, depths: Default::default() }
+    }
 }
 
 impl Numbers {
@@ -26,16 +45,24 @@ impl Numbers {
     /// How many ranges they form.
     #[inline(always)]
     pub fn len(&self) -> usize {
-        self.lower.as_ref().map_or(usize::from(!self.is_empty()), |lower| lower.len() + 1)
+        self.lower_len() + usize::from(!self.is_empty())
+    }
+
+    #[inline(always)]
+    fn lower_len(&self) -> usize {
+        match &self.lower {
+            Lower::Near { len, .. } => usize::from(*len),
+            Lower::Far(lower) => lower.len(),
+        }
     }
 
     #[inline(always)]
     pub fn has_gaps(&self) -> bool {
-        self.lower.is_some()
+        !matches!(self.lower, Lower::Near { len: 0, .. })
     }
 
     pub fn contains(&self, number: u64) -> bool {
-        self.highest.contains(&number) || self.lower.as_ref().is_some_and(|lower| lower.contains(number))
+        self.descending_from(u64::MAX).any(|range| range.contains(&number))
     }
 
     pub fn first(&self) -> Option<Range<u64>> {
@@ -45,13 +72,20 @@ impl Numbers {
     /// Counted from the lowest.
     #[inline(always)]
     fn get(&self, index: usize) -> Range<u64> {
-        self.lower.as_ref().and_then(|lower| lower.get(index)).unwrap_or(self.highest.clone())
+        let below = |depth: u16| self.highest.start - u64::from(depth);
+        match &self.lower {
+            Lower::Near { len, depths } if index < usize::from(*len) => {
+                below(depths[index][0])..below(depths[index][1])
+            }
+            Lower::Near { .. } => self.highest.clone(),
+            Lower::Far(lower) => lower.get(index).unwrap_or(self.highest.clone()),
+        }
     }
 
     /// The ranges that end at or below `end`, from the highest down.
     #[inline(always)]
     pub fn descending_from(&self, end: u64) -> impl ExactSizeIterator<Item = Range<u64>> + Clone {
-        let lower = || self.lower.as_ref().map_or(0, |lower| lower.iter().take_while(|range| range.end <= end).count());
+        let lower = || (0..self.lower_len()).take_while(|&index| self.get(index).end <= end).count();
         let count = if self.end() <= end { self.len() } else { lower() };
         Descending { numbers: self, count }
     }
@@ -63,18 +97,24 @@ impl Numbers {
 
     #[cold]
     fn insert_elsewhere(&mut self, number: u64) {
-        let all = self.lower.get_or_insert_default();
-        all.insert(self.highest.clone());
-        all.insert(number..number + 1);
-        self.highest = all.pop_last().unwrap_or_default();
-        self.lower.take_if(|lower| lower.is_empty());
+        self.change(|all| all.insert(number..number + 1));
     }
 
     /// Takes out the lowest range, unless that is the only one.
     pub fn pop_first(&mut self) -> Option<Range<u64>> {
-        let first = self.lower.as_mut()?.pop_first();
-        self.lower.take_if(|lower| lower.is_empty());
-        first
+        let first = self.has_gaps().then(|| self.get(0))?;
+        self.change(|all| _ = all.pop_first());
+        Some(first)
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut RangeSet)) {
+        let mut all = match &mut self.lower {
+            Lower::Near { .. } => self.to_set(),
+            Lower::Far(lower) => std::mem::take(&mut **lower),
+        };
+        all.insert(self.highest.clone());
+        change(&mut all);
+        *self = all.into();
     }
 
     pub fn to_set(&self) -> RangeSet {
@@ -85,11 +125,15 @@ impl Numbers {
 
     #[inline(always)]
     pub fn prefetch(&self) {
-        self.lower.iter().for_each(|lower| crate::cpu::prefetch::prefetch(&**lower));
+        if let Lower::Far(lower) = &self.lower {
+            crate::cpu::prefetch::prefetch(&**lower);
+        }
     }
 
     pub fn shrink(&mut self) {
-        self.lower.iter_mut().for_each(|lower| lower.shrink());
+        if let Lower::Far(lower) = &mut self.lower {
+            lower.shrink();
+        }
     }
 }
 
@@ -118,7 +162,16 @@ impl ExactSizeIterator for Descending<'_> {}
 
 impl From<RangeSet> for Numbers {
     fn from(mut all: RangeSet) -> Self {
-        Self { highest: all.pop_last().unwrap_or_default(), lower: (!all.is_empty()).then(|| Box::new(all)) }
+        let highest = all.pop_last().unwrap_or_default();
+        let depth = |number| u16::try_from(highest.start - number).ok();
+        let mut depths = [[0; 2]; NEAR_MAX];
+        let fit = all.iter().enumerate().try_for_each(|(index, range)| {
+            *depths.get_mut(index)? = [depth(range.start)?, depth(range.end)?];
+            Some(())
+        });
+        let lower =
+            if fit.is_some() { Lower::Near { len: all.len() as u8, depths } } else { Lower::Far(Box::new(all)) };
+        Self { highest, lower }
     }
 }
 
@@ -130,10 +183,10 @@ mod tests {
     #[test]
     fn agrees_with_a_range_set_in_any_order_of_arrival() {
         let mut rng = StdRng::seed_from_u64(1);
-        for _ in 0..200 {
+        for leap in [0, 65_520, 1 << 40].repeat(100) {
             let (mut numbers, mut set) = (Numbers::default(), RangeSet::default());
             for _ in 0..60 {
-                let [number, end] = [(); 2].map(|()| rng.random_range(0..20));
+                let [number, end] = [(); 2].map(|()| rng.random_range(0..20) + leap * u64::from(rng.random_bool(0.05)));
                 numbers.insert(number);
                 set.insert(number..number + 1);
                 if end == 0 && set.len() > 1 {
