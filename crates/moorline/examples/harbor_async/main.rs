@@ -7,7 +7,7 @@ mod ticks;
 
 use anyhow::Context;
 use clap::Parser;
-use moorline::{Connection, ConnectionError, DatagramOptions, Listener, Server, ServerTls};
+use moorline::{Connection, DatagramOptions, Listener, Server, ServerTls};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -50,18 +50,18 @@ fn listen(flags: &Flags) -> anyhow::Result<Listener> {
     Ok(server.listen(flags.listen)?)
 }
 
-async fn attend(gateway: &'static Gateway, mut phone: Connection) -> Result<(), ConnectionError> {
-    poll_fn(|context| {
-        while let Poll::Ready((send, recv)) = phone.poll_accept_bi(context)? {
+fn attend(gateway: &'static Gateway, mut phone: Connection) -> impl Future<Output = ()> {
+    poll_fn(move |context| {
+        while let Poll::Ready(stream) = phone.poll_accept_bi(context) {
+            let Ok((send, recv)) = stream else { return Poll::Ready(()) };
             gateway.spawn(send, recv);
         }
-        while let Poll::Ready(data) = phone.poll_recv_datagram(context)? {
+        while let Poll::Ready(Ok(data)) = phone.poll_recv_datagram(context) {
             let channel = data.first().copied().unwrap_or(0);
             _ = phone.send_datagram_with(data, DatagramOptions::default().replaces(channel.into()));
         }
         Poll::Pending
     })
-    .await
 }
 
 // The tasks are a small part of the work. On the workers' cores, more threads for them lengthen the tails.
