@@ -29,6 +29,10 @@ impl Connection {
             self.space.received.prefetch();
         }
         self.streams.prefetch(reach);
+        // Each of its turns ends by telling the other threads.
+        if self.streams.prefetch_offer() {
+            self.handler.iter().for_each(|handler| reach.load(&**handler));
+        }
         match (next_use, &self.keys, &self.handler) {
             (Use::Packet, Some(keys), Some(handler)) => {
                 keys.load_for_opening(reach);
@@ -55,7 +59,13 @@ impl Connection {
     #[inline(always)]
     pub fn prefetch_buffers(&self, next_use: Use) {
         match (next_use, &self.handler) {
-            (Use::Turn, _) => self.streams.prefetch_buffer(Reach::Whole),
+            (Use::Turn, handler) => {
+                self.streams.prefetch_buffer(Reach::Whole);
+                if let Some(handler) = handler.as_ref().filter(|_| self.streams.has_writers()) {
+                    self.streams.prefetch_writer();
+                    _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state()));
+                }
+            }
             // A panic in the application's hint loses nothing, and so ends nothing.
             (Use::Packet, Some(handler)) => _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state())),
             (Use::Packet, None) => {}

@@ -1,4 +1,4 @@
-//! A connection's statistics for other threads. Every turn writes them, so they take no lock and one cache line.
+//! A connection's statistics for other threads. Every turn writes them, so they take no lock and little memory.
 
 use crate::{Stats, Turn};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
@@ -21,6 +21,11 @@ fn halves(pair: u64) -> [u64; 2] {
 }
 
 impl LiveStats {
+    pub fn prefetch(&self) {
+        branches::prefetch_write_data::<_, 0>(&self.words);
+        branches::prefetch_write_data::<_, 0>(&self.is_watched);
+    }
+
     pub fn is_watched(&self) -> bool {
         self.is_watched.load(Acquire)
     }
