@@ -7,7 +7,9 @@ mod ticks;
 
 use anyhow::Context;
 use clap::Parser;
+use mimalloc::MiMalloc;
 use moorline::{Connection, DatagramOptions, Listener, Server, ServerTls};
+use moorline_heap::FaultAhead;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -15,7 +17,7 @@ use std::task::Poll;
 use streams::Gateway;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: FaultAhead<MiMalloc> = FaultAhead::new(MiMalloc);
 
 /// A gateway for the Harbor protocol, on Moorline's async handles.
 #[derive(Parser)]
@@ -67,6 +69,7 @@ fn attend(gateway: &'static Gateway, mut phone: Connection) -> impl Future<Outpu
 // The tasks are a small part of the work. On the workers' cores, more threads for them lengthen the tails.
 #[tokio::main(worker_threads = 1)]
 async fn main() -> anyhow::Result<()> {
+    ALLOCATOR.start().context("cannot start the thread that faults memory in")?;
     let listener = listen(&Flags::parse())?;
     let gateway = Box::leak(Box::new(Gateway::start(listener.endpoint().clone())));
     while let Ok(phone) = listener.accept().await {
