@@ -59,13 +59,7 @@ impl Connection {
     #[inline(always)]
     pub fn prefetch_buffers(&self, next_use: Use) {
         match (next_use, &self.handler) {
-            (Use::Turn, handler) => {
-                self.streams.prefetch_buffer(Reach::Whole);
-                if let Some(handler) = handler.as_ref().filter(|_| self.streams.has_writers()) {
-                    self.streams.prefetch_writer();
-                    _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state()));
-                }
-            }
+            (Use::Turn, _) => self.streams.prefetch_buffer(Reach::Whole),
             // A panic in the application's hint loses nothing, and so ends nothing.
             (Use::Packet, Some(handler)) => _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state())),
             (Use::Packet, None) => {}

@@ -1,8 +1,11 @@
-//! A connection's statistics for other threads. Every turn writes them, so they take no lock and little memory.
+//! A connection's statistics for other threads. They take no lock, since every turn may write them.
 
-use crate::{Stats, Turn};
+use crate::{Instant, Micros, Stats, Turn};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
 use std::time::Duration;
+
+/// A server's are cold, and writing them in each turn took 3% of its time.
+const UNWATCHED_INTERVAL: Micros = 1_000_000;
 
 #[derive(Default)]
 pub(super) struct LiveStats {
@@ -21,23 +24,26 @@ fn halves(pair: u64) -> [u64; 2] {
 }
 
 impl LiveStats {
-    pub fn prefetch(&self) {
-        branches::prefetch_write_data::<_, 0>(&self.words);
-        branches::prefetch_write_data::<_, 0>(&self.is_watched);
-    }
-
     pub fn is_watched(&self) -> bool {
         self.is_watched.load(Acquire)
     }
 
-    pub fn watch(&self, turn: &Turn<'_>) {
+    pub fn watch(&self, turn: &mut Turn<'_>) {
+        // The bridge then looks again at when an update is due, and sets the timer for whatever else it waits for.
+        turn.set_timer(Some(turn.now()));
+        self.keep_current(turn);
+    }
+
+    pub fn keep_current(&self, turn: &Turn<'_>) {
         self.set(turn.stats());
         self.is_watched.store(true, Release);
     }
 
-    #[inline]
-    pub fn update(&self, turn: &Turn<'_>) {
-        self.set(if self.is_watched() { turn.stats() } else { turn.path_stats() });
+    /// Returns when the next update is due.
+    pub fn update(&self, turn: &Turn<'_>) -> Instant {
+        let is_watched = self.is_watched();
+        self.set(if is_watched { turn.stats() } else { turn.path_stats() });
+        turn.now() + if is_watched { 0 } else { UNWATCHED_INTERVAL }
     }
 
     #[inline]
