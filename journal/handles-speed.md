@@ -26,6 +26,7 @@ The worker woke each task by itself. That is a system call, and on a shared core
 putting the wake-ups off to the step's end cannot help, since the first still preempts the worker. So one *courier* task wakes the rest from
 inside the runtime, and asks for their memory ahead. Tasks of another executor must not hang if that runtime is blocked. So the worker takes
 back what is left at its next round, and gathers only while it is pausing between rounds, when that is at most half a millisecond away.
+At first the courier was one lasting task. A test that waits for its runtime to have no tasks then hung, so each batch now starts its own.
 
 ## The end of a turn
 

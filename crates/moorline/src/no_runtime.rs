@@ -1,6 +1,7 @@
 //! Stands in for `runtime.rs` where workers always stay on their threads.
 
-use crate::driver::{Driver, Signals};
+use crate::driver::Driver;
+use crate::wake_ups::Courier;
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -21,6 +22,6 @@ pub(crate) fn is_in_task() -> bool {
     false
 }
 
-pub(crate) fn spawn_courier(_: &Arc<Signals>) {}
+pub(crate) fn offer_to(_: &Courier) {}
 
 pub(crate) async fn spawned_tasks_have_run() {}

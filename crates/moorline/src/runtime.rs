@@ -4,8 +4,9 @@
 //! the thread lends its [`Driver`] to a task, and sleeps. It takes the driver back when the runtime is blocked or
 //! saturated, when the worker has a crowd to serve or falls idle, and at the end.
 
-use crate::driver::{Driver, Signals};
+use crate::driver::Driver;
 use crate::sync::lock;
+use crate::wake_ups::Courier;
 use moorline_core::driver::{Next, SocketId};
 use moorline_core::{Instant, Micros};
 use moorline_io::{Timer, now};
@@ -186,10 +187,12 @@ pub(crate) fn is_in_task() -> bool {
     IS_IN_TASK.get()
 }
 
-pub(crate) fn spawn_courier(signals: &Arc<Signals>) {
-    if let Ok(runtime) = Handle::try_current() {
-        let (signals, mut taken) = (signals.clone(), Vec::new());
-        runtime.spawn(poll_fn(move |context| signals.courier.poll(context, &mut taken)));
+/// Has the courier run on the caller's runtime, unless it has one.
+pub(crate) fn offer_to(courier: &Courier) {
+    if courier.dispatch.get().is_none()
+        && let Ok(runtime) = Handle::try_current()
+    {
+        _ = courier.dispatch.set(Box::new(move |courier| drop(runtime.spawn(async move { courier.deliver() }))));
     }
 }
 

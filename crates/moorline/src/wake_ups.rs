@@ -1,15 +1,15 @@
 //! How a worker wakes the tasks that wait on its connections.
 //!
 //! Waking a task from outside its runtime is a system call, and often a switch of threads, for one message. So a worker with a
-//! crowd gathers each step's wakers and wakes only its *courier*, a task that wakes the others from inside. The worker wakes
+//! crowd gathers each step's wakers and starts a *courier*, a task that wakes them from inside. The worker wakes
 //! what the courier has not taken by the next round, so no task depends on that runtime (`journal/handles-speed.md`).
 
 use crate::sync::lock;
 use moorline_core::driver::Next;
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::Waker;
 
 thread_local! {
     /// `None` unless this thread is in a step that gathers.
@@ -23,36 +23,28 @@ pub(crate) fn wake(waker: Waker) {
     waker.into_iter().for_each(Waker::wake);
 }
 
+/// Starts a task that calls [`Courier::deliver`].
+pub(crate) type Dispatch = Box<dyn Fn(Arc<Courier>) + Send + Sync>;
+
 /// What a worker and its courier share.
 #[derive(Default)]
-pub(crate) struct Courier(Mutex<Bag>);
+pub(crate) struct Courier {
+    pub dispatch: OnceLock<Dispatch>,
+    bag: Mutex<Bag>,
+}
 
 #[derive(Default)]
 struct Bag {
     wakers: Vec<Waker>,
-    task: Option<Waker>,
-    is_closed: bool,
+    /// A task has been started, and has yet to run.
+    is_awaited: bool,
 }
 
 impl Courier {
-    /// The task's work, which ends with the worker. `taken` is only kept for its memory.
-    #[cfg_attr(not(all(feature = "tokio", target_os = "linux")), expect(dead_code))]
-    pub fn poll(&self, context: &Context<'_>, taken: &mut Vec<Waker>) -> Poll<()> {
-        let mut bag = lock(&self.0);
-        std::mem::swap(&mut bag.wakers, taken);
-        bag.task = (!bag.is_closed).then(|| context.waker().clone());
-        let is_closed = bag.is_closed;
-        drop(bag);
-        wake_all(taken);
-        if is_closed { Poll::Ready(()) } else { Poll::Pending }
-    }
-
-    pub fn close(&self) {
-        let mut bag = lock(&self.0);
-        bag.is_closed = true;
-        let task = bag.task.take();
-        drop(bag);
-        task.into_iter().for_each(Waker::wake);
+    #[cfg_attr(not(all(feature = "tokio", target_os = "linux")), allow(dead_code))]
+    pub fn deliver(&self) {
+        let mut bag = std::mem::take(&mut *lock(&self.bag));
+        wake_all(&mut bag.wakers);
     }
 }
 
@@ -77,10 +69,10 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub fn step(&mut self, courier: &Courier, begins_round: bool, step: impl FnOnce() -> Next) -> Next {
+    pub fn step(&mut self, courier: &Arc<Courier>, begins_round: bool, step: impl FnOnce() -> Next) -> Next {
         if !self.has_crowd {
             let next = step();
-            self.has_crowd = matches!(next, Next::Pause(_)) && lock(&courier.0).task.is_some();
+            self.has_crowd = matches!(next, Next::Pause(_)) && courier.dispatch.get().is_some();
             return next;
         }
         if begins_round {
@@ -90,12 +82,12 @@ impl Gathering {
         let next = step();
         self.wakers = GATHERED.replace(outer).unwrap_or_default();
         if !self.wakers.is_empty() {
-            let mut bag = lock(&courier.0);
+            let mut bag = lock(&courier.bag);
             bag.wakers.append(&mut self.wakers);
-            let task = bag.task.take();
+            let is_awaited = std::mem::replace(&mut bag.is_awaited, true);
             drop(bag);
             self.has_sent = true;
-            task.into_iter().for_each(Waker::wake);
+            courier.dispatch.get().filter(|_| !is_awaited).inspect(|dispatch| dispatch(courier.clone()));
         }
         if matches!(next, Next::Sleep(_) | Next::Stopped) {
             self.has_crowd = false;
@@ -106,7 +98,7 @@ impl Gathering {
 
     fn take_back(&mut self, courier: &Courier) {
         if std::mem::take(&mut self.has_sent) {
-            self.wakers.append(&mut lock(&courier.0).wakers);
+            self.wakers.append(&mut lock(&courier.bag).wakers);
             wake_all(&mut self.wakers);
         }
     }
@@ -116,7 +108,6 @@ impl Gathering {
 mod tests {
     use super::*;
     use moorline_core::Instant;
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     #[derive(Default)]
@@ -130,8 +121,8 @@ mod tests {
 
     #[test]
     fn a_task_is_woken_by_the_courier_or_else_before_the_workers_next_round_or_sleep() {
-        let (courier, mut gathering, wakes) = (Courier::default(), Gathering::default(), Arc::<Wakes>::default());
-        let run_courier = || _ = courier.poll(&Context::from_waker(Waker::noop()), &mut Vec::new());
+        let (courier, mut gathering, wakes) =
+            (Arc::<Courier>::default(), Gathering::default(), Arc::<Wakes>::default());
         let mut step = |begins_round, next| {
             _ = gathering.step(&courier, begins_round, || {
                 wake(wakes.clone().into());
@@ -141,9 +132,9 @@ mod tests {
         };
         let pause = Next::Pause(Instant(0));
         assert_eq!([step(true, pause), step(true, pause)], [1, 2], "there is no courier");
-        run_courier();
+        courier.dispatch.get_or_init(|| Box::new(drop));
         assert_eq!([step(true, pause), step(true, Next::Again), step(false, pause)], [3, 3, 3]);
-        run_courier();
+        courier.deliver();
         assert_eq!(wakes.0.load(Relaxed), 5);
         assert_eq!([step(true, pause), step(true, pause), step(true, Next::Sleep(Instant::NEVER))], [5, 6, 8]);
     }

@@ -8,7 +8,7 @@ use moorline_core::{Endpoint, TapFactory};
 use moorline_io::Cpus;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::*};
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Wake;
 use std::thread::{self, JoinHandle};
 
@@ -19,13 +19,12 @@ pub(crate) struct WorkerPool {
     taps: Option<Arc<dyn TapFactory>>,
     /// One for each worker that may run as a task.
     handovers: Vec<Arc<Handover>>,
-    has_couriers: AtomicBool,
     threads: Vec<JoinHandle<Box<dyn Send>>>,
 }
 
 impl WorkerPool {
     pub fn new(endpoint: Endpoint, signals: Vec<Arc<Signals>>, taps: Option<Arc<dyn TapFactory>>) -> Self {
-        Self { endpoint, signals, taps, handovers: Vec::new(), has_couriers: false.into(), threads: Vec::new() }
+        Self { endpoint, signals, taps, handovers: Vec::new(), threads: Vec::new() }
     }
 
     /// Gives each worker a thread.
@@ -46,9 +45,7 @@ impl WorkerPool {
     /// Lets the workers run as tasks on the caller's tokio runtime, if there is one, and wake its tasks from inside.
     pub fn share_runtime(&self) {
         self.handovers.iter().for_each(Handover::spawn_task);
-        if !self.has_couriers.load(Relaxed) && !self.has_couriers.swap(true, Relaxed) {
-            self.signals.iter().for_each(runtime::spawn_courier);
-        }
+        self.signals.iter().for_each(|signals| runtime::offer_to(&signals.courier));
     }
 
     /// Keeps the workers on their threads from now on.
