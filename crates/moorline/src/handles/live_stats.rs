@@ -1,18 +1,11 @@
-//! A connection's statistics for other threads. They take no lock, since every turn may write them.
+//! A connection's statistics for other threads. Every turn writes them, so they take no lock and one cache line.
 
-use crate::{Instant, Micros, Stats, Turn};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
+use crate::Stats;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-/// A server's are cold, and writing them in each turn took 3% of its time.
-const UNWATCHED_INTERVAL: Micros = 1_000_000;
-
 #[derive(Default)]
-pub(super) struct LiveStats {
-    words: [AtomicU64; 7],
-    /// Somebody has asked, so the streams are counted too.
-    is_watched: AtomicBool,
-}
+pub(super) struct LiveStats([AtomicU64; 7]);
 
 /// Neither comes near 32 bits: that is 71 minutes, or 4 GiB in flight.
 fn pair(high: u64, low: u64) -> u64 {
@@ -24,30 +17,8 @@ fn halves(pair: u64) -> [u64; 2] {
 }
 
 impl LiveStats {
-    pub fn is_watched(&self) -> bool {
-        self.is_watched.load(Acquire)
-    }
-
-    pub fn watch(&self, turn: &mut Turn<'_>) {
-        // The bridge then looks again at when an update is due, and sets the timer for whatever else it waits for.
-        turn.set_timer(Some(turn.now()));
-        self.keep_current(turn);
-    }
-
-    pub fn keep_current(&self, turn: &Turn<'_>) {
-        self.set(turn.stats());
-        self.is_watched.store(true, Release);
-    }
-
-    /// Returns when the next update is due.
-    pub fn update(&self, turn: &Turn<'_>) -> Instant {
-        let is_watched = self.is_watched();
-        self.set(if is_watched { turn.stats() } else { turn.path_stats() });
-        turn.now() + if is_watched { 0 } else { UNWATCHED_INTERVAL }
-    }
-
     #[inline]
-    fn set(&self, it: Stats) {
+    pub fn set(&self, it: Stats) {
         let words = [
             pair(it.rtt.as_micros() as u64, it.rtt_min.as_micros() as u64),
             pair(it.congestion_window, it.bytes_in_flight),
@@ -57,11 +28,11 @@ impl LiveStats {
             it.packets_marked_congested,
             it.held_bytes,
         ];
-        self.words.iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
+        self.0.iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
     }
 
     pub fn get(&self) -> Stats {
-        let [times, window, counts, rest, sent, marked, held] = self.words.each_ref().map(|word| word.load(Relaxed));
+        let [times, window, counts, rest, sent, marked, held] = self.0.each_ref().map(|word| word.load(Relaxed));
         let (mut it, [key_updates, path]) = (Stats::default(), halves(rest));
         [it.rtt, it.rtt_min] = halves(times).map(Duration::from_micros);
         [it.congestion_window, it.bytes_in_flight] = halves(window);
