@@ -4,6 +4,7 @@
 mod harness;
 
 mod abandoned_waits;
+mod allocations;
 mod busy_readers;
 mod drained_members;
 mod frames_apart;
