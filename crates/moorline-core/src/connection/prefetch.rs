@@ -28,7 +28,10 @@ impl Connection {
         if let Reach::Whole = reach {
             self.space.received.prefetch();
         }
-        self.streams.prefetch(reach);
+        match next_use {
+            Use::Packet => self.streams.prefetch(reach),
+            Use::Turn => self.streams.prefetch_for_sending(),
+        }
         // Each of its turns ends by telling the other threads.
         if self.streams.prefetch_offer() {
             self.handler.iter().for_each(|handler| reach.load(&**handler));
