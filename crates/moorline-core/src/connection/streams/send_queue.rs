@@ -157,8 +157,9 @@ impl SendQueue {
     }
 
     /// `len` bytes of the front run have left.
+    #[inline(always)]
     pub fn advance(&mut self, len: usize) {
-        if self.passers == 0 {
+        if self.passing_left < PASSING_MAX && self.passers == 0 {
             self.earn_passing(len);
         }
         let front = self.runs[0];
