@@ -28,6 +28,9 @@ All three together, one pair of runs each:
 | `mix-streams` | 7.26 to 6.76 | 9,999 to 9,963 |
 | `mix-large` | 20.91 to 19.98 | 7,376 to 6,817 |
 
+Compiling the receipt of in-order bytes once more for that case later took 90 instructions from an echo. Three other changes are below what a pair of runs can show, and each removes an item of 0.1 to 1% from a profile of user time:
+a stream that is not the last one used has its lines loaded together, a turn loads only sending halves, and an overloaded worker reads no stream to find that there are no rivals.
+
 ## Plain halves
 
 Rule 2 stands: every change goes through `update`, which files the stream from its state. But a half that is open and waits for nothing gives its stream no interest.
@@ -59,6 +62,9 @@ Compaction costs a stream in use nothing, and bringing streams back is 0.6% of u
 Two tests failed on the first rings ("Keep a stream's newest bytes in a ring from its thread's stock"), and both were right. A growing backlog left 32 KB of outgrown rings in the stock, outside the budget.
 And rounding up to a power of two took a sender in an outage just past the 16 KiB that is never evicted. So a backlog, and whatever a stream holds once it has had a loss, is kept tightly, as before.
 The stock itself is outside the budget, and is at most 1.75 MiB for each thread.
+
+`tests/streams/allocations.rs` counts: of 400 echoes or requests of 60 to 5,000 bytes, only those that meet housekeeping use the allocator. It first failed on two other causes, the timer wheel's buckets and
+the record of a packet with two frames. A message that its reader leaves unread until the rest comes still takes a buffer from the allocator, and so does a shared chunk's record. Each is about 1% of user time on `mix-large`.
 
 ## The ACK of an answer
 
