@@ -84,7 +84,7 @@ impl Connection {
         if let [None, None] = doubts {
             return;
         }
-        std::hint::cold_path();
+        crate::cpu::usual::cold_path();
         let since = doubts.into_iter().flatten().min();
         let is_live = || self.streams.is_stuck_on_live_path() || self.path.is_unproved_on_live_path();
         let patience_max = || if is_live() { 2 * UNFIT_MIN } else { Micros::MAX };

@@ -16,3 +16,8 @@ pub(crate) use specialised;
 pub(crate) fn in_general<R>(code: impl FnOnce() -> R) -> R {
     code()
 }
+
+/// Marks its branch as rare. `std`'s own is newer than the toolchain of `scripts/platforms/check`.
+#[cold]
+#[inline(always)]
+pub(crate) fn cold_path() {}
