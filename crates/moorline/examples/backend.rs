@@ -1,0 +1,160 @@
+//! A game's backend: login, requests, matches, guild chat across gateways, and a game server. docs/guide.md explains it.
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::{Buf, Bytes, BytesMut};
+use moorline::{Client, ClientTls, Connection, Group, Keyring, Listener, ListenerOptions};
+use moorline::{Park, RecvStream, SendStream, Server, ServerTls};
+use std::{collections::HashMap, net::UdpSocket, time::Duration};
+use tokio::io::AsyncReadExt;
+use tokio::time::{sleep, timeout};
+use tokio_stream::StreamExt;
+use tokio_util::codec::{Decoder, FramedRead, LengthDelimitedCodec};
+
+/// A stream's first byte says what it is for.
+const REQUEST: u8 = b'Q';
+const ROOM: u8 = b'R';
+
+fn framed(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u32).to_be_bytes(), message].concat()
+}
+
+/// Takes a whole message of up to 1 KiB, or leaves `read` as it is.
+fn take_message(read: &mut BytesMut) -> Result<Option<BytesMut>> {
+    let mut codec = LengthDelimitedCodec::builder().max_frame_length(1024).num_skip(0).length_adjustment(4).new_codec();
+    Ok(codec.decode(read)?.map(|mut message| message.split_off(4)))
+}
+
+async fn gateway(listener: Listener) {
+    while let Ok(connection) = listener.accept().await {
+        tokio::spawn(async move {
+            let Ok(Ok(player)) = timeout(Duration::from_secs(10), login(&connection)).await else {
+                return connection.abort(1, "not logged in");
+            };
+            while let Ok((send, recv)) = connection.accept_bi().await {
+                tokio::spawn(serve(connection.clone(), player.clone(), send, recv));
+            }
+        });
+    }
+}
+
+async fn login(connection: &Connection) -> Result<Bytes> {
+    if connection.saved().is_empty() {
+        let (mut send, mut recv) = connection.accept_bi().await?;
+        let token = recv.recv_to_end(256).await?;
+        // Ask your account service here.
+        let player = token.strip_prefix(b"token of ").filter(|name| !name.is_empty()).context("a bad token")?;
+        connection.stay().await?.save(player);
+        send.send_last(&b"welcome"[..]).await?;
+    }
+    Ok(connection.saved())
+}
+
+async fn serve(connection: Connection, player: Bytes, mut send: SendStream, mut recv: RecvStream) -> Result<()> {
+    let mut saved = recv.saved();
+    if let Ok(name) = saved.try_get_u64() {
+        return room(connection.cluster_group(name), player, send, recv, saved.into()).await;
+    }
+    match recv.read_u8().await? {
+        REQUEST => {
+            let item = recv.recv_to_end(4096).await?;
+            Ok(send.send_last([&player[..], b" has bought ", &item].concat().as_slice()).await?)
+        }
+        // Check here that the player belongs in this room.
+        ROOM => room(connection.cluster_group(recv.read_u64().await?), player, send, recv, BytesMut::new()).await,
+        kind => bail!("no stream is of kind {kind}"),
+    }
+}
+
+async fn room(
+    room: Group,
+    player: Bytes,
+    mut send: SendStream,
+    mut recv: RecvStream,
+    mut read: BytesMut,
+) -> Result<()> {
+    send.set_lasting(true);
+    let mut member = send.join_with(&room, &framed(b"joined"))?;
+    loop {
+        while let Some(message) = take_message(&mut read)? {
+            member.publish_waiting(&framed(&[&player[..], b": ", &message].concat())).await;
+        }
+        let state = [&room.name().to_be_bytes(), &read[..]].concat();
+        (send, recv, member) = (send, recv, member).park(state).when_readable(1).await?;
+        match recv.recv().await? {
+            Some(bytes) => read.extend_from_slice(&bytes),
+            None => break,
+        }
+    }
+    ensure!(read.is_empty(), "the last message is cut short");
+    member.finish();
+    Ok(send.delivered().await?)
+}
+
+async fn game_server(game: &Group) -> Result<()> {
+    for call in ["ready", "go"] {
+        game.publish_waiting(&framed(call.as_bytes())).await;
+    }
+    Ok(game.confirmed().await?)
+}
+
+type Heard = FramedRead<RecvStream, LengthDelimitedCodec>;
+
+async fn ask(connection: &Connection, request: &[u8]) -> Result<Vec<u8>> {
+    let (mut send, mut recv) = connection.open_bi().await?;
+    send.send_last(request).await?;
+    Ok(recv.recv_to_end(8192).await?)
+}
+
+async fn join(connection: &Connection, room: u64) -> Result<(SendStream, Heard)> {
+    let (mut send, recv) = connection.open_bi().await?;
+    send.send_all(&[&[ROOM], &room.to_be_bytes()[..]].concat()).await?;
+    let mut heard = FramedRead::new(recv, LengthDelimitedCodec::new());
+    expect(&mut heard, "joined").await?;
+    Ok((send, heard))
+}
+
+async fn expect(heard: &mut Heard, text: &str) -> Result<()> {
+    let message = heard.next().await.context("the room has ended")??;
+    println!("{message:?}");
+    ensure!(message == text, "expected {text:?}");
+    Ok(())
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let made = rcgen::generate_simple_self_signed(["localhost".into()])?;
+    let tls = ServerTls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes())?.build()?;
+    let free = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0")).map(|socket| socket?.local_addr());
+    let list = (1..).zip(free).map(|(id, address)| Ok((id, address?))).collect::<Result<HashMap<_, _>>>()?;
+    let keyring = Keyring::random();
+    let start = |id| {
+        let builder = Server::builder(tls.clone()).workers(1).keyring(keyring.clone()).gateway_id(id);
+        builder.cluster(list.clone()).listen_with(list[&id], ListenerOptions::default().carry_over(()))
+    };
+    let [first, second, third] = [start(1)?, start(2)?, start(3)?];
+    while [&first, &second, &third].iter().any(|server| server.cluster_members().is_none()) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    tokio::spawn(gateway(first));
+    tokio::spawn(gateway(second));
+
+    let client = Client::new(ClientTls::pinned(made.cert.der().clone()).build()?)?;
+    let ada = client.connect(list[&1], "localhost").await?;
+    let bo = client.connect(list[&2], "localhost").await?;
+    ensure!(ask(&ada, b"token of Ada").await? == b"welcome" && ask(&bo, b"token of Bo").await? == b"welcome");
+    ensure!(ask(&ada, b"Qa sail").await? == b"Ada has bought a sail");
+
+    let (guild, game) = (100, 200);
+    let (mut ada_chat, mut bo_chat) = (join(&ada, guild).await?, join(&bo, guild).await?);
+    ada_chat.0.send_all(&framed(b"one more race?")).await?;
+    expect(&mut bo_chat.1, "Ada: one more race?").await?;
+
+    let mut players = [join(&ada, game).await?, join(&bo, game).await?];
+    game_server(&third.endpoint().cluster_group(game)).await?;
+    for (_, heard) in &mut players {
+        expect(heard, "ready").await?;
+        expect(heard, "go").await?;
+    }
+    players[1].0.send_all(&framed(b"hard to port")).await?;
+    expect(&mut players[0].1, "Bo: hard to port").await
+}
