@@ -116,7 +116,9 @@ impl Visit {
         group.change(|roster, effects| {
             for seat in &self.seats {
                 roster.advance(seat.index, seat.taken);
-                if seat.taken == self.source(seat).as_slice().len() && roster.plain_run(seat.index).is_some() {
+                // A group that has become small has no sweep to come for a member that is behind.
+                let may_park = roster.plain_run(seat.index).is_some_and(|run| run.is_empty() || !roster.is_small());
+                if may_park && seat.taken == self.source(seat).as_slice().len() {
                     roster.park(seat.index, partition as u16, effects);
                 } else {
                     others.push((seat.connection, Subscription::new(group.clone(), seat.index)));
@@ -126,5 +128,34 @@ impl Visit {
         self.seats.clear();
         self.runs.clear();
         self.copies.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Endpoint;
+    use crate::driver::EndpointSetup;
+    use crate::endpoint::group::roster::SMALL_GROUP_MAX;
+
+    #[test]
+    fn a_message_that_comes_during_a_visit_is_not_forgotten_if_the_group_has_become_small() {
+        let (endpoint, _partitions) = Endpoint::new(EndpointSetup::new(1)).unwrap();
+        let (group, last) = (endpoint.group(1), SMALL_GROUP_MAX as Index);
+        for slot in 0..=last {
+            group.change(|roster, effects| {
+                let index = roster.join(Key { slot, tag: 1 }, StreamId(0));
+                roster.park(index, 0, effects);
+            });
+        }
+        group.publish(b"first").unwrap();
+        group.change(|roster, _| (roster.end_subscription(last), roster.drop_handle(last)));
+
+        let (mut visit, mut others) = (Visit::default(), Vec::new());
+        visit.begin(&group, 0, usize::MAX, &mut others);
+        visit.seats.iter_mut().for_each(|seat| seat.taken = b"first".len());
+        group.publish(b"second").unwrap();
+        visit.end(&group, 0, &mut others);
+        assert_eq!(others.len(), SMALL_GROUP_MAX);
     }
 }
