@@ -1,11 +1,12 @@
 //! The operations that a connection's owner has taken from its queue, and has yet to apply.
 //!
-//! A call in a turn goes ahead of those and of the queue. One that ends a stream's posts must not, since each was
-//! accepted, so it first has them applied.
+//! A call in a turn goes ahead of those and of the queue. One that ends a stream's posts must not, and nor may a close,
+//! since each was accepted. So it first has them applied.
 
 use super::{Key, Operation};
 use crate::StreamId;
 use crate::connection::{Connection, Context};
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 pub(crate) enum Batch {
@@ -24,8 +25,8 @@ impl Batch {
     #[inline]
     pub fn take(cx: &mut Context, key: Key) -> Self {
         let operations = cx.endpoint().directory().take(key);
-        let mut from_first_call = operations.iter().skip_while(|operation| !operation.may_call_application());
-        if !from_first_call.any(|operation| operation.posts_to().is_some()) {
+        let mut after_first_call = operations.iter().skip_while(|operation| !operation.may_call_application()).skip(1);
+        if !after_first_call.any(|operation| operation.writes() || operation.holds_writes_back()) {
             return Self::Own(operations.into_iter());
         }
         cx.batch = Some(Box::<Lent>::new((key, operations.into_vec().into())));
@@ -47,18 +48,31 @@ impl Batch {
 impl Connection {
     /// Applies what has been posted to `stream` through the queue so far, unless that could pass its writer's sends.
     pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) {
-        if !self.streams.is_fed_by_handler(stream) {
-            return;
+        if self.streams.is_fed_by_handler(stream) {
+            self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
         }
-        let (is_post, mut posts) = (|operation: &Operation| operation.posts_to() == Some(stream), Vec::new());
-        if let Some((_, rest)) = lent(cx).filter(|(key, rest)| *key == self.key && rest.iter().any(is_post)) {
+    }
+
+    /// Applies all streams' queued writes, up to the first operation that they may not pass.
+    pub(super) fn apply_writes(&mut self, cx: &mut Context) {
+        let is_held_back = Cell::new(false);
+        self.apply_early(cx, |operation| {
+            is_held_back.set(is_held_back.get() || operation.holds_writes_back());
+            operation.writes() && !is_held_back.get()
+        });
+    }
+
+    /// `is_wanted` is asked in order. It may be asked twice about those up to the first that it wants.
+    fn apply_early(&mut self, cx: &mut Context, is_wanted: impl Fn(&Operation) -> bool) {
+        let mut wanted = Vec::new();
+        if let Some((_, rest)) = lent(cx).filter(|(key, rest)| *key == self.key && rest.iter().any(&is_wanted)) {
             let others: Vec<_>;
-            (posts, others) = std::mem::take(rest).into_iter().partition(is_post);
+            (wanted, others) = std::mem::take(rest).into_iter().partition(&is_wanted);
             *rest = others.into();
         }
         if cx.endpoint().directory().is_scheduled(self.key) {
-            posts.extend(cx.endpoint().directory().take_some(self.key, is_post));
+            wanted.extend(cx.endpoint().directory().take_some(self.key, is_wanted));
         }
-        posts.into_iter().for_each(|post| self.apply(cx, post));
+        wanted.into_iter().for_each(|operation| self.apply(cx, operation));
     }
 }

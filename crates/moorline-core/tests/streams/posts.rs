@@ -2,7 +2,8 @@
 
 use crate::harness::*;
 use bytes::Bytes;
-use moorline_core::{Gone, SendError, StreamWriter};
+use moorline_core::{Gone, SendError, StreamWriter, Turn};
+use std::sync::{Arc, Mutex};
 
 const WINDOW: usize = 32 << 10;
 
@@ -112,4 +113,55 @@ fn a_writers_bytes_do_not_take_the_place_of_a_post_that_a_close_has_refused() {
     world.quieten();
     assert_eq!(client.read(writer.id()).data, b"first");
     assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
+}
+
+#[test]
+fn a_turns_close_delivers_what_was_queued_before_it() {
+    // The writer's first bytes are in the queue, or in the batch that the close is part of.
+    for is_in_batch in [false, true] {
+        let (mut world, client, server, writer) = with_writer();
+        let (stream, posted, writer) = (writer.id(), world.open(&server), Arc::new(Mutex::new(writer)));
+        let in_turn = writer.clone();
+        let say_goodbye = move |turn: &mut Turn<'_>| {
+            let mut writer = in_turn.lock().unwrap();
+            if !is_in_batch {
+                assert_eq!(writer.try_send(b"good"), Ok(4));
+            }
+            writer.post(Bytes::from_static(b"bye")).and_then(|()| writer.finish()).unwrap();
+            turn.handle().post(posted, Bytes::from_static(b"farewell")).unwrap();
+            turn.close(0, "");
+        };
+        server.connection.run(say_goodbye).unwrap();
+        if is_in_batch {
+            assert_eq!(writer.lock().unwrap().try_send(b"good"), Ok(4));
+        }
+        world.quieten();
+        assert_eq!(client.read(stream), Reading { data: b"goodbye".into(), end: Some(Ok(())) });
+        assert_eq!(client.read(posted).data, b"farewell");
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    }
+}
+
+#[test]
+fn no_post_passes_a_queued_call_on_its_way_into_a_turns_close() {
+    for is_in_batch in [false, true] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&server);
+        world.write(&server, stream, "one ", false);
+        let post_two = move |turn: &mut Turn<'_>| _ = turn.post(stream, b"two ");
+        let post_three_and_close = move |turn: &mut Turn<'_>| {
+            if !is_in_batch {
+                turn.handle().run(post_two).unwrap();
+            }
+            turn.handle().post(stream, Bytes::from_static(b"three")).unwrap();
+            turn.close(0, "");
+        };
+        server.connection.run(post_three_and_close).unwrap();
+        if is_in_batch {
+            server.connection.run(post_two).unwrap();
+        }
+        world.quieten();
+        assert_eq!(client.read(stream).data, b"one ");
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
+    }
 }
