@@ -81,6 +81,7 @@ impl Crowd {
         let record = Shared::new(world.threads().clone());
         let (mut setup, mut tls) = (EndpointSetup::new(scene.workers), CREDENTIALS.server());
         (setup.keyring, setup.identity) = (Keyring::single(SECRET), Identity::Numbered(0));
+        setup.config.transport.confirm_answers_lazily = true;
         if scene.neighbours == Some(Neighbours::SlowHandshakes) {
             (tls, setup.tls_pool) =
                 (tls.resolver(resolver(&CREDENTIALS)), Some(world.threads().serial_tls_pool(HOOK_TIME)));

@@ -116,6 +116,7 @@ impl Run {
         // By the number, which leaves every draw as it was.
         (mix.phone_transport.imitate_other_stack, mix.config.transport.imitate_other_stack) =
             (seed % 7 < 2, seed % 7 == 1 || seed % 7 == 2);
+        mix.config.transport.confirm_answers_lazily = seed % 5 < 2;
         if seed % 101 == 100 {
             mix.stop_in_masses();
         }
