@@ -134,6 +134,24 @@ fn a_reset_does_not_wait_for_a_slowed_workers_handshake() {
     assert!(heeds_reset_in_time(400, true), "the reset waited");
 }
 
+#[test]
+fn a_reset_does_not_wait_for_the_long_read_after_its_owners_stall() {
+    let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
+    world.issue_ids(raw, &[(1, 1)]);
+    // Worker 0 resumes first, and mails the reset before the owner begins to read.
+    server.connection.move_to(1).unwrap();
+    world.quieten();
+    (world[SERVER].costs, world[SERVER].slowdown) = (Costs::GATEWAY, 100);
+    (world[SERVER].paused, world[SERVER].steer_to) = (true, Some(0));
+    let token = world[raw].reset_token(1);
+    send_reset(&mut world, raw, &[0x41; 20], token);
+    world[SERVER].steer_to = Some(1);
+    (0..400).for_each(|_| send_reset(&mut world, raw, &[0x41; 20], ResetToken([0; 16])));
+    world.run_for(100 * MS);
+    world[SERVER].paused = false;
+    world.expect(40 * MS, |_| server.error() == Some(ConnectionError::Reset));
+}
+
 fn send_reset(world: &mut World, raw: RawId, noise: &[u8], token: ResetToken) {
     world.deliver(Datagram::new(world[raw].address, world[raw].remote, [noise, &token.0].concat()));
 }
