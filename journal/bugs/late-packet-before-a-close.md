@@ -40,7 +40,3 @@ The client's record stays, for servers that do not wait, and for packets that it
 **Tests.** `a_close_waits_for_the_repeat_of_a_late_packet_even_if_that_is_lost_once` and `a_drain_waits_for_the_repeat_of_a_late_packet` failed before. No other stack was run.
 
 **What remains** is what any close has: if the path loses everything for three probe timeouts just then, the sender gets an error for a stream that arrived.
-
-**The wait showed a flaw in the checker.** In seed 179943096401124 a handler closes while a writer's post is still queued. The post is refused and the close says so, as documented.
-The checker took those bytes for owed, and had never noticed only because such a close ended at once. It now expects no progress of exactly those posts: queued ones, since the sender's last stream frame, that a close in a turn has passed.
-A close that claims delivery must still have delivered them.

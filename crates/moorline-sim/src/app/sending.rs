@@ -43,10 +43,6 @@ impl Sending {
         matches!(self.way, Way::Writer(..))
     }
 
-    pub fn uses_queue(&self) -> bool {
-        matches!(self.way, Way::Posts | Way::Writer(..))
-    }
-
     /// Returns whether it goes on after the stream's end, of which none of its calls would tell it.
     pub fn miss_end(&mut self) -> bool {
         self.has_missed_end = !self.is_done && matches!(self.way, Way::Posts | Way::Group(Some(_)));
