@@ -106,3 +106,18 @@ fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start
     let delay = players.take_delay(0.99);
     assert!(delay < 10 * MS, "{delay} µs");
 }
+
+#[test]
+fn only_a_busy_worker_has_a_handshake_wait_for_others() {
+    let mut world = gateway(4);
+    let crowd = dial_crowd(&mut world, 400, 0.0);
+    let [calm, busy] = [10.0, 50.0].map(|per_second| {
+        crowd.record().per_second = per_second;
+        world.run_for(3 * SECOND);
+        let (began, server, tls) = (world.now, world[SERVER].address, world.client_tls());
+        let app = world.dial_with(CLIENT, server, tls);
+        world.expect(SECOND, |_| app.log().confirmed);
+        world.now - began - 2 * RTT
+    });
+    assert!(calm < 5 * MS && (10 * MS..20 * MS).contains(&busy), "{calm} and {busy} µs");
+}

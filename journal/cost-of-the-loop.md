@@ -1,0 +1,57 @@
+# What the loop costs
+
+## The problem
+
+Scheduling and prefetching were 27% of the transport's own time. By source line, on `harbor.toml` with AF_XDP, as shares of all CPU: the table, scheduler and wheel
+3.7%, prefetches 2.7%, groups 2.5%, the directory and its queues 2.5%, the tick thread 1.4% and restart hints 0.8%.
+
+Instructions are callgrind's, in the core's `packets` benchmark. Times are from a busy shared machine, in the `quick` profile. *Switched* means
+that one gateway changed its method many times a second and timed each, which cancels that machine's noise to about 1%.
+
+## Staging in batches lost
+
+The prototype loaded 32 records of nine lines together. We did the same in three passes ("Try loading connections sixteen at a time", reverted). It took 200 fewer instructions
+a packet, and more time. Nanoseconds for an echo's received packet among 20,000 phones, in three runs each:
+
+| | |
+|---|---|
+| A few places ahead, as before | 948, 1,105, 1,388 |
+| Runs of 8 | 1,087, 1,325, 1,557 |
+| Runs of 16 | 1,185, 1,334, 1,483 |
+| Runs of 32 | 1,067, 1,454, 1,467 |
+| Runs of 64, pages first | 1,486, 1,604, 1,632 |
+
+Our reading: a use of a connection loads some 45 lines, more than the processor can have in flight. So a batch waits for memory with nothing to do, where a short lead waits beside work.
+
+Then we switched among orders in a real gateway, on `harbor.toml`. Against a plain lead of 4, 2 and 1 places, in percent:
+
+| | received | sent |
+|---|---|---|
+| One line of each connection first | +0.2 | -0.6 |
+| One line of every page first, as 0.1.0 did | +0.4 | +0.8 |
+| Whole connections first, and a line of each part | -0.1 | -0.4 |
+| A lead of 10, 5 and 2 | +0.9 | +1.9 |
+| No prefetching, in an earlier series | about +60 | about +75 |
+
+**The order does not matter, so the plainest stayed.** What is left is the number of lines: 20 for the connection and 9 for a key schedule.
+
+## What changed
+
+| commit | alone |
+|---|---|
+| "Load connections a few places ahead, with no pass for their pages" | A turn's prefetching fell from 424 instructions to 258, with the next row. No change in time. |
+| "Keep a slot's state beside its position" | A packet or a delivery no longer loads its queue's two lines. Not timed alone. |
+| "Chain the wheel's buckets from cache lines that are used again at once" | Timers allocate nothing, and an empty wheel takes 20 KB for 98. The wheel's own lines stayed at 0.6% of CPU. |
+| "Make the guard and a flow's charge cheaper" | A delivery's charges fell from 183 instructions to 89. |
+| "Write restart hints every 50 ms" | Their thread's time in the kernel fell from 0.63% of the core to 0.22%. A crash loses up to 50 ms of hints. |
+| "Overlap the cache misses of a publisher, the tick thread and the slow sweeps" | Those lines had 0.4%, 0.7% and 0.8%. Not timed alone. |
+| "Keep what handshakes write off the lines that all workers read" | Found by reading. Not measured. |
+
+With [fan-out](fan-out.md), the partition's, groups' and directory's part of a delivery fell from 3,237 instructions to 2,119.
+
+## What we left
+
+- **Ticks on the workers.** Harbor's protocol wants them from a thread that is no worker. That thread is 2% of `harbor.toml`'s CPU and 6% of `mix-ticks`'s.
+- **A 4 ms grid for ticks.** All of that thread's time in the kernel is under 0.7% of a core, and four times the burst would raise ticks' median delay.
+- **Metrics and clock reads.** A counter is a plain store, and the clock has 0.2%.
+- **Empty turns** are 1.7% of `harbor.toml`'s turns.

@@ -1,0 +1,38 @@
+# What a group's delivery costs
+
+## The problem
+
+In the core's `packets` benchmark a room's delivery took 10,258 instructions, and 3,237 of them were the partition's, the
+group's and the directory's. Each member of a small group cost four locks (its queue twice, the mailbox, the roster), two
+changes of a reference count, and its queue's two cold lines. In a large group every worker took the one roster lock for
+each member, sent while it held that lock, and searched all the other workers' members too. A review had measured a
+broadcast as only 5 to 6 times as fast on 12 workers as on one.
+
+## Small groups
+
+| option | verdict |
+|---|---|
+| The publisher gives the bytes straight to the members, as the prototype's lane did | Not built. It is a second way to deliver, and only for members of the publisher's worker. |
+| A sweep in the light class, which sends at once | Not built. A member of three groups that speak together would get three packets in place of one. |
+| Fill the streams when the mail comes, and send in a later turn | Not built. It loads each connection twice, the first time with no work to hide the wait. |
+| Send the subscriptions by mail, one lock for each partition | Not built. A FIN that is owed meanwhile is in no queue, so a close could be called delivered. |
+| **Tell each partition once. It fetches its members under one lock, and each subscription waits in the table's entry** | Chosen. Members stay parked until then, and any use of the connection applies the subscription first. |
+
+"Tell each partition once of a small group's message" alone: **10,258 to 9,438 instructions** a delivery. A connection's
+second subscription takes the queue, as before, which was 0.02% of turns on `harbor.toml`. The roster's lock and a
+reference count are still taken for each member, on a line that the publisher has just used. They are about 1% of that gateway's CPU.
+
+Nothing is fetched in a take-over's freeze, since a sealed queue would refuse the subscription.
+
+## Large groups
+
+A *visit* takes the lock once to list up to 64 members and to copy or share the bytes that they are owed. It sends without the lock,
+and takes it again to move the cursors. No member costs a lock or an atomic instruction, unless it has left, is blocked, has
+messages of its own to skip, or is owed more than one piece. Each partition has a bitmap of its own members.
+
+A roster for each partition was the other design. Reviews, the publishers' line, records and the cluster's replicas all read every
+cursor, and would each have had to gather them. By arithmetic the two holds are about 3 µs for 200 µs of sending, so 12 workers keep the lock a sixth of the time.
+**That scaling was not measured.**
+
+While a visit sends, cursors lag behind their streams. That is safe because only the holder of a subscription reads at its
+cursor. To everybody else the member looks as it does while its subscription is queued.
