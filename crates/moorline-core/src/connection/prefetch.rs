@@ -1,7 +1,7 @@
 //! The memory that a connection will probably need next. Each step reads pointers that the one before has brought.
 
 use super::Connection;
-use crate::cpu::prefetch::{Reach, prefetch};
+use crate::cpu::prefetch::prefetch;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.
@@ -19,37 +19,35 @@ impl Connection {
     }
 
     #[inline(always)]
-    pub fn prefetch_parts(&self, next_use: Use, reach: Reach) {
+    pub fn prefetch_parts(&self, next_use: Use) {
         match next_use {
             Use::Packet => self.space.sent.prefetch_oldest(),
             Use::Turn => self.space.sent.prefetch_next(),
         }
-        self.recovery.prefetch(reach);
-        if let Reach::Whole = reach {
-            self.space.received.prefetch();
-        }
+        self.recovery.prefetch();
+        self.space.received.prefetch();
         match next_use {
-            Use::Packet => self.streams.prefetch(reach),
+            Use::Packet => self.streams.prefetch(),
             Use::Turn => self.streams.prefetch_for_sending(),
         }
         // Each of its turns ends by telling the other threads.
         if self.streams.prefetch_offer() {
-            self.handler.iter().for_each(|handler| reach.load(&**handler));
+            self.handler.iter().for_each(|handler| prefetch(&**handler));
         }
         match (next_use, &self.keys, &self.handler) {
             (Use::Packet, Some(keys), Some(handler)) => {
-                keys.load_for_opening(reach);
-                reach.load(&**handler);
+                keys.prefetch_for_opening();
+                prefetch(&**handler);
             }
-            (Use::Turn, Some(keys), _) => keys.load_for_sealing(reach),
+            (Use::Turn, Some(keys), _) => keys.prefetch_for_sealing(),
             _ => {}
         }
     }
 
     /// All that a snapshot reads but the streams' buffers, which [`Self::prefetch_all_buffers`] then finds.
     pub fn prefetch_all_parts(&self) {
-        self.prefetch_parts(Use::Packet, Reach::Whole);
-        self.keys.iter().for_each(|keys| keys.load_for_sealing(Reach::Whole));
+        self.prefetch_parts(Use::Packet);
+        self.keys.iter().for_each(|keys| keys.prefetch_for_sealing());
         self.ids.peer.prefetch();
         self.streams.prefetch_all();
     }
@@ -62,7 +60,7 @@ impl Connection {
     #[inline(always)]
     pub fn prefetch_buffers(&self, next_use: Use) {
         match (next_use, &self.handler) {
-            (Use::Turn, _) => self.streams.prefetch_buffer(Reach::Whole),
+            (Use::Turn, _) => self.streams.prefetch_buffer(),
             // A panic in the application's hint loses nothing, and so ends nothing.
             (Use::Packet, Some(handler)) => _ = catch_unwind(AssertUnwindSafe(|| handler.prefetch_state())),
             (Use::Packet, None) => {}

@@ -30,32 +30,14 @@ pub(crate) fn prefetch_to_write<T>(value: &T) {
     }
 }
 
-/// How much of a value to load.
-#[derive(Clone, Copy)]
-pub(crate) enum Reach {
-    /// One line. Finding a cold page costs more than loading several lines from it, and the processor can find
-    /// several pages at once only if it is asked for them together.
-    Page,
-    Whole,
+/// Starts to load the first cache line of `value`.
+#[inline]
+pub(crate) fn prefetch_start<T>(value: &T) {
+    load(std::ptr::from_ref(value).cast(), 1);
 }
 
-impl Reach {
-    #[inline]
-    pub fn load<T: ?Sized>(self, value: &T) {
-        self.load_at(std::ptr::from_ref(value).cast(), size_of_val(value));
-    }
-
-    /// The place where `len` more bytes would be appended to `items`.
-    #[inline(always)]
-    pub fn load_after<T>(self, items: &[T], len: usize) {
-        self.load_at(items.as_ptr_range().end.cast(), len);
-    }
-
-    #[inline(always)]
-    fn load_at(self, start: *const u8, len: usize) {
-        match self {
-            Self::Page => branches::prefetch_read_data::<u8, FIRST_LEVEL>(start),
-            Self::Whole => load(start, len),
-        }
-    }
+/// Starts to load the place where `len` more bytes would be appended to `items`.
+#[inline(always)]
+pub(crate) fn prefetch_after<T>(items: &[T], len: usize) {
+    load(items.as_ptr_range().end.cast(), len);
 }

@@ -1,7 +1,7 @@
 //! The packets in flight, in one slice, where an ACK's packets are read without being moved.
 
 use super::{SentFrame, SentFrames, SentPacket};
-use crate::cpu::prefetch::Reach;
+use crate::cpu::prefetch::prefetch_after;
 use crate::memory::spares::Spares;
 use crate::snapshot::{Loading, Saved, Saving, schema};
 use std::ops::{Deref, DerefMut, Range};
@@ -61,7 +61,7 @@ impl Flight {
 
     #[inline(always)]
     pub fn prefetch_next(&self) {
-        Reach::Page.load_after(&self.packets, size_of::<SentPacket>());
+        prefetch_after(&self.packets, 1);
     }
 
     /// Where the next packets to leave flight will be.

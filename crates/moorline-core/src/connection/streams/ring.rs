@@ -3,7 +3,7 @@
 //! An ACK moves an index and touches no byte. An emptied buffer goes to its thread's stock, from which the next stream
 //! that writes takes it, so a steady load allocates nothing.
 
-use crate::cpu::prefetch::{Reach, prefetch};
+use crate::cpu::prefetch::{prefetch, prefetch_after};
 use std::cell::RefCell;
 
 /// Most of a quiet connection's messages fit this.
@@ -69,10 +69,10 @@ impl Ring {
     }
 
     /// The place of the next message.
-    pub fn prefetch(&self, reach: Reach) {
+    pub fn prefetch(&self) {
         if self.len > 0 {
             let (before, after) = self.buffer.split_at(self.index(self.len()));
-            reach.load_after(before, after.len().min(CAPACITY_MIN));
+            prefetch_after(before, after.len().min(CAPACITY_MIN));
         }
     }
 
