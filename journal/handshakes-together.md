@@ -19,12 +19,13 @@ an earlier form of gathering together with five other mechanisms.
 | Read the handshake socket every 16 ms, as the prototype did | An idle gateway's handshakes would take three times as long. |
 | Gather whenever the worker is 65% busy | Built first. A ramp's handshakes alone reached that mark, and then waited for nothing. |
 | The same, but not within 0.5 ms of the last handshake | Built. On a slow worker a ramp still waited. |
-| **Gather for 10 ms when it is 65% busy, and under one datagram in 16 is a handshake's** | Chosen. |
+| Gather for 10 ms when it is 65% busy, and under one datagram in 16 is a handshake's | Built. At 75% busy a handshake's median was 7.8 ms, against 1.4 on a calm worker. Nobody needs the saving there. |
+| **The same when it was 87.5% busy in the last 50 ms** | Chosen. The budget is lost in [spells](the-tail.md#the-schedulers-part) when the core is full. |
 
 One gateway switched this on and off, and counted its worker's busy time for each datagram sent. It saved 4.7% (±2.0) at 15,000 phones. At 22,000, on an
 overloaded host, it saved 6.5% (±1.1), of which short switching periods may explain 2 points. Gathering for 20 ms saved no more.
 
-**The price** is up to 10 ms more for a handshake, on a worker that is within about a fifth of its capacity. Below that nothing changes.
+**The price** is up to 10 ms more for a handshake, while a worker is nearly full. Below that nothing changes.
 
 ## What it showed of the load tests
 

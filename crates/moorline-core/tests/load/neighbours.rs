@@ -111,7 +111,7 @@ fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start
 fn only_a_busy_worker_has_a_handshake_wait_for_others() {
     let mut world = gateway(4);
     let crowd = dial_crowd(&mut world, 400, 0.0);
-    let [calm, busy] = [10.0, 65.0].map(|per_second| {
+    let [calm, busy] = [45.0, 74.0].map(|per_second| {
         crowd.record().per_second = per_second;
         world.run_for(3 * SECOND);
         let (began, app) = (world.now, world.dial());
