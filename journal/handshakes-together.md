@@ -25,7 +25,8 @@ an earlier form of gathering together with five other mechanisms.
 One gateway switched this on and off, and counted its worker's busy time for each datagram sent. It saved 4.7% (±2.0) at 15,000 phones. At 22,000, on an
 overloaded host, it saved 6.5% (±1.1), of which short switching periods may explain 2 points. Gathering for 20 ms saved no more.
 
-**The price** is up to 10 ms more for a handshake, while a worker is nearly full. Below that nothing changes.
+**The price** is up to 10 ms more for a handshake, while a worker is nearly full. Below that nothing changes. No gain may make handshakes 5% slower, so it is
+**a setting that is off by default**: `EndpointConfig::gather_handshakes`, or `--gather-handshakes`.
 
 ## What it showed of the load tests
 
@@ -37,4 +38,4 @@ The first two forms shifted the ramps of the deterministic load tests by a littl
 | `phones_whose_messages_become_dear_to_handle_wait_for_that_themselves` | 15 ms | 13.2 to 17.4 ms. It failed 3 of 8 without gathering, and 1 of 8 with it. |
 | `players_keep_their_delay_beside_large_rooms_that_grow_loud_slowly` | 25 ms | It failed 1 of 12, with 29 ms. |
 
-The chosen form does not gather in a ramp, so the tests start as they did. **The last two still pass only narrowly**, and any change in timing can fail them. Their limits are unchanged.
+The later forms do not gather in a ramp, and the setting is off, so the tests start as they did. **The last two still pass only narrowly**, and any change in timing can fail them. Their limits are unchanged.

@@ -108,15 +108,17 @@ fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start
 }
 
 #[test]
-fn only_a_busy_worker_has_a_handshake_wait_for_others() {
-    let mut world = gateway(4);
-    let crowd = dial_crowd(&mut world, 400, 0.0);
-    let [calm, busy] = [45.0, 74.0].map(|per_second| {
-        crowd.record().per_second = per_second;
-        world.run_for(3 * SECOND);
-        let (began, app) = (world.now, world.dial());
-        world.expect(SECOND, |_| app.log().confirmed);
-        world.now - began - 2 * RTT
-    });
-    assert!(calm < 5 * MS && (10 * MS..20 * MS).contains(&busy), "{calm} and {busy} µs");
+fn a_handshake_waits_for_others_only_on_a_full_worker_that_is_set_to_gather_them() {
+    for gathers in [false, true] {
+        let mut world = gateway_with_setup(4, |setup| setup.config.gather_handshakes = gathers);
+        let crowd = dial_crowd(&mut world, 400, 0.0);
+        let [busy, full] = [45.0, 74.0].map(|per_second| {
+            crowd.record().per_second = per_second;
+            world.run_for(3 * SECOND);
+            let (began, app) = (world.now, world.dial());
+            world.expect(SECOND, |_| app.log().confirmed);
+            world.now - began - 2 * RTT
+        });
+        assert!(busy < 5 * MS && full / (10 * MS) == u64::from(gathers), "{busy} and {full} µs");
+    }
 }
