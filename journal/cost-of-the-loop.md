@@ -43,11 +43,16 @@ Then we switched among orders in a real gateway, on `harbor.toml`. Against a pla
 | "Keep a slot's state beside its position" | A packet or a delivery no longer loads its queue's two lines. Not timed alone. |
 | "Chain the wheel's buckets from cache lines that are used again at once" | Timers allocate nothing, and an empty wheel takes 20 KB for 98. The wheel's own lines stayed at 0.6% of CPU. |
 | "Make the guard and a flow's charge cheaper" | A delivery's charges fell from 183 instructions to 89. |
+| "Spare a plain member the questions that only rare ones need" | About 100 instructions a delivery. |
 | "Write restart hints every 50 ms" | Their thread's time in the kernel fell from 0.63% of the core to 0.22%. A crash loses up to 50 ms of hints. |
 | "Overlap the cache misses of a publisher, the tick thread and the slow sweeps" | Those lines had 0.4%, 0.7% and 0.8%. Not timed alone. |
 | "Keep what handshakes write off the lines that all workers read" | Found by reading. Not measured. |
 
-With [fan-out](fan-out.md), the partition's, groups' and directory's part of a delivery fell from 3,237 instructions to 2,119.
+With [fan-out](fan-out.md), the partition's, groups' and directory's part of a delivery fell from 3,237 instructions to 2,020: the turn and its guard 470, the
+subscription 400, prefetching 260, fetching and queueing the member 200, ACKs' share 180, and charges 90. We had aimed for 900.
+
+**Instructions are not the time.** When the whole transport's count had fallen by 30%, a real gateway's user time had fallen by 8% (one pair of runs). A sent packet takes
+about 1.6 µs there for 5,500 instructions. The rest is probably cold data and cold code, as [handshakes](handshakes-together.md) show most plainly.
 
 ## What we left
 
