@@ -56,6 +56,22 @@ Two more changes were timed by turns within one run ("Have the limit on frames t
 
 The limit is now 10. And handshakes' flights had been leaving by their own UDP socket, whose whole path in the kernel was cold: **17 to 20 µs a datagram, against 4.5 as a frame.**
 
+A later series, on a build with more of the other speed work. The last row had one run of each workload profiled: the first, second and third.
+
+| | `harbor.toml`, 22,000 | `mix-requests.toml`, 8,000 | `mix-large.toml`, 6,000 |
+|---|---|---|---|
+| `xdp` | 8.98, 8.69, 8.91 | 19.1, 20.4, 19.9 | 38.4, 39.1, 37.9 |
+| `xdp-both` | 8.30, 8.10, 8.31 | 16.6, 16.2, 16.3 | 36.3, 35.8, 32.3 |
+| The same without those two changes | 8.43, 8.07, 8.38 | 17.2, 17.4, 16.3 | 37.6, 36.6, 34.6 |
+| `xdp-both`, guided by 0.1.0's training | 7.70, 7.31, 7.41 | 15.2, 16.4, 14.8 | 31.6, 34.7, 32.3 |
+| Also trained on a veth pair, and on `arena.toml` | 8.10, 7.40, 7.49 | 15.7, 17.2, 14.6 | 31.3, 33.1, 32.9 |
+
+Receiving past the UDP stack gains most where most packets come in: 18% on requests. Guiding gains a tenth. **The wider training gained nothing
+that these runs can show**, although we had expected untrained frame code to be compiled as cold. It stays, so that the code which a gateway runs all day is never taken for cold.
+
+In the profile, 12% of the busy time is now in `handle_softirqs` and the return from interrupts. The prototype traced such time to the phones' cores handing
+back our sent buffers, which no NIC does. The setting that governs it is the whole host's, and was left alone.
+
 ## What zero-copy would need
 
 None of this is built, since veth has no zero-copy mode and it could not have been run.
