@@ -28,6 +28,8 @@ All three together, one pair of runs each:
 | `mix-streams` | 7.26 to 6.76 | 9,999 to 9,963 |
 | `mix-large` | 20.91 to 19.98 | 7,376 to 6,817 |
 
+On a quiet machine, in release builds with AF_XDP, `harbor.toml` at 20,000 phones went from 10.33, 10.03 and 10.14 µs a message on 0.1.0 to 10.13, 9.54 and 9.60, and user time from 5.75 to 5.38. That build also had 0.2.0's features.
+
 Compiling the receipt of in-order bytes once more for that case later took 90 instructions from an echo. Three other changes are below what a pair of runs can show, and each removes an item of 0.1 to 1% from a profile of user time:
 a stream that is not the last one used has its lines loaded together, a turn loads only sending halves, and an overloaded worker reads no stream to find that there are no rivals.
 
@@ -47,6 +49,7 @@ The [shorter design for turns](prototypes.md) was not taken. A message that meet
 |---|---|
 | The low byte of each ID in the connection, eight compared at once | Chosen. Forty fit where six entries of the index did. Further streams are in a sorted index, as before. |
 | A slot for each index, modulo the table's size | Lasting streams collide with each new request in turn, and each collision reads a cold stream. Not built. |
+| Also load a room member's stream ahead of its turn | Built ("Load a room member's stream ahead of its turn") and dropped. On `mix-streams` the search fell from 3.5% of user time to 2.8, and the prefetch took 0.5. |
 
 **Compaction stays.** One layout for all streams would have to take 64 bytes to keep an idle phone as small. With 64-bit offsets, a buffer and two boxes, the least that we could lay out was 96.
 Compaction costs a stream in use nothing, and bringing streams back is 0.6% of user time on `mix-streams`, and less elsewhere. A stream in use now takes 152 bytes for 160.
@@ -58,6 +61,9 @@ Compaction costs a stream in use nothing, and bringing streams back is 0.6% of u
 | A ring for each stream that holds bytes, from its thread's stock | Chosen. An ACK moves an index, and an idle stream has no buffer. A ring is an ordinary box, so moves and records need nothing. |
 | One ring for each partition, as in the prototype | Not built. Filling, growing, prefetching and stocking our rings is about 2.3% of user time on `harbor.toml`, and that is all that it could save. It needs a list of pieces for each stream, and a copy out for each move and each vanished phone, which are a tenth of all. |
 | A shared chunk for each of a room's messages | Kept from 2 KiB up. Below that, a 40-byte record and two atomic operations for each member would replace a copy of some 100 bytes. |
+
+To check that bound, a throw-away build stored no bytes at all, and filled each frame with a constant. A tick took 6,042 instructions for 6,164. With 16,000 phones in memory, a packet out took 952, 935 and 852 ns
+for 1,030, 756 and 963, and in rooms 580, 847 and 696 for 819, 850 and 864. So even a free store would save some 0.1 µs of a message's 8.5.
 
 Two tests failed on the first rings ("Keep a stream's newest bytes in a ring from its thread's stock"), and both were right. A growing backlog left 32 KB of outgrown rings in the stock, outside the budget.
 And rounding up to a power of two took a sender in an outage just past the 16 KiB that is never evicted. So a backlog, and whatever a stream holds once it has had a loss, is kept tightly, as before.
@@ -80,6 +86,12 @@ It is the application's choice, because only that knows whether it waits for the
 
 The second build also had 9% fewer instructions from other changes, so only the packets are this one's alone.
 Its price is the one that other messages already pay on a busy worker: if a path's first loss is an answer, the repair can take 500 ms.
+
+## What is left
+
+Streams, with their copies and prefetches, are still about an eighth of user time on `harbor.toml`, which is twice the roofline's figure for all of the protocol. No item but the copy into the ring has 1%.
+An echo's instructions here are about 360 to receive, 430 to accept, 250 to write and 230 for the ACK. On `mix-streams` the first look at a stream that was not used last has 3%, and the gateway's own list of roles 3% more.
+Only a loop that opens a whole batch before it acts could load those in time.
 
 ## The cycle of imports
 
