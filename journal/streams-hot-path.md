@@ -75,7 +75,7 @@ the record of a packet with two frames. A message that its reader leaves unread 
 ## The ACK of an answer
 
 A request took 2.17 packets from the phone, since each FIN asked for an immediate ACK. With `confirm_answers_lazily`, a worker that is over 65% busy does not ask while the peer has over half of its streams left.
-It is the application's choice, because only that knows whether it waits for the outcome. The gateway turns it on.
+It is the application's choice, because only that knows whether it waits for the outcome. The gateway first turned it on. It is now a flag that is off by default, since delay under loss must not grow, and no quiet run has shown that it does not.
 
 | `mix-requests`, pairs of runs, without and with | packets in | µs a request | p99.9, ms |
 |---|---|---|---|
