@@ -51,7 +51,13 @@ impl Stream {
 impl Streams {
     /// The bytes themselves, without the spare capacity that [`Self::held`] includes.
     pub fn bytes_held(&self) -> u64 {
-        self.table.streams().iter().map(|stream| stream.send.held() + stream.receive.held()).sum()
+        let counted = || self.table.streams().iter().map(|stream| stream.send.held() + stream.receive.held()).sum();
+        if self.totals.held > u32::MAX.into() {
+            return counted();
+        }
+        let held = self.totals.unacknowledged.wrapping_add(self.totals.queued).into();
+        debug_assert_eq!(held, counted());
+        held
     }
 
     pub fn held_for(&self, why: Held, now_ms: u32) -> u64 {
