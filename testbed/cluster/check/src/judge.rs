@@ -1,0 +1,228 @@
+//! The promises, as rules over a record. They know nothing of the gateways but the faults that were dealt to them.
+
+use crate::record::{Connection, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
+use serde::Deserialize;
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::path::PathBuf;
+
+const CODE_TOO_SLOW: u64 = 1;
+pub const CODE_ROOM_LOST: u64 = 3;
+/// docs/cluster.md gives `GroupLost` 7 s, and a healed cluster 5 s.
+const AFTERMATH: Time = 7 * SECOND;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    record: PathBuf,
+    harms: PathBuf,
+    /// Also checks that each rule catches a lie that is planted in the record.
+    #[arg(long)]
+    plant_lies: bool,
+}
+
+/// A fault that the manual allows to cost rooms, and some connections.
+#[derive(Deserialize)]
+pub struct Harm {
+    from: Time,
+    until: Time,
+    is_kill: bool,
+}
+
+/// The cases against each rule.
+#[derive(Default)]
+pub struct Findings(pub BTreeMap<&'static str, Vec<String>>);
+
+impl Findings {
+    fn add(&mut self, rule: &'static str, (connection, stream): Member<'_>, what: String) {
+        let Stream { id, kind, opened, greeted, finished, end, .. } = stream;
+        let times = format!("opened {opened}, greeted {greeted:?}, finished {finished:?}, end {end:?}");
+        self.add_connection(rule, connection, format!("{what}; stream {id}, {kind:?}, {times}"));
+    }
+
+    fn add_connection(&mut self, rule: &'static str, connection: &Connection, what: String) {
+        let Connection { phone, manner, is_browser, end, ended, .. } = connection;
+        let device = if *is_browser { "browser" } else { "phone" };
+        self.0.entry(rule).or_default().push(format!("{what}; {device} {phone}, {manner:?}, {end:?} at {ended}"));
+    }
+}
+
+type Member<'a> = (&'a Connection, &'a Stream);
+
+fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
+    record.iter().flat_map(|connection| connection.streams.iter().map(move |stream| (connection, stream)))
+}
+
+fn is_harmed(harms: &[Harm], from: Time, until: Time) -> bool {
+    harms.iter().any(|harm| harm.from <= until && from <= harm.until + AFTERMATH)
+}
+
+pub fn judge(record: &[Connection], harms: &[Harm]) -> Findings {
+    let (mut findings, mut rooms) = (Findings::default(), BTreeMap::<u64, Vec<Member<'_>>>::new());
+    record.iter().filter(|it| it.established.is_some()).for_each(|it| connection_end(it, harms, &mut findings));
+    for member @ (_, stream) in streams(record) {
+        if stream.damaged > 0 {
+            findings.add("content", member, format!("{} damaged messages", stream.damaged));
+        }
+        match stream.kind {
+            Kind::Room(name) => rooms.entry(name).or_default().push(member),
+            Kind::Echo | Kind::Tick => numbered(member, &mut findings),
+        }
+    }
+    for members in rooms.values() {
+        room_ends(members, harms, &mut findings);
+        one_order(members, &mut findings);
+        runs(members, harms, &mut findings);
+    }
+    findings
+}
+
+fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
+    let (from, until) = (connection.established.unwrap_or(0), connection.ended);
+    // A dead gateway sends nothing, so a phone that got more afterwards was on another. A slow one may have read it late.
+    let heard = connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max();
+    let heard = heard.filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
+    let may_be_dead = harms.iter().any(|it| it.is_kill && it.from <= until && heard <= it.until + SECOND);
+    let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
+    let rule = match &connection.end {
+        End::Delivered => return,
+        End::Stalled => "stall",
+        _ if may_be_dead => return,
+        End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, until, until) => return,
+        End::Reset => "false reset",
+        End::Drained | End::TimedOut | End::Other(_) => "connection ended",
+    };
+    findings.add_connection(rule, connection, format!("established {from}, last got {heard}, open {open:?}"));
+}
+
+fn numbered(member @ (_, stream): Member<'_>, findings: &mut Findings) {
+    let sender = if stream.kind == Kind::Echo { stream.id } else { 0 };
+    if let Some((due, got)) = (0..).zip(&stream.got).find(|&(due, got)| got.0 != Message(sender, due)) {
+        findings.add("sequence", member, format!("{got:?} in place of {due}"));
+    }
+    let is_short = stream.kind == Kind::Echo && stream.got.len() != stream.sent.len();
+    if stream.end.is_some_and(|(end, _)| end != StreamEnd::Fin || stream.finished.is_none() || is_short) {
+        findings.add("stream ended", member, format!("got {} for {}", stream.got.len(), stream.sent.len()));
+    }
+}
+
+fn room_ends(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
+    let is_flooded = members.iter().any(|(connection, _)| connection.manner == Manner::Flooder);
+    for &member @ (connection, stream) in members {
+        match stream.end {
+            None => {}
+            Some((StreamEnd::Fin, _)) if stream.finished.is_some() => {}
+            Some((StreamEnd::Reset(CODE_ROOM_LOST), at)) if is_harmed(harms, at, at) => {}
+            Some((StreamEnd::Reset(CODE_TOO_SLOW), _)) if is_flooded && connection.manner == Manner::Slow => {}
+            Some(_) => findings.add("stream ended", member, format!("got {}", stream.got.len())),
+        }
+    }
+}
+
+/// Two members that got a message got the same next one, unless that was the other's own, which it is not sent.
+fn one_order(members: &[Member<'_>], findings: &mut Findings) {
+    let mut followers = HashMap::<Message, Vec<(Message, u32)>>::new();
+    for &member @ (_, stream) in members {
+        for pair in stream.got.windows(2) {
+            let (last, next) = (pair[0].0, pair[1].0);
+            let known = followers.entry(last).or_default();
+            let differs = |&&(other, reader): &&(Message, u32)| other != next && other.0 != stream.id && next.0 != reader;
+            if let Some((other, reader)) = known.iter().find(differs) {
+                findings.add("one order", member, format!("{next:?} after {last:?}, where {reader} got {other:?}"));
+            } else if known.iter().filter(|it| it.0 == next).count() < 2 {
+                // Of two readers, one is not the sender of whatever a third got.
+                known.push((next, stream.id));
+            }
+        }
+    }
+}
+
+/// For each of a sender's messages, a time by which it was in the order, or `Time::MAX`.
+fn ordered_by(members: &[Member<'_>]) -> HashMap<u32, Vec<Time>> {
+    let confirmed = |it: &Stream| (it.id, vec![it.answered().unwrap_or(Time::MAX); it.sent.len()]);
+    let mut times = HashMap::from_iter(members.iter().map(|(_, stream)| confirmed(stream)));
+    for &(Message(sender, number), at) in members.iter().flat_map(|(_, stream)| &stream.got) {
+        if let Some(time) = times.get_mut(&sender).and_then(|it| it.get_mut(number as usize)) {
+            *time = at.min(*time);
+        }
+    }
+    times
+}
+
+/// A member gets each sender's messages once and in turn, and all that were sent and ordered while it was in.
+fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
+    let senders = BTreeMap::from_iter(members.iter().filter(|it| !it.1.sent.is_empty()).map(|&it| (it.1.id, it)));
+    let ordered_by = ordered_by(members);
+    for &member @ (connection, stream) in members {
+        // Its run reaches past all that was in the order by then.
+        let mut horizon = stream.answered().and(stream.finished).unwrap_or(0);
+        let mut runs = HashMap::new();
+        for &(message @ Message(sender, number), at) in &stream.got {
+            match senders.get(&sender).and_then(|it| it.1.sent.get(number as usize)) {
+                Some(&sent) if sent <= at && sender != stream.id => horizon = horizon.max(sent),
+                _ => findings.add("content", member, format!("no other member had sent {message:?}")),
+            }
+            let run = runs.entry(sender).or_insert(number..number);
+            if std::mem::replace(&mut run.end, number + 1) != number {
+                findings.add("sequence", member, format!("{message:?} is out of turn at {at}"));
+            }
+        }
+        let Some(greeted) = stream.greeted else { continue };
+        let stayed_until = stream.answered().and(stream.finished).filter(|_| connection.manner == Manner::Witness);
+        for (id, &(source, sender)) in senders.iter().filter(|(id, _)| **id != stream.id) {
+            let (first, run) = (sender.sent.partition_point(|&at| at <= greeted), runs.get(id));
+            let lacks = |end: usize| first < end && run.is_none_or(|it| it.start > first as u32 || it.end < end as u32);
+            let ordered = ordered_by[id].iter().rposition(|&at| at < horizon).map_or(0, |last| last + 1);
+            let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
+            if lacks(ordered) {
+                findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
+            } else if was_closed && lacks(sender.sent.len()) && !is_harmed(harms, source.ended, source.ended + SECOND) {
+                let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
+                let what = format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");
+                findings.add("last words", member, what);
+            }
+        }
+    }
+}
+
+fn print_figures(record: &[Connection]) {
+    let (mut counts, mut waits) = (BTreeMap::<String, usize>::new(), BTreeMap::<&str, Vec<Time>>::new());
+    let sent = HashMap::<_, _>::from_iter(streams(record).map(|(_, it)| (it.id, &it.sent)));
+    for connection in record {
+        let end = connection.established.map_or("failed dials".into(), |_| format!("{:?}", connection.end));
+        *counts.entry(end).or_default() += 1;
+        let mut lost_since = None;
+        for stream in &connection.streams {
+            *counts.entry("messages got".into()).or_default() += stream.got.len();
+            stream.end.iter().for_each(|(end, _)| *counts.entry(format!("stream {end:?}")).or_default() += 1);
+            if connection.manner != Manner::Witness {
+                continue;
+            }
+            let delay = |&(Message(id, number), at): &(_, Time)| at.checked_sub(*sent.get(&id)?.get(number as usize)?);
+            waits.entry("a witness's messages").or_default().extend(stream.got.iter().filter_map(delay));
+            let outage = stream.greeted.and_then(|at| Some(at - lost_since.take()?));
+            waits.entry("from a lost room's last message to its next greeting").or_default().extend(outage);
+            lost_since = lost_since.or(stream.got.last().map(|&(_, at)| at));
+        }
+    }
+    println!("  {counts:?}");
+    for (what, mut times) in waits.into_iter().filter(|(_, times)| !times.is_empty()) {
+        times.sort_unstable();
+        let [median, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100] / 1000);
+        println!("  {what}: {median} ms at the median, {p99} at p99, {most} at most, of {}", times.len());
+    }
+}
+
+pub fn run(flags: &Flags) -> anyhow::Result<()> {
+    let record: Vec<Connection> = serde_json::from_slice(&fs::read(&flags.record)?)?;
+    let harms: Vec<Harm> = serde_json::from_slice(&fs::read(&flags.harms)?)?;
+    print_figures(&record);
+    let Findings(findings) = judge(&record, &harms);
+    for (rule, cases) in &findings {
+        println!("  BROKEN: {rule}, {} times", cases.len());
+        cases.iter().take(4).for_each(|case| println!("    {case}"));
+    }
+    anyhow::ensure!(findings.is_empty(), "a promise was broken");
+    let has_heard = |(_, it): Member<'_>| matches!(it.kind, Kind::Room(_)) && !it.got.is_empty();
+    anyhow::ensure!(streams(&record).any(has_heard), "no room carried a message");
+    if flags.plant_lies { crate::lies::plant_each(&record) } else { Ok(()) }
+}

@@ -1,0 +1,93 @@
+//! What the phones sent and got. All times are Unix microseconds from one clock that never steps.
+
+use serde::{Deserialize, Serialize};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+pub type Time = u64;
+pub const SECOND: Time = 1_000_000;
+
+pub fn now() -> Time {
+    static START: LazyLock<(Duration, Instant)> = LazyLock::new(|| (UNIX_EPOCH.elapsed().unwrap(), Instant::now()));
+    (START.0 + START.1.elapsed()).as_micros() as Time
+}
+
+/// The stream that sent it, and its number there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message(pub u32, pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Manner {
+    /// Also has an echo and a tick.
+    Player,
+    /// Leaves its room by FIN every few seconds, and joins again.
+    Leaver,
+    /// Closes its connection every few seconds, right after a burst, and dials again.
+    Closer,
+    /// Reads only now and then.
+    Slow,
+    /// Sends bursts that are longer than a publisher may have unconfirmed.
+    Flooder,
+    Listener,
+    /// A listener that leaves last.
+    Witness,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    Room(u64),
+    Echo,
+    Tick,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StreamEnd {
+    Fin,
+    Reset(u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stream {
+    /// Unique in the record.
+    pub id: u32,
+    pub kind: Kind,
+    pub opened: Time,
+    pub greeted: Option<Time>,
+    /// When each message was made.
+    pub sent: Vec<Time>,
+    pub finished: Option<Time>,
+    pub got: Vec<(Message, Time)>,
+    /// Messages whose bytes were not their sender's.
+    pub damaged: u32,
+    /// `None` if its connection ended first.
+    pub end: Option<(StreamEnd, Time)>,
+}
+
+impl Stream {
+    pub fn answered(&self) -> Option<Time> {
+        self.end.filter(|(end, _)| *end == StreamEnd::Fin).map(|(_, at)| at)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum End {
+    /// The phone closed, and all that it had sent was acknowledged.
+    Delivered,
+    Drained,
+    Reset,
+    TimedOut,
+    /// It was still waiting long after the last fault.
+    Stalled,
+    Other(String),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Connection {
+    pub phone: u32,
+    pub manner: Manner,
+    pub is_browser: bool,
+    pub established: Option<Time>,
+    pub streams: Vec<Stream>,
+    pub end: End,
+    pub ended: Time,
+}

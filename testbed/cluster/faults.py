@@ -1,0 +1,85 @@
+"""Records phones while a cluster's gateways fail, and checks the record against the promises. It needs root."""
+
+import argparse
+import json
+import random
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import network
+import scenarios
+from lab import Lab, wait_until
+
+CHURN = "--rotate-reset-key-every 2s --update-keys-every-packets 200 --shuffle-per-s 100"
+NEVER = ["panics_total", "audit_repairs_total"]
+LEFT_OVER = ["connections", "cluster_groups", "cluster_logs", "cluster_unconfirmed_bytes"]
+SHOWN = ["moves_adopted", "moves_refused", "moves_lost", "moves_unsettled", "terms_ended", "messages_lost"]
+
+
+def parse_flags() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", help=f"by default all: {', '.join(scenarios.ALL)}")
+    parser.add_argument("--programs", type=Path, default="target/quick", help="has moorline and cluster-check")
+    parser.add_argument("--out", type=Path, default="target/cluster-faults", help="gets the records and logs")
+    parser.add_argument("--handles", action="store_true", help="use the gateway on the async handles")
+    parser.add_argument("--gateways", type=int, default=5, help="at least 5")
+    parser.add_argument("--rooms", type=int, default=100, help="of 6 phones each")
+    parser.add_argument("--floods", type=int, default=6, help="further rooms, with a publisher that is held back")
+    parser.add_argument("--hall", type=int, default=200, help="listeners in one further room")
+    parser.add_argument("--plant-lies", action="store_true", help="also check that each rule can fail")
+    flags = parser.parse_args()
+    if unknown := set(flags.scenarios) - set(scenarios.ALL):
+        parser.error(f"no such scenario: {', '.join(unknown)}")
+    return flags
+
+
+def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
+    moorline, check = (flags.programs.resolve() / program for program in ("moorline", "cluster-check"))
+    handlers = [str(moorline), *f"gateway --cluster --webtransport --no-pin {CHURN}".split()]
+    directory = flags.out.resolve() / (name + "-handles" * flags.handles)
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(parents=True)
+    print(directory.name, flush=True)
+    with Lab(moorline, [str(check), "gateway"] if flags.handles else handlers, numbers, directory) as lab:
+        lab.start(*numbers)
+        words = (
+            f"phones --connect {network.FLEET_IP}:{network.PORT} --sources {network.PHONE_RANGE.split('/')[0]} "
+            f"--ca cert.pem --rooms {flags.rooms} --floods {flags.floods} --hall {flags.hall} --record record.json"
+        )
+        phones = lab.spawn(network.PHONES, [str(check), *words.split()])
+        wait_until("the phones are in", lambda: lab.totals()["connections"] >= 5 * flags.rooms + flags.hall)
+        time.sleep(2)
+        scenarios.ALL[name](lab, random.sample(numbers, len(numbers)))
+        time.sleep(3)
+        lab.note("the phones leave")
+        phones.communicate(timeout=180)
+        (directory / "harms.json").write_text(json.dumps(lab.harms))
+        judge = [check, "judge", "record.json", "harms.json", *["--plant-lies"] * flags.plant_lies]
+        is_kept = subprocess.run(judge, cwd=directory, timeout=600).returncode == 0
+        totals = lab.totals()
+        (directory / "metrics.json").write_text(json.dumps(totals, indent=0))
+        print("  in the gateways that are left:", {it: totals[f"cluster_{it}_total"] for it in SHOWN}, flush=True)
+        lab.await_all()
+        try:
+            wait_until("the gateways are empty", lambda: not set(lab.totals()) & set(LEFT_OVER))
+        except TimeoutError as error:
+            print(f"  {error}")
+        if wrong := {it: count for it, count in lab.totals().items() if it in NEVER + LEFT_OVER}:
+            print("  BROKEN:", wrong, flush=True)
+        return is_kept and not wrong
+
+
+def main() -> None:
+    flags = parse_flags()
+    network.isolate()
+    numbers = list(range(1, flags.gateways + 1))
+    network.build(numbers)
+    if failed := [name for name in flags.scenarios or scenarios.ALL if not play(name, flags, numbers)]:
+        sys.exit(f"failed: {', '.join(failed)}")
+
+
+if __name__ == "__main__":
+    main()

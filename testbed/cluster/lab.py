@@ -1,0 +1,140 @@
+"""A cluster's gateways as processes in the fleet lab's network, and the faults that can be dealt to them."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+
+import network
+from network import FLEET_IP, METRICS_PORT, PORT, own_ip
+
+PATIENCE_S = 60
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.1)
+
+
+def now_us() -> int:
+    return time.time_ns() // 1000
+
+
+class Lab(contextlib.ExitStack):
+    """Leaving it kills every process that it started."""
+
+    def __init__(self, moorline: Path, gateway: list[str], numbers: list[int], directory: Path) -> None:
+        super().__init__()
+        self.moorline, self.gateway, self.numbers, self.directory = moorline, gateway, numbers, directory
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.harms: list[dict[str, int]] = []
+        (directory / "list").write_text("".join(f"{number} {own_ip(number)}:{PORT}\n" for number in numbers))
+        self.run("cert")
+        self.run("keys create keyring")
+
+    def run(self, words: str) -> None:
+        command = [str(self.moorline), *words.split()]
+        subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL, timeout=PATIENCE_S)
+
+    def note(self, text: str) -> None:
+        with (self.directory / "faults.log").open("a") as log:
+            print(now_us(), text, file=log)
+
+    def spawn(self, namespace: str, command: list[str]) -> subprocess.Popen[bytes]:
+        with (self.directory / f"{namespace}.log").open("ab") as log:
+            command = [*network.inside(namespace), *command]
+            process = subprocess.Popen(command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log)
+        self.callback(process.wait, PATIENCE_S)
+        self.callback(process.kill)
+        return process
+
+    def metrics(self, number: int) -> Counter[str]:
+        """Empty for a gateway that does not answer."""
+        connection = HTTPConnection(own_ip(number), METRICS_PORT, timeout=5)
+        with contextlib.suppress(OSError, HTTPException), contextlib.closing(connection):
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+            pairs = (line.removeprefix("moorline_").rsplit(" ", 1) for line in lines if not line.startswith("#"))
+            return Counter({name: int(float(value)) for name, value in pairs})
+        return Counter()
+
+    def totals(self) -> Counter[str]:
+        return sum(map(self.metrics, self.numbers), Counter())
+
+    def start(self, *numbers: int) -> None:
+        """With empty disks. It returns once all gateways are in, and the balancer has them."""
+        self.note(f"start {numbers}")
+        for number in numbers:
+            shutil.rmtree(self.directory / f"state-{number}", ignore_errors=True)
+            flags = (
+                f"--listen 0.0.0.0:{PORT} --id {number} --workers 2 --secret-file keyring --gateways list "
+                f"--shared-address {FLEET_IP} --state-dir state-{number} --metrics {own_ip(number)}:{METRICS_PORT}"
+            )
+            self.processes[number] = self.spawn(f"gateway{number}", [*self.gateway, *flags.split()])
+        self.await_all()
+        self.balance_without()
+
+    def await_all(self) -> None:
+        everyone = len(self.numbers)
+        wait_until("all are in", lambda: all(self.metrics(it)["cluster_members"] == everyone for it in self.numbers))
+
+    def balance_without(self, *numbers: int) -> None:
+        self.note(f"balance without {numbers}")
+        network.balance_over([number for number in self.numbers if number not in numbers])
+
+    def send(self, how: signal.Signals, *numbers: int) -> None:
+        self.note(f"{how.name} {numbers}")
+        for number in numbers:
+            self.processes[number].send_signal(how)
+
+    def await_exit(self, *numbers: int) -> None:
+        for number in numbers:
+            if status := self.processes[number].wait(PATIENCE_S):
+                raise RuntimeError(f"gateway {number} exited with {status}")
+            self.note(f"exited {number}")
+
+    @contextlib.contextmanager
+    def harm(self, is_kill: bool = False) -> Iterator[None]:
+        """Tells the judge of a fault that may cost rooms. Any other fault may cost only time."""
+        began = now_us()
+        yield
+        self.harms.append({"from": began, "until": now_us(), "is_kill": is_kill})
+
+    def kill(self, *numbers: int) -> None:
+        with self.harm(is_kill=True):
+            self.send(signal.SIGKILL, *numbers)
+            for number in numbers:
+                self.processes[number].wait(PATIENCE_S)
+
+    @contextlib.contextmanager
+    def paused(self, *numbers: int) -> Iterator[None]:
+        self.send(signal.SIGSTOP, *numbers)
+        yield
+        self.send(signal.SIGCONT, *numbers)
+
+    @contextlib.contextmanager
+    def dropping(self, *matches: str) -> Iterator[None]:
+        """The balancer, through which all packets pass, drops those that match."""
+        table, rules = f"table ip drop{now_us()}", "".join(f"{match} drop; " for match in matches)
+        self.note(rules)
+        chain = f"chain pass {{ type filter hook forward priority 0; {rules}}}"
+        subprocess.run(["nft", f"{table} {{ {chain}; }}"], check=True, timeout=PATIENCE_S)
+        try:
+            yield
+        finally:
+            network.shell(f"nft delete {table}")
+            self.note("healed")
+
+    def cut(self, one: list[int], other: list[int], one_way: bool = False) -> contextlib.AbstractContextManager[None]:
+        """Phones still reach both sides."""
+        near, far = (f"{{ {', '.join(map(own_ip, side))} }}" for side in (one, other))
+        ways = [f"ip saddr {near} ip daddr {far}", f"ip saddr {far} ip daddr {near}"]
+        return self.dropping(*ways[: 1 if one_way else 2])

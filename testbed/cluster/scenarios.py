@@ -1,0 +1,122 @@
+"""What happens to the gateways while the phones play. Each scenario gets their numbers in a drawn order."""
+
+from collections.abc import Callable
+from signal import SIGHUP, SIGTERM
+from time import sleep
+
+from lab import Lab
+
+Scenario = Callable[[Lab, list[int]], None]
+ALL: dict[str, Scenario] = {}
+
+
+def scenario(play: Scenario) -> Scenario:
+    ALL[play.__name__] = play
+    return play
+
+
+def replace(lab: Lab, *numbers: int, dropped_after_s: float = 0.5) -> None:
+    lab.send(SIGTERM, *numbers)
+    sleep(dropped_after_s)
+    lab.balance_without(*numbers)
+    lab.await_exit(*numbers)
+    lab.start(*numbers)
+
+
+@scenario
+def evacuations(lab: Lab, drawn: list[int]) -> None:
+    """Whether or not the balancer has dropped it yet, and then two at once."""
+    replace(lab, drawn[0], dropped_after_s=0)
+    replace(lab, drawn[1], dropped_after_s=2)
+    replace(lab, *drawn[2:4])
+
+
+@scenario
+def lossy_evacuations(lab: Lab, drawn: list[int]) -> None:
+    with lab.dropping("meta l4proto udp numgen random mod 100 < 2"):
+        evacuations(lab, drawn)
+
+
+@scenario
+def keyring(lab: Lab, drawn: list[int]) -> None:
+    """A gateway is replaced while the others are one step apart."""
+    for step, number in zip(["add", "switch", "retire"], drawn, strict=False):
+        lab.run(f"keys roll keyring --step {step}")
+        lab.send(SIGHUP, *drawn[::2])
+        replace(lab, number)
+        lab.send(SIGHUP, *drawn)
+        sleep(12 if step == "switch" else 1)
+
+
+@scenario
+def short_pauses(lab: Lab, drawn: list[int]) -> None:
+    """Amid moves, since each change of the balancer gives most phones another gateway."""
+    for index in range(10):
+        lab.balance_without(drawn[index % len(drawn)])
+        sleep(0.2)
+        with lab.paused(drawn[(index + 2) % len(drawn)]):
+            sleep(0.2 + 0.04 * index)
+        sleep(1.2)
+
+
+@scenario
+def long_pauses(lab: Lab, drawn: list[int]) -> None:
+    for number, pause_s in zip(drawn, [1.2, 2, 6], strict=False):
+        lab.balance_without(drawn[-1])
+        sleep(0.3)
+        with lab.harm(), lab.paused(number):
+            sleep(pause_s)
+        lab.balance_without()
+        lab.await_all()
+        sleep(2)
+
+
+@scenario
+def kills(lab: Lab, drawn: list[int]) -> None:
+    """One stays away for a while, and one is back at once."""
+    lab.kill(drawn[0])
+    lab.balance_without(drawn[0])
+    sleep(4)
+    lab.start(drawn[0])
+    sleep(0.5)
+    lab.kill(drawn[1])
+    lab.start(drawn[1])
+
+
+@scenario
+def partitions(lab: Lab, drawn: list[int]) -> None:
+    """One from all, two from all, and one from one, both ways and one way, while phones follow their packets."""
+    for one_way in (False, True):
+        for one, other in [(drawn[:1], drawn[1:]), (drawn[-2:], drawn[:-2]), (drawn[1:2], drawn[2:3])]:
+            lab.balance_without(drawn[3])
+            sleep(0.3)
+            with lab.harm(), lab.cut(one, other, one_way):
+                sleep(5)
+            lab.balance_without()
+            lab.await_all()
+            sleep(1)
+
+
+@scenario
+def killed_in_evacuation(lab: Lab, drawn: list[int]) -> None:
+    """First the one that leaves, and then one of its targets."""
+    lab.send(SIGTERM, drawn[0])
+    sleep(0.03)
+    lab.kill(drawn[0])
+    lab.start(drawn[0])
+    sleep(3)
+    lab.send(SIGTERM, drawn[1])
+    sleep(0.03)
+    lab.kill(drawn[2])
+    lab.balance_without(*drawn[1:3])
+    lab.await_exit(drawn[1])
+    lab.start(*drawn[1:3])
+
+
+@scenario
+def all_leave(lab: Lab, drawn: list[int]) -> None:
+    """Nobody has anywhere to go, so connections end as if their gateways had been killed."""
+    with lab.harm(is_kill=True):
+        lab.send(SIGTERM, *drawn)
+        lab.await_exit(*drawn)
+        lab.start(*drawn)
