@@ -2,11 +2,12 @@
 
 use crate::record::{Connection, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::PathBuf;
 
-const CODE_TOO_SLOW: u64 = 1;
+const BACKLOG_MAX: usize = 256 << 10;
+pub const CODE_TOO_SLOW: u64 = 1;
 pub const CODE_ROOM_LOST: u64 = 3;
 /// docs/cluster.md gives `GroupLost` 7 s, and a healed cluster 5 s.
 const AFTERMATH: Time = 7 * SECOND;
@@ -83,13 +84,15 @@ fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findin
     let heard = heard.filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
     let may_be_dead = harms.iter().any(|it| it.is_kill && it.from <= until && heard <= it.until + SECOND);
     let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
+    let has_reset = connection.streams.iter().any(|it| matches!(it.end, Some((StreamEnd::Reset(_), _))));
     let rule = match &connection.end {
         End::Delivered => return,
         End::Stalled => "stall",
         _ if may_be_dead => return,
         End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, until, until) => return,
+        End::Undelivered if has_reset || is_harmed(harms, until, until) => return,
         End::Reset => "false reset",
-        End::Drained | End::TimedOut | End::Other(_) => "connection ended",
+        End::Undelivered | End::Drained | End::TimedOut | End::Other(_) => "connection ended",
     };
     findings.add_connection(rule, connection, format!("established {from}, last got {heard}, open {open:?}"));
 }
@@ -106,16 +109,27 @@ fn numbered(member @ (_, stream): Member<'_>, findings: &mut Findings) {
 }
 
 fn room_ends(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
-    let is_flooded = members.iter().any(|(connection, _)| connection.manner == Manner::Flooder);
-    for &member @ (connection, stream) in members {
+    for &member @ (_, stream) in members {
         match stream.end {
             None => {}
             Some((StreamEnd::Fin, _)) if stream.finished.is_some() => {}
             Some((StreamEnd::Reset(CODE_ROOM_LOST), at)) if is_harmed(harms, at, at) => {}
-            Some((StreamEnd::Reset(CODE_TOO_SLOW), _)) if is_flooded && connection.manner == Manner::Slow => {}
+            Some((StreamEnd::Reset(CODE_TOO_SLOW), at)) if backlog(members, stream, at) > BACKLOG_MAX => {}
             Some(_) => findings.add("stream ended", member, format!("got {}", stream.got.len())),
         }
     }
+}
+
+/// The most that can have waited for a member at that time.
+fn backlog(members: &[Member<'_>], reader: &Stream, at: Time) -> usize {
+    let (ordered_by, got) = (ordered_by(members), HashSet::<_>::from_iter(reader.got.iter().map(|it| it.0)));
+    let mut total = 0;
+    for (_, Stream { id, sent, lens, .. }) in members.iter().filter(|(_, it)| it.id != reader.id) {
+        let may_wait = |&number: &usize| sent[number] < at && reader.opened < ordered_by[id][number];
+        let waiting = (0..sent.len()).filter(may_wait).filter(|&number| !got.contains(&Message(*id, number as u32)));
+        total += waiting.map(|number| usize::from(lens[number])).sum::<usize>();
+    }
+    total
 }
 
 /// Two members that got a message got the same next one, unless that was the other's own, which it is not sent.

@@ -1,11 +1,11 @@
 //! Lies in a good record, which show that each of the judge's rules can fail.
 
-use crate::judge::{CODE_ROOM_LOST, judge};
-use crate::record::{Connection, End, Kind, Manner, Stream, StreamEnd};
+use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, judge};
+use crate::record::{Connection, End, Kind, Manner, Stream, StreamEnd, now};
 
 type Lie = fn(&mut [Connection]);
 
-const LIES: [(&str, Lie); 12] = [
+const LIES: [(&str, Lie); 13] = [
     ("content", |record| longest(record, Manner::Witness).damaged = 1),
     ("content", |record| longest(record, Manner::Witness).got[0].0.0 = u32::MAX),
     ("sequence", |record| longest(record, Manner::Witness).got.extend_from_within(..1)),
@@ -20,6 +20,7 @@ const LIES: [(&str, Lie); 12] = [
     ("last words", |record| say_more(record, Manner::Closer)),
     ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_ROOM_LOST), 0))),
     ("stream ended", |record| longest(record, Manner::Witness).finished = None),
+    ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_TOO_SLOW), now()))),
     ("stall", |record| end_one(record, End::Stalled)),
     ("false reset", |record| end_one(record, End::Reset)),
     ("connection ended", |record| end_one(record, End::Drained)),

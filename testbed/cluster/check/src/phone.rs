@@ -36,6 +36,7 @@ impl Stream {
     fn say(&mut self, filler_len: usize) {
         let message = Message(self.record.id, self.record.sent.len() as u32);
         self.record.sent.push(now());
+        self.record.lens.push(10 + filler_len as u16);
         self.unsent.put_u16(8 + filler_len as u16);
         self.unsent.put_u32(message.0);
         self.unsent.put_u32(message.1);
@@ -91,9 +92,9 @@ impl Phone {
             Kind::Echo => b"E".to_vec(),
             Kind::Tick => [&b"T"[..], &100_u32.to_be_bytes(), &(TICK_LEN as u16).to_be_bytes()].concat(),
         };
-        let (greeted, sent, finished, got, damaged, end) = Default::default();
+        let (greeted, sent, lens, finished, got, damaged, end) = Default::default();
         let (id, opened) = (NEXT_STREAM.fetch_add(1, Relaxed), now());
-        let record = record::Stream { id, kind, opened, greeted, sent, finished, got, damaged, end };
+        let record = record::Stream { id, kind, opened, greeted, sent, lens, finished, got, damaged, end };
         self.streams.entry(stream_id).or_insert(Stream { record, unsent }).flush(connection, stream_id);
     }
 
@@ -110,6 +111,8 @@ fn next_act() -> Time {
 impl Handler for Phone {
     fn on_established(&mut self, connection: &mut Turn<'_>) {
         self.record.established = Some(now());
+        // Each stands for a device of its own, so a busy worker must not slow it for the others' sake.
+        connection.set_allowance(Some(u16::MAX));
         self.on_timer(connection);
     }
 
@@ -179,6 +182,7 @@ impl Handler for Phone {
         self.record.streams.extend(std::mem::take(&mut self.streams).into_values().map(|it| it.record));
         let end = match error {
             ConnectionError::Closed { delivered: true } => End::Delivered,
+            ConnectionError::Closed { delivered: false } => End::Undelivered,
             ConnectionError::PeerClosed { code: 0, .. } => End::Drained,
             ConnectionError::Reset => End::Reset,
             ConnectionError::TimedOut => End::TimedOut,

@@ -58,7 +58,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let [native, browser] = ["harbor/1", moorline_web::ALPN].map(|it| ClientTls::trusting_pem(&ca)?.alpn([it]).build());
     let (native, browser, mut config) = (native?, browser?, EndpointConfig::default());
     config.balance_load = false;
-    let builder = Client::builder(native.clone()).config(config).workers(2).source_addresses(true);
+    let builder = Client::builder(native.clone()).config(config).workers(4).source_addresses(true);
     let client = builder.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
     let (cast, (sender, ended)) = (cast(flags), mpsc::channel());
     let dial = |index: usize| -> anyhow::Result<()> {

@@ -55,6 +55,7 @@ pub struct Stream {
     pub greeted: Option<Time>,
     /// When each message was made.
     pub sent: Vec<Time>,
+    pub lens: Vec<u16>,
     pub finished: Option<Time>,
     pub got: Vec<(Message, Time)>,
     /// Messages whose bytes were not their sender's.
@@ -73,6 +74,8 @@ impl Stream {
 pub enum End {
     /// The phone closed, and all that it had sent was acknowledged.
     Delivered,
+    /// The phone closed, and was told that some of it may be lost.
+    Undelivered,
     Drained,
     Reset,
     TimedOut,
