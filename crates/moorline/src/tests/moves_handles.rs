@@ -182,3 +182,22 @@ async fn tasks_that_always_overlap_survive_an_evacuation() {
     scene.listeners[0].endpoint().shut_down();
     read(500).await;
 }
+
+#[tokio::test]
+async fn an_evacuation_waits_for_the_task_that_relays_a_closed_connections_last_message() {
+    let (scene, connection) = Scene::new(carrying).await;
+    let [phone, (mut send, mut recv)] = scene.stream(&connection).await;
+    let member = send.join(&connection.cluster_group(7)).unwrap();
+    patiently(scene.phone.close(0, "")).await.unwrap();
+    drop(phone);
+    let _task = tokio::spawn(async move {
+        let message = recv.read_u16().await.unwrap();
+        // A store that takes longer than an empty gateway stays.
+        sleep(Duration::from_secs(3)).await;
+        member.publish_waiting(&message.to_be_bytes()).await;
+        drop((send, recv));
+    });
+    patiently(scene.listeners[0].evacuate(100, Duration::from_secs(600))).await;
+    scene.listeners[0].endpoint().shut_down();
+    until(async || scene.listeners.iter().any(|it| it.endpoint().total(Metric::ClusterMessagesOrdered) == 1)).await;
+}
