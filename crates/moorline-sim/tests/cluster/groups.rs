@@ -1,6 +1,6 @@
 //! Groups that span the cluster. The scene checks that each has one log whenever time passes.
 
-use moorline_core::Metric;
+use moorline_core::{Metric, Publisher, SendError};
 use moorline_sim::cluster::groups::{Ending, Plan, Scene};
 use moorline_sim::run_groups;
 use moorline_sim::world::{HostId, MS, SECOND};
@@ -35,6 +35,14 @@ fn is_in(scene: &Scene, phone: HostId) -> bool {
 
 fn heard(scene: &Scene, phone: HostId) -> usize {
     scene.record().parties.iter().filter(|party| party.phone == Some(phone)).map(|party| party.heard()).sum()
+}
+
+fn publisher(scene: &Scene, gateway: HostId, name: u64) -> Publisher {
+    scene.site.world[gateway].endpoint.cluster_group(name).publisher()
+}
+
+fn outcome(publisher: &mut Publisher) -> Poll<Result<(), SendError>> {
+    publisher.poll_confirmed(&mut Context::from_waker(Waker::noop()))
 }
 
 #[test]
@@ -125,13 +133,12 @@ fn a_gateway_that_takes_nothing_slows_publishers_on_the_others_within_their_budg
     scene.record().plan.is_quiet = true;
     let view = scene.site.view(gateways[0]).unwrap();
     let names = Vec::from_iter((1000..).filter(|&name| view.home(name) == 0).take(16));
-    let groups =
-        gateways.map(|host| Vec::from_iter(names.iter().map(|&it| scene.site.world[host].endpoint.cluster_group(it))));
-    groups[3].iter().for_each(|group| group.publish(b"attach").unwrap());
+    let mut publishers = gateways.map(|host| Vec::from_iter(names.iter().map(|&name| publisher(&scene, host, name))));
+    publishers[3].iter_mut().for_each(|it| it.publish(b"attach").unwrap());
     scene.run_for(100 * MS).unwrap();
     scene.site.world[gateways[3]].paused = true;
-    let flood = |scene: &mut Scene| {
-        let taken = groups[..3].iter().flatten().filter(|group| group.publish(&[0; 8000]).is_ok()).count();
+    let mut flood = |scene: &mut Scene| {
+        let taken = publishers[..3].iter_mut().flatten().flat_map(|it| it.publish(&[0; 8000])).count();
         scene.run_for(5 * MS).unwrap();
         let held = gateways.map(|host| scene.site.world[host].endpoint.total(Metric::HeldBytes));
         assert!(held.iter().all(|&held| held <= BUDGET), "{held:?}");
@@ -141,9 +148,7 @@ fn a_gateway_that_takes_nothing_slows_publishers_on_the_others_within_their_budg
     scene.site.world[gateways[3]].paused = false;
     assert!((0..100).map(|_| flood(&mut scene)).sum::<usize>() > 0);
     scene.run_for(3 * SECOND).unwrap();
-    for group in groups.iter().flatten() {
-        assert_eq!(group.poll_confirmed(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(())));
-    }
+    publishers.iter_mut().flatten().for_each(|it| assert_eq!(outcome(it), Poll::Ready(Ok(()))));
 }
 
 #[test]
@@ -152,12 +157,37 @@ fn a_game_server_is_told_once_that_its_messages_were_lost_with_their_log() {
     scene.record().plan.is_quiet = true;
     scene.run_for(100 * MS).unwrap();
     scene.kill(gateways[0]);
-    let group = scene.site.world[gateways[1]].endpoint.cluster_group(room);
-    let outcome = || group.poll_confirmed(&mut Context::from_waker(Waker::noop()));
-    group.publish(b"late").unwrap();
-    assert_eq!(outcome(), Poll::Pending);
+    let server = &mut publisher(&scene, gateways[1], room);
+    server.publish(b"late").unwrap();
+    assert_eq!(outcome(server), Poll::Pending);
     scene.run_for(2 * SECOND).unwrap();
-    assert_eq!([outcome(), outcome()], [Err(moorline_core::SendError::GroupLost), Ok(())].map(Poll::Ready));
+    assert_eq!([outcome(server), outcome(server)], [Err(SendError::GroupLost), Ok(())].map(Poll::Ready));
+}
+
+#[test]
+fn each_of_two_game_servers_is_told_that_its_own_message_was_lost() {
+    let (mut scene, room, gateways, _) = room();
+    scene.record().plan.is_quiet = true;
+    scene.run_for(100 * MS).unwrap();
+    scene.kill(gateways[0]);
+    let mut publishers = [(); 2].map(|()| publisher(&scene, gateways[1], room));
+    publishers.iter_mut().for_each(|it| it.publish(b"late").unwrap());
+    scene.run_for(2 * SECOND).unwrap();
+    assert_eq!(publishers.each_mut().map(outcome), [const { Poll::Ready(Err(SendError::GroupLost)) }; 2]);
+}
+
+#[test]
+fn a_game_server_is_confirmed_while_another_keeps_publishing() {
+    let (mut scene, _, gateways, _) = room();
+    let name = (1000..).find(|&name| scene.site.view(gateways[0]).unwrap().home(name) == 0).unwrap();
+    let [mut quiet, mut busy] = [(); 2].map(|()| publisher(&scene, gateways[1], name));
+    quiet.publish(b"once").unwrap();
+    let is_confirmed = |_| {
+        scene.run_for(100).unwrap();
+        busy.publish(b"more").unwrap();
+        outcome(&mut quiet) == Poll::Ready(Ok(()))
+    };
+    assert!((0..5000).any(is_confirmed));
 }
 
 #[test]

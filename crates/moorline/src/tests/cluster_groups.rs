@@ -77,10 +77,11 @@ async fn members_on_three_gateways_hear_each_other_and_a_game_server_in_one_orde
         all_in.wait().await;
         let (room, namesake) = (listeners[0].endpoint().cluster_group(7), listeners[0].endpoint().group(7));
         assert_eq!([room.members(), namesake.members()], [2, 0]);
+        let mut publisher = room.publisher();
         for number in 0..MESSAGES {
-            room.publish_waiting(&message(PHONES, number)).await;
+            publisher.publish_waiting(&message(PHONES, number)).await;
         }
-        room.confirmed().await.unwrap();
+        publisher.confirmed().await.unwrap();
         let mut heard = Vec::new();
         for phone in phones {
             heard.push(phone.await.unwrap());

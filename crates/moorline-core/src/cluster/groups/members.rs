@@ -4,9 +4,9 @@ use super::replica::{Cx, Replica};
 use super::seat::{Feed, Handle, Seat, SeatIndex};
 use crate::cluster::{Cluster, lock};
 use crate::connection::Key;
-use crate::{Full, Group, StreamId};
+use crate::{Full, Group, SendError, StreamId};
 use std::sync::MutexGuard;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 
 /// Several must fit a frame, whose length has 32 bits.
 const MESSAGE_LEN_MAX: usize = 1 << 28;
@@ -47,8 +47,16 @@ impl Cluster {
     /// A stream that is to be fed begins with a `greeting`, which may be empty.
     pub(crate) fn join(&self, group: &Group, connection: Key, stream: StreamId, greeting: Option<&[u8]>) -> SeatIndex {
         let feed = greeting.map_or(Feed::None, |greeting| Feed::Owed(greeting.to_vec()));
+        self.add_seat(group, Some((connection, stream)), feed)
+    }
+
+    pub(crate) fn add_publisher(&self, group: &Group) -> SeatIndex {
+        self.add_seat(group, None, Feed::None)
+    }
+
+    fn add_seat(&self, group: &Group, stream: Option<(Key, StreamId)>, feed: Feed) -> SeatIndex {
         self.with_shard_of(group.name(), |replicas, _, scope| {
-            let seat = Seat::new(scope.unique(), Some((connection, stream)), feed);
+            let seat = Seat::new(scope.unique(), stream, feed);
             replicas.open(group);
             replicas.with(scope, group.name(), |replica, cx| replica.add(cx, seat, None, None)).unwrap_or_default()
         })
@@ -77,16 +85,13 @@ impl Cluster {
                 replica.publish(cx, index, message);
                 Ok(())
             });
-            published.unwrap_or_else(|| {
-                group.note_lost_message();
-                Ok(())
-            })
+            published.unwrap_or(Ok(()))
         })
     }
 
-    /// Returns whether any of the group's own messages is unconfirmed, and then wakes `task` when that may have changed.
-    pub(crate) fn await_confirmation(&self, name: u64, task: &Waker) -> bool {
-        self.with_replica(name, |replica, _| replica.await_publisher(task)).unwrap_or(false)
+    pub(crate) fn poll_confirmed(&self, name: u64, index: SeatIndex, task: &Waker) -> Poll<Result<(), SendError>> {
+        let outcome = self.with_replica(name, |replica, _| replica.poll_confirmed(index, task));
+        outcome.unwrap_or(Poll::Ready(Err(SendError::GroupLost)))
     }
 
     /// The stream's FIN waits for an empty entry to come back, and so confirms all before it.

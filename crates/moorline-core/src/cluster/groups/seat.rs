@@ -38,7 +38,7 @@ pub(super) enum Handle {
 }
 
 pub(super) struct Seat {
-    /// `None` for the group's own publisher.
+    /// `None` for a publisher that is no member.
     pub stream: Option<(Key, StreamId)>,
     /// Every gateway gives it another, since a handle that stays behind in a move can still publish.
     pub sender: u64,
@@ -50,12 +50,14 @@ pub(super) struct Seat {
     pub handle: Handle,
     /// What it publishes is dropped, since it could follow a gap.
     pub is_lost: bool,
+    /// A message was given up, and its publisher has not been told.
+    pub has_lost_message: bool,
 }
 
 impl Seat {
     pub fn new(sender: u64, stream: Option<(Key, StreamId)>, feed: Feed) -> Self {
         let (unconfirmed, position, handle) = (BytesMut::new(), Position::New, Handle::Held);
-        Self { stream, sender, number: 0, unconfirmed, position, feed, handle, is_lost: false }
+        Self { stream, sender, number: 0, unconfirmed, position, feed, handle, is_lost: false, has_lost_message: false }
     }
 
     pub fn is_fed(&self) -> bool {

@@ -9,8 +9,6 @@ use crate::connection::{Connection, Context, Key, Source};
 use crate::endpoint::Operation;
 use crate::sync::lock;
 use crate::{Endpoint, SendError, StreamId};
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
 
 /// What the cluster tells a member's stream.
 pub(crate) enum Seating {
@@ -54,23 +52,6 @@ impl Group {
         self.0.spans_cluster
     }
 
-    /// Waits until the home has ordered all that this gateway has given to [`Self::publish`]. Every member then gets
-    /// those messages, or an error. A local group never waits.
-    ///
-    /// It gives [`SendError::GroupLost`], once, if any was given up since the last call: its log was lost, or its home
-    /// could not be reached for a minute. Some members may have had it. Keep a clone of the group between calls.
-    pub async fn confirmed(&self) -> Result<(), SendError> {
-        std::future::poll_fn(|context| self.poll_confirmed(context)).await
-    }
-
-    /// [`Self::confirmed`] for hand-written futures.
-    pub fn poll_confirmed(&self, context: &mut std::task::Context<'_>) -> Poll<Result<(), SendError>> {
-        if self.cluster().is_some_and(|cluster| cluster.await_confirmation(self.name(), context.waker())) {
-            return Poll::Pending;
-        }
-        Poll::Ready(if self.0.has_lost_message.swap(false, Relaxed) { Err(SendError::GroupLost) } else { Ok(()) })
-    }
-
     #[inline]
     pub(in crate::endpoint) fn cluster(&self) -> Option<&Cluster> {
         if self.0.spans_cluster { self.0.endpoint.cluster() } else { None }
@@ -78,10 +59,6 @@ impl Group {
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.0.endpoint
-    }
-
-    pub(crate) fn note_lost_message(&self) {
-        self.0.has_lost_message.store(true, Relaxed);
     }
 
     pub(crate) fn admits_last_call(len: usize) -> bool {

@@ -3,7 +3,9 @@
 use super::message::{CODE_LOST, GREETING, first_in, message, put, take};
 use super::record::{Journal, Record};
 use crate::world::{HostId, MS};
-use moorline_core::{ConnectionError, Endpoint, Group, Handler, Member, ReadError, SendError, Service, StreamId, Turn};
+use moorline_core::{
+    ConnectionError, Endpoint, Handler, Member, Publisher, ReadError, SendError, Service, StreamId, Turn,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
@@ -162,18 +164,19 @@ impl Drop for Relay {
 /// Publishes from another thread, with no connection.
 #[derive(Default)]
 pub(super) struct GameServer {
-    /// By room: its group, its party, and how many of its messages have had their outcome.
-    rooms: BTreeMap<u64, (Group, usize, usize)>,
+    /// By room: its publisher while it needs one, its party, and how many of its messages have had their outcome.
+    rooms: BTreeMap<u64, (Option<Publisher>, usize, usize)>,
 }
 
 impl GameServer {
     pub fn publish(&mut self, endpoint: &Endpoint, process: u64, record: &mut Record) {
         let Some(&room) = record.plan.rooms.choose(&mut record.rng) else { return };
-        let new = || (endpoint.cluster_group(room), record.add_party(room, None), 0);
-        let (group, party, _) = self.rooms.entry(room).or_insert_with(new);
+        let new = || (None, record.add_party(room, None), 0);
+        let (publisher, party, _) = self.rooms.entry(room).or_insert_with(new);
+        let publisher = publisher.get_or_insert_with(|| endpoint.cluster_group(room).publisher());
         let (count, len) = if record.rng.random_bool(record.plan.bursts) { (6, 20_000) } else { (1, 40) };
         for _ in 0..count {
-            match group.publish(&message((*party, record.parties[*party].accepted.len()), len)) {
+            match publisher.publish(&message((*party, record.parties[*party].accepted.len()), len)) {
                 Ok(()) => record.note_accepted(*party, process),
                 Err(_) => record.reach("a game server was full"),
             }
@@ -181,11 +184,11 @@ impl GameServer {
     }
 
     pub fn note_outcomes(&mut self, record: &mut Record) {
-        for (group, party, settled) in self.rooms.values_mut() {
+        for (publisher, party, settled) in self.rooms.values_mut() {
             let unsettled = &mut record.parties[*party].accepted[*settled..];
-            if !unsettled.is_empty()
-                && let Poll::Ready(outcome) = group.poll_confirmed(&mut Context::from_waker(Waker::noop()))
-            {
+            let context = &mut Context::from_waker(Waker::noop());
+            if let Some(Poll::Ready(outcome)) = publisher.as_mut().map(|it| it.poll_confirmed(context)) {
+                publisher.take_if(|_| record.rng.random_ratio(1, 20) || record.plan.is_quiet);
                 unsettled.iter_mut().for_each(|message| message.is_confirmed = outcome.is_ok());
                 *settled += unsettled.len();
                 record.parties[*party].is_lost |= outcome.is_err();

@@ -184,9 +184,7 @@ impl Replica {
         while let Some(is_message) = self.seat(index).oldest().filter(|_| forget).map(|it| !it.message.is_empty()) {
             cx.outcomes.messages_lost += u64::from(is_message);
             self.drop_oldest(index);
-            if self.seat(index).stream.is_none() {
-                self.group.note_lost_message();
-            }
+            self.seat(index).has_lost_message = true;
         }
         if forget && self.seat(index).position != Position::New {
             self.reach_head(index);

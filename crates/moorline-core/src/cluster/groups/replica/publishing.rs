@@ -1,12 +1,13 @@
 //! Seats' own entries, from their publication until they have come back, and the publishers that wait for room.
 
 use super::{Cx, Replica, Tie};
+use crate::SendError;
 use crate::cluster::groups::frame::{Entry, Frame};
 use crate::cluster::groups::seat::{Feed, Seat, SeatIndex};
 use crate::endpoint::Operation;
 use bytes::{Buf, BytesMut};
 use smallvec::SmallVec;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 
 /// A publisher with so much unconfirmed must wait.
 const UNCONFIRMED_MAX: usize = 64 << 10;
@@ -19,10 +20,14 @@ impl Replica {
         self.publisher.insert((index, 0)).0
     }
 
-    /// Returns whether the group's own publisher has unconfirmed messages, and then wakes the task for each change.
-    pub fn await_publisher(&mut self, task: &Waker) -> bool {
-        let waits = self.publisher.filter(|&(index, _)| !self.seat(index).unconfirmed.is_empty());
-        waits.inspect(|&(index, _)| self.await_room(index, Some(task))).is_some()
+    /// The task is woken for each change.
+    pub fn poll_confirmed(&mut self, index: SeatIndex, task: &Waker) -> Poll<Result<(), SendError>> {
+        if !self.seat(index).unconfirmed.is_empty() {
+            self.await_room(index, Some(task));
+            return Poll::Pending;
+        }
+        let has_lost = std::mem::take(&mut self.seat(index).has_lost_message);
+        Poll::Ready(if has_lost { Err(SendError::GroupLost) } else { Ok(()) })
     }
 
     pub fn has_room(&self, index: SeatIndex) -> bool {
