@@ -12,9 +12,9 @@ fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
     room_with_budget(1 << 30)
 }
 
-fn room_with_budget(memory_budget: u64) -> (Scene, u64, [HostId; 4], [HostId; 4]) {
-    let mut scene = Scene::new(1, 4, 2, memory_budget);
-    let gateways: [_; 4] = scene.gateways[..].try_into().unwrap();
+fn room_with_budget<const N: usize>(memory_budget: u64) -> (Scene, u64, [HostId; N], [HostId; N]) {
+    let mut scene = Scene::new(1, N as u16, 2, memory_budget);
+    let gateways: [_; N] = scene.gateways[..].try_into().unwrap();
     scene.run_for(3 * SECOND).unwrap();
     let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
     scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
@@ -129,7 +129,7 @@ fn a_slow_member_that_is_alone_on_its_gateway_is_reset_and_holds_nobody_up() {
 #[test]
 fn a_gateway_that_takes_nothing_slows_publishers_on_the_others_within_their_budgets() {
     const BUDGET: u64 = 4 << 20;
-    let (mut scene, _, gateways, _) = room_with_budget(BUDGET);
+    let (mut scene, _, gateways, _) = room_with_budget::<4>(BUDGET);
     scene.record().plan.is_quiet = true;
     let view = scene.site.view(gateways[0]).unwrap();
     let names = Vec::from_iter((1000..).filter(|&name| view.home(name) == 0).take(16));
@@ -203,4 +203,39 @@ fn a_gateway_gets_one_copy_however_many_members_it_has() {
         (counts(&scene)[0] - before[0]) / (counts(&scene)[1] - before[1])
     };
     assert!(link_bytes_for_each_message(20) < link_bytes_for_each_message(1) * 5 / 4);
+}
+
+/// As in an overload: the link stays up, and what it carries that way comes 3.2 s late.
+fn back_up(scene: &mut Scene, from: HostId, to: HostId) {
+    scene.record().plan.is_quiet = true;
+    for step in 1..=16 {
+        scene.site.wires.borrow_mut().faults.insert((from, to), Some(step * 200 * MS));
+        scene.run_for(SECOND / 2).unwrap();
+    }
+    scene.run_for(4 * SECOND).unwrap();
+}
+
+#[test]
+fn a_member_waits_for_a_home_whose_answer_is_on_its_way() {
+    let (mut scene, _, gateways, phones) = room();
+    back_up(&mut scene, gateways[0], gateways[3]);
+    let other = (1000..).find(|&name| scene.site.view(gateways[0]).unwrap().home(name) == 0).unwrap();
+    scene.record().plan = Plan { rooms: vec![other], streams: 2, ..Plan::default() };
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(endings(&scene, phones[3]), [None, None]);
+    assert!(scene.record().parties.iter().all(|it| it.phone.is_none() || it.is_greeted()));
+}
+
+#[test]
+fn a_member_misses_nothing_when_it_moves_from_a_gateway_that_is_seconds_behind() {
+    // Enough judges for the home to stay in with two slow wires.
+    let (mut scene, room, gateways, phones) = room_with_budget::<6>(1 << 30);
+    back_up(&mut scene, gateways[0], gateways[3]);
+    publisher(&scene, gateways[0], room).publish(&[0]).unwrap();
+    scene.run_for(2500 * MS).unwrap();
+    scene.site.wires.borrow_mut().faults.insert((gateways[1], gateways[0]), Some(1400 * MS));
+    scene.record().plan.targets = vec![1];
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(scene.record().phones[&phones[3]].holder, Some(gateways[1]));
+    assert_eq!(endings(&scene, phones[3]), [None]);
 }

@@ -265,6 +265,7 @@ impl Desk {
             Frame::Elsewhere { name, attempt, gateway } => {
                 at.replica(name, |it, cx| it.on_elsewhere(cx.scope, attempt, gateway));
             }
+            Frame::PutOff { name, attempt } => at.replica(name, |it, _| it.on_put_off(attempt)),
             Frame::Entries { name, from, entries } => at.replica(name, |it, cx| it.on_entries(cx, from, entries)),
             Frame::Repeated { name, sender, number } => at.replica(name, |it, cx| it.on_repeated(cx, sender, number)),
         }

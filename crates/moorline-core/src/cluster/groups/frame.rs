@@ -139,6 +139,8 @@ frames! {
     12 Taken { name: u64 },
     /// The receiver of a `Log` has not used it and never will. It takes that gateway for the home.
     13 Refused { name: u64, gateway: Option<u16> },
+    /// That attach waits for other gateways, which may be out of reach.
+    14 PutOff { name: u64, attempt: u64 },
 }
 
 fields! {

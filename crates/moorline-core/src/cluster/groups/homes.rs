@@ -84,6 +84,9 @@ impl Homes {
             }
             (None, Some(_)) => lock(&scope.cluster.groups().siblings).inquire_about(scope.cluster, name),
         }
+        if !self.logs.contains_key(&name) {
+            request.way.send(&Frame::PutOff { name, attempt: request.attempt });
+        }
         self.waiting.entry(name).or_default().push(request);
     }
 

@@ -19,8 +19,10 @@ const HISTORY_LEN_MAX: u64 = 4 << 20;
 /// The same past a quarter of the memory budget, so that histories never put connections under pressure.
 const HISTORY_LEN_MIN: u64 = 16 << 10;
 const VISITS_A_SECOND: u32 = 10;
-/// How long a reader whose way has gone keeps its place, and a log without readers is kept: longer than members wait.
-const GRACE_VISITS: u8 = 40;
+/// How long a log without readers is kept: longer than members wait.
+const UNREAD_VISITS: u8 = 40;
+/// How long a reader whose way has gone keeps its place. Its next attach may be behind seconds of a link's backlog.
+const GRACE_VISITS: u8 = 100;
 /// How long it also holds the window, unless its gateway is out. After that it has only the history.
 const HOLD_VISITS: u8 = 10;
 /// A sender's number is remembered at least this long after its entry has gone, which is as long as a replica tries.
@@ -76,7 +78,7 @@ pub(super) struct Log {
     senders: BTreeMap<u64, (u64, u64)>,
     /// Senders whose latest entry is before the first offset are forgotten. The second comes next.
     forgotten: [u64; 2],
-    /// The head at each of the last seconds' ends, oldest first. Entries are kept from the first.
+    /// What all had acknowledged at each of the last seconds' ends, oldest first. Entries are kept from the first.
     history: [u64; 3],
     window: u64,
     visits: u32,
@@ -269,7 +271,7 @@ impl Log {
     }
 
     pub fn is_forsaken(&self) -> bool {
-        self.visits_unread > GRACE_VISITS
+        self.visits_unread > UNREAD_VISITS
     }
 
     /// Returns whether it needs another visit.
@@ -287,7 +289,7 @@ impl Log {
         }
         if self.visits.is_multiple_of(VISITS_A_SECOND) {
             let len = self.entries.len();
-            self.history = [self.history[1], self.history[2], self.head()];
+            self.history = [self.history[1], self.history[2], self.acked()];
             self.trim(endpoint);
             // The buffer keeps the room of what has gone.
             if self.entries.len() <= len / 4 {

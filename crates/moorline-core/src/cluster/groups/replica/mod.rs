@@ -76,6 +76,7 @@ pub(super) struct Replica {
     /// Since it was last attached, or while it is, since its last ack.
     visits: u16,
     hops: u8,
+    is_put_off: bool,
     is_due: bool,
     held: Held,
 }
@@ -97,6 +98,7 @@ impl Replica {
             publisher: None,
             visits: 0,
             hops: 0,
+            is_put_off: false,
             is_due: false,
             held: Held::new(group.endpoint()),
         }
@@ -150,6 +152,10 @@ impl Replica {
             Tie::Loose(next) => self.attach(cx.scope, next.or(home)),
             Tie::Attached(way, _) if self.needed() != needed => self.attach_by(cx.scope, way.clone()),
             Tie::Attached(..) => self.send_unconfirmed(index, 0),
+            // The home's history would not last for another round trip.
+            Tie::Asked(way, _) if self.needed().is_some_and(|needed| needed.offset < self.acked) => {
+                self.attach_by(cx.scope, way.clone());
+            }
             Tie::Asked(..) => {}
         }
         self.free_if_unused(cx, index);
@@ -200,8 +206,13 @@ impl Replica {
 
     /// Returns whether it needs another visit.
     fn visit(&mut self, cx: &mut Cx<'_>) -> bool {
-        (self.visits, self.hops) = (self.visits % MESSAGE_VISITS + 1, 0);
         let is_in = cx.scope.ring.view.is_some();
+        // A link that is cut ends by itself, so an answer that is merely late costs no member its group.
+        let awaits_answer = is_in && matches!(self.tie, Tie::Asked(..)) && !self.is_put_off;
+        let counts = std::mem::take(&mut self.hops) > 0 || !awaits_answer;
+        if counts {
+            self.visits = self.visits % MESSAGE_VISITS + 1;
+        }
         match self.tie {
             // A gateway that is out would not hear that the home is.
             Tie::Attached(..) if is_in => {
@@ -211,7 +222,7 @@ impl Replica {
                     self.acknowledge();
                 }
             }
-            _ if self.visits.is_multiple_of(MEMBER_VISITS) => {
+            _ if counts && self.visits.is_multiple_of(MEMBER_VISITS) => {
                 self.for_each_seat(cx, |this, cx, index| this.lose(cx, index, this.visits == MESSAGE_VISITS));
             }
             Tie::Loose(_) => self.attach(cx.scope, None),
