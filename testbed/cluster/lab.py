@@ -35,7 +35,7 @@ class Lab(contextlib.ExitStack):
         super().__init__()
         self.moorline, self.gateway, self.numbers, self.directory = moorline, gateway, numbers, directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.harms: list[dict[str, int]] = []
+        self.harms: list[dict[str, int | str]] = []
         (directory / "list").write_text("".join(f"{number} {own_ip(number)}:{PORT}\n" for number in numbers))
         self.run("cert")
         self.run("keys create keyring")
@@ -102,14 +102,14 @@ class Lab(contextlib.ExitStack):
             self.note(f"exited {number}")
 
     @contextlib.contextmanager
-    def harm(self, is_kill: bool = False) -> Iterator[None]:
-        """Tells the judge of a fault that may cost rooms. Any other fault may cost only time."""
+    def harm(self, *costs: str) -> Iterator[None]:
+        """Tells the judge what a fault may cost. Any other fault may cost only time."""
         began = now_us()
         yield
-        self.harms.append({"from": began, "until": now_us(), "is_kill": is_kill})
+        self.harms += [{"from": began, "until": now_us(), "cost": cost} for cost in costs]
 
     def kill(self, *numbers: int) -> None:
-        with self.harm(is_kill=True):
+        with self.harm("rooms", "closes", "connections"):
             self.send(signal.SIGKILL, *numbers)
             for number in numbers:
                 self.processes[number].wait(PATIENCE_S)

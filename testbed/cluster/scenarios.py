@@ -64,7 +64,7 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
     for number, pause_s in zip(drawn, [1.2, 2, 6], strict=False):
         lab.balance_without(drawn[-1])
         sleep(0.3)
-        with lab.harm(), lab.paused(number):
+        with lab.harm("rooms", "closes"), lab.paused(number):
             sleep(pause_s)
         lab.balance_without()
         lab.await_all()
@@ -90,7 +90,7 @@ def partitions(lab: Lab, drawn: list[int]) -> None:
         for one, other in [(drawn[:1], drawn[1:]), (drawn[-2:], drawn[:-2]), (drawn[1:2], drawn[2:3])]:
             lab.balance_without(drawn[3])
             sleep(0.3)
-            with lab.harm(), lab.cut(one, other, one_way):
+            with lab.harm("rooms", "closes"), lab.cut(one, other, one_way):
                 sleep(5)
             lab.balance_without()
             lab.await_all()
@@ -114,9 +114,37 @@ def killed_in_evacuation(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
+def hindered_evacuations(lab: Lab, drawn: list[int]) -> None:
+    """The one that leaves is paused, and then one of its targets. The last to leave is cut from one sibling."""
+    for leaving, paused in [(drawn[0], drawn[0]), (drawn[1], drawn[2])]:
+        lab.send(SIGTERM, leaving)
+        sleep(0.02)
+        with lab.paused(paused):
+            sleep(0.5)
+        lab.balance_without(leaving)
+        lab.await_exit(leaving)
+        lab.start(leaving)
+    with lab.harm("rooms", "closes"), lab.cut(drawn[3:4], drawn[4:5]):
+        lab.send(SIGTERM, drawn[3])
+        lab.balance_without(drawn[3])
+        sleep(8)
+    lab.await_exit(drawn[3])
+    lab.start(drawn[3])
+
+
+@scenario
+def tunnel(lab: Lab, drawn: list[int]) -> None:
+    """A quarter of the phones have no signal while gateways are replaced, so they come back with old IDs."""
+    with lab.harm("closes"), lab.dropping("ip saddr 10.1.0.0/18", "ip daddr 10.1.0.0/18"):
+        replace(lab, *drawn[:2], dropped_after_s=0)
+        sleep(3)
+    sleep(10)
+
+
+@scenario
 def all_leave(lab: Lab, drawn: list[int]) -> None:
-    """Nobody has anywhere to go, so connections end as if their gateways had been killed."""
-    with lab.harm(is_kill=True):
+    """Nobody has anywhere to go, so all are drained."""
+    with lab.harm("rooms", "closes", "drains"):
         lab.send(SIGTERM, *drawn)
         lab.await_exit(*drawn)
         lab.start(*drawn)

@@ -21,12 +21,22 @@ pub struct Flags {
     plant_lies: bool,
 }
 
-/// A fault that the manual allows to cost rooms, and some connections.
+/// What the manual allows a fault to cost, beside time.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Cost {
+    Rooms,
+    /// A phone's close may give up.
+    Closes,
+    Drains,
+    Connections,
+}
+
 #[derive(Deserialize)]
 pub struct Harm {
     from: Time,
     until: Time,
-    is_kill: bool,
+    cost: Cost,
 }
 
 /// The cases against each rule.
@@ -53,8 +63,8 @@ fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
     record.iter().flat_map(|connection| connection.streams.iter().map(move |stream| (connection, stream)))
 }
 
-fn is_harmed(harms: &[Harm], from: Time, until: Time) -> bool {
-    harms.iter().any(|harm| harm.from <= until && from <= harm.until + AFTERMATH)
+fn is_harmed(harms: &[Harm], cost: Cost, from: Time, until: Time) -> bool {
+    harms.iter().any(|harm| harm.cost == cost && harm.from <= until && from <= harm.until + AFTERMATH)
 }
 
 pub fn judge(record: &[Connection], harms: &[Harm]) -> Findings {
@@ -82,15 +92,17 @@ fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findin
     // A dead gateway sends nothing, so a phone that got more afterwards was on another. A slow one may have read it late.
     let heard = connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max();
     let heard = heard.filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
-    let may_be_dead = harms.iter().any(|it| it.is_kill && it.from <= until && heard <= it.until + SECOND);
+    let may_be_dead =
+        harms.iter().any(|it| it.cost == Cost::Connections && it.from <= until && heard <= it.until + SECOND);
     let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
     let has_reset = connection.streams.iter().any(|it| matches!(it.end, Some((StreamEnd::Reset(_), _))));
     let rule = match &connection.end {
         End::Delivered => return,
         End::Stalled => "stall",
         _ if may_be_dead => return,
-        End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, until, until) => return,
-        End::Undelivered if has_reset || is_harmed(harms, until, until) => return,
+        End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, Cost::Rooms, until, until) => return,
+        End::Undelivered if has_reset || is_harmed(harms, Cost::Closes, until, until) => return,
+        End::Drained if is_harmed(harms, Cost::Drains, until, until) => return,
         End::Reset => "false reset",
         End::Undelivered | End::Drained | End::TimedOut | End::Other(_) => "connection ended",
     };
@@ -113,7 +125,7 @@ fn room_ends(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
         match stream.end {
             None => {}
             Some((StreamEnd::Fin, _)) if stream.finished.is_some() => {}
-            Some((StreamEnd::Reset(CODE_ROOM_LOST), at)) if is_harmed(harms, at, at) => {}
+            Some((StreamEnd::Reset(CODE_ROOM_LOST), at)) if is_harmed(harms, Cost::Rooms, at, at) => {}
             Some((StreamEnd::Reset(CODE_TOO_SLOW), at)) if backlog(members, stream, at) > BACKLOG_MAX => {}
             Some(_) => findings.add("stream ended", member, format!("got {}", stream.got.len())),
         }
@@ -139,7 +151,8 @@ fn one_order(members: &[Member<'_>], findings: &mut Findings) {
         for pair in stream.got.windows(2) {
             let (last, next) = (pair[0].0, pair[1].0);
             let known = followers.entry(last).or_default();
-            let differs = |&&(other, reader): &&(Message, u32)| other != next && other.0 != stream.id && next.0 != reader;
+            let differs =
+                |&&(other, reader): &&(Message, u32)| other != next && other.0 != stream.id && next.0 != reader;
             if let Some((other, reader)) = known.iter().find(differs) {
                 findings.add("one order", member, format!("{next:?} after {last:?}, where {reader} got {other:?}"));
             } else if known.iter().filter(|it| it.0 == next).count() < 2 {
@@ -189,9 +202,13 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
             let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
             if lacks(ordered) {
                 findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
-            } else if was_closed && lacks(sender.sent.len()) && !is_harmed(harms, source.ended, source.ended + SECOND) {
+            } else if was_closed
+                && lacks(sender.sent.len())
+                && !is_harmed(harms, Cost::Rooms, source.ended, source.ended + SECOND)
+            {
                 let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
-                let what = format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");
+                let what =
+                    format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");
                 findings.add("last words", member, what);
             }
         }

@@ -4,6 +4,7 @@ use crate::record::{self, End, Kind, Manner, Message, SECOND, StreamEnd, Time, n
 use bytes::{Buf, BufMut};
 use moorline::{ConnectionError, Direction, Handler, ReadError, StreamId, Turn};
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 
@@ -104,6 +105,11 @@ impl Phone {
     }
 }
 
+/// In the same /16.
+pub fn address_near(other: Ipv4Addr) -> IpAddr {
+    Ipv4Addr::from_bits(other.to_bits() & !0xffff | fastrand::u32(1..0xffff)).into()
+}
+
 fn next_act() -> Time {
     now() + fastrand::u64(..3 * SECOND)
 }
@@ -150,6 +156,9 @@ impl Handler for Phone {
         }
         if acts {
             self.next_act = next_act();
+            if let (Manner::Player, Some(IpAddr::V4(last))) = (manner, connection.route().local) {
+                connection.migrate(Some(address_near(last)));
+            }
             if manner == Manner::Closer && self.streams.values().all(|it| it.unsent.is_empty()) {
                 return connection.close(0, "");
             }

@@ -1,6 +1,6 @@
 //! The cast of phones, their dials, and the end of the run.
 
-use crate::phone::Phone;
+use crate::phone::{Phone, address_near};
 use crate::record::{Connection, End, Manner};
 use moorline::{Client, ClientTls, Dial, EndpointConfig, Route};
 use moorline_web::http::Request;
@@ -66,8 +66,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         let (established, streams, ended) = Default::default();
         let record = Connection { phone, manner, is_browser, established, streams, end: End::Stalled, ended };
         let phone = Phone::new(record, room, &MUST_LEAVE[usize::from(manner == Manner::Witness)], sender.clone());
-        let source = Ipv4Addr::from_bits(flags.sources.to_bits() + fastrand::u32(1..0xffff));
-        let route = Route { remote: flags.connect, local: Some(source.into()) };
+        let route = Route { remote: flags.connect, local: Some(address_near(flags.sources)) };
         if is_browser {
             let session = moorline_web::session(Request::get("https://localhost/harbor").body(())?, phone)?;
             client.endpoint().dial(Dial::new(browser.clone(), route, "localhost"), Box::new(session))?;

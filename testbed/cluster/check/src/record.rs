@@ -18,7 +18,7 @@ pub struct Message(pub u32, pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Manner {
-    /// Also has an echo and a tick.
+    /// Changes its address every few seconds. It has an echo and a tick, as leavers and slow ones do.
     Player,
     /// Leaves its room by FIN every few seconds, and joins again.
     Leaver,
