@@ -1,4 +1,7 @@
-"""Records phones while a cluster's gateways fail, and checks the record against the promises. It needs root."""
+"""Records phones while a cluster's gateways fail, and checks the record against the promises.
+
+It needs root, and `testbed/audit/build --package cluster-check`. journal/cluster-check.md has the rules.
+"""
 
 import argparse
 import json
