@@ -61,7 +61,7 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
         phones.communicate(timeout=180)
         (directory / "harms.json").write_text(json.dumps(lab.harms))
         judge = [check, "judge", "record.json", "harms.json", *["--plant-lies"] * flags.plant_lies]
-        is_kept = subprocess.run(judge, cwd=directory, timeout=600).returncode == 0
+        is_kept = subprocess.run(judge, check=False, cwd=directory, timeout=600).returncode == 0
         totals = lab.totals()
         (directory / "metrics.json").write_text(json.dumps(totals, indent=0))
         print("  in the gateways that are left:", {it: totals[f"cluster_{it}_total"] for it in SHOWN}, flush=True)

@@ -91,10 +91,11 @@ async fn room(
 }
 
 async fn game_server(game: &Group) -> Result<()> {
+    let mut publisher = game.publisher();
     for call in ["ready", "go"] {
-        game.publish_waiting(&framed(call.as_bytes())).await;
+        publisher.publish_waiting(&framed(call.as_bytes())).await;
     }
-    Ok(game.confirmed().await?)
+    Ok(publisher.confirmed().await?)
 }
 
 type Heard = FramedRead<RecvStream, LengthDelimitedCodec>;
