@@ -54,6 +54,24 @@ subscription 400, prefetching 260, fetching and queueing the member 200, ACKs' s
 **Instructions are not the time.** When the whole transport's count had fallen by 30%, a real gateway's user time had fallen by 8% (one pair of runs). A sent packet takes
 about 1.6 µs there for 5,500 instructions. The rest is probably cold data and cold code, as [handshakes](handshakes-together.md) show most plainly.
 
+## On a quiet machine
+
+Release builds with one worker on the wire and AF_XDP, three runs of 10 s each. *After* has fan-out, the order of sweeps, and the table's rows for prefetching,
+the slot's state, the wheel, the guard and the hints. They were timed only together.
+
+| | µs a message | user µs | median ms | p99 ms |
+|---|---|---|---|---|
+| `harbor.toml` at 20,000, before | 9.27, 9.40, 9.62 | 5.06 | 1.16 | 2.4, 40, 2.4 |
+| After | 8.90, 9.14, 9.08 | 4.78 | 1.10 | 2.2, 14.4, 2.3 |
+| `mix-rooms` at 8,000, before | 8.17, 8.13, 8.12 | 3.96 | 1.49 | 7.2, 7.0, 6.6 |
+| After | 8.16, 8.00, 7.93 | 3.66 | 1.49 | 6.0, 5.5, 5.3 |
+
+**Phones sent more packets** on `mix-rooms`: 0.43 a message, against 0.37 before and 0.34 with 0.1.0. A cheaper worker is probably more often under the 65% at which it asks for thinner ACKs.
+We lowered that mark to 52.5% ("Save packets from the same number of phones as 0.1.0 did"), and reverted it. Two load tests then failed, one with a stall of 4.7 s, and our runs were too noisy to show a gain.
+
+That test, `streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need`, is narrow with the old mark too. When its start is shifted by 0 to 31 µs, 6 of 32 runs
+stall for 3.2 to 3.9 s, with rounds of 0.9 s as with 1 s. We did not trace that.
+
 ## What we left
 
 - **Ticks on the workers.** Harbor's protocol wants them from a thread that is no worker. That thread is 2% of `harbor.toml`'s CPU and 6% of `mix-ticks`'s.

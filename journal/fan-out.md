@@ -32,7 +32,16 @@ messages of its own to skip, or is owed more than one piece. Each partition has 
 
 A roster for each partition was the other design. Reviews, the publishers' line, records and the cluster's replicas all read every
 cursor, and would each have had to gather them. By arithmetic the two holds are about 3 µs for 200 µs of sending, so 12 workers keep the lock a sixth of the time.
-**That scaling was not measured.**
+
+We measured only a hall of 24,000 with two messages a second, on loopback on a busy machine. These are user µs a delivery, and *after* has that day's other savings too.
+
+| workers | before | after |
+|---|---|---|
+| 1 | 3.71, 4.38, 4.00 | 3.04, 3.21, 2.54 |
+| 12 | 7.58, 8.17, 7.83 | 6.04, 4.67, 5.29 |
+
+The p99 on 12 workers was 193, 195 and 227 ms before, and 220, 167 and 90 after, with four threads for the phones. Twelve nearly idle workers still pay far more than one busy one, and we did not find how much of that is sharing.
+**A broadcast to 500,000 was not measured**, nor 12 workers beside 12 processes.
 
 While a visit sends, cursors lag behind their streams. That is safe because only the holder of a subscription reads at its
 cursor. To everybody else the member looks as it does while its subscription is queued.
