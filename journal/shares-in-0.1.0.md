@@ -8,7 +8,7 @@ here because a promise should outlast its mechanism.
   Messages and higher priorities go first. They leave about an eighth, which also holds for retransmissions, and up to a half to dozens of streams of their own priority. In a connection window of 8 KiB or less they leave more.
   Messages that fill the path leave as much again to a stream that outranks them, and up to a third of the window for each try of a poller that is not of the lowest priority.
   Posts of up to 1,200 bytes that have fallen behind get half of each turn of their priority's downloads, for up to 256 KiB.
-- **A phone within its [allowance](../docs/architecture.md#what-adapts-to-load)** is served ahead of heavier ones. [No bound on its delay](allowances.md#left-open)
+- **A phone within its [allowance](../crates/moorline-core/src/README.md#what-adapts-to-load)** is served ahead of heavier ones. [No bound on its delay](allowances.md#left-open)
   holds for every load. It waits for the 0.2 to 2 s that it takes to tell thousands of surging phones apart, and whenever reading and the
   heavy flows' half fill the worker. Its probes during such a wait can make it heavy.
 - **A phone that connects during an overload** is allowed four even shares, or what each heavy phone gets: with 8,000 on a worker, some 16 packets
