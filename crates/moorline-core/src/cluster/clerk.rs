@@ -69,6 +69,9 @@ impl Clerk {
             }
         }
         self.publish(cx, now);
+        if self.standing.is_beat_due(now) {
+            self.cluster.overlook_slow_dials();
+        }
         let mut has_judged_itself = false;
         for (judge, address, beat) in self.standing.take_beats(now, || clock.unix_us()) {
             if judge == self.cluster.0.gateway {

@@ -14,6 +14,9 @@ use std::sync::{Arc, Mutex};
 pub(super) const QUEUED_MAX: usize = 256 << 10;
 /// Gateways are near each other, so a lost Initial need not cost a second.
 const INITIAL_RTT: Micros = 20 * MILLISECOND;
+/// So many dials are begun at a time. If all of a large cluster dialled everybody at once, the dials would time out
+/// together, and each pair would get two links.
+const DIALS_AT_ONCE: usize = 16;
 
 /// Names a channel of every link. Channels do not wait for each other. A purpose whose messages change beyond what its
 /// last release can read takes a new number.
@@ -164,7 +167,12 @@ impl fmt::Debug for Link {
 pub(super) struct Links {
     /// Oldest first. Two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
-    pub dialling: BTreeSet<u16>,
+    dialling: BTreeSet<u16>,
+    /// Those of them that count towards [`DIALS_AT_ONCE`].
+    recent: BTreeSet<u16>,
+    /// The dials that wait, by how far each number is above this gateway's. They are begun in a circle from `cursor`.
+    queued: BTreeMap<u16, SocketAddr>,
+    cursor: u16,
     enrolled: BTreeMap<Peer, SocketAddr>,
 }
 
@@ -178,15 +186,47 @@ impl Cluster {
         let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
         let enrolled = links.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway);
         let (_, &address) = enrolled.filter(|_| gateway != self.0.gateway).ok_or(LinkError::NoSuchGateway)?;
-        if links.dialling.insert(gateway) {
-            let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
-            dial.initial_rtt = Some(INITIAL_RTT);
-            if self.0.link_endpoint.dial(dial, Box::new(LinkHandler::new(self.clone(), Some(gateway)))).is_err() {
-                links.dialling.remove(&gateway);
-                return Err(LinkError::Down);
-            }
+        if self.0.link_endpoint.is_shut_down() {
+            return Err(LinkError::Down);
+        }
+        if !links.dialling.contains(&gateway) {
+            links.queued.insert(gateway.wrapping_sub(self.0.gateway), address);
+            self.begin_dials(&mut links);
         }
         Err(LinkError::Dialling)
+    }
+
+    fn begin_dials(&self, links: &mut Links) {
+        while links.recent.len() < DIALS_AT_ONCE
+            && let Some((&distance, &address)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
+        {
+            let gateway = self.0.gateway.wrapping_add(distance);
+            if !links.up.contains_key(&gateway) {
+                let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
+                dial.initial_rtt = Some(INITIAL_RTT);
+                if self.0.link_endpoint.dial(dial, Box::new(LinkHandler::new(self.clone(), Some(gateway)))).is_err() {
+                    return;
+                }
+                links.dialling.insert(gateway);
+                links.recent.insert(gateway);
+            }
+            links.queued.remove(&distance);
+            links.cursor = distance.wrapping_add(1);
+        }
+    }
+
+    pub(super) fn end_dial(&self, gateway: u16) {
+        let mut links = lock(&self.0.links);
+        links.dialling.remove(&gateway);
+        links.recent.remove(&gateway);
+        self.begin_dials(&mut links);
+    }
+
+    /// Called about once a beat, so that dials to gateways that are out of reach hold the others up no longer.
+    pub(super) fn overlook_slow_dials(&self) {
+        let mut links = lock(&self.0.links);
+        links.recent.clear();
+        self.begin_dials(&mut links);
     }
 
     pub(super) fn links_up(&self) -> usize {

@@ -120,10 +120,8 @@ impl LinkHandler {
         let outgoing = std::mem::take(&mut self.early);
         let link =
             Link(Arc::new(LinkState { connection: connection.handle(), gateway, incarnation, served, outgoing }));
-        let mut links = lock(&self.cluster.0.links);
-        links.up.entry(gateway).or_default().push(link.clone());
-        self.dialled.take().map(|dialled| links.dialling.remove(&dialled));
-        drop(links);
+        lock(&self.cluster.0.links).up.entry(gateway).or_default().push(link.clone());
+        self.dialled.take().into_iter().for_each(|dialled| self.cluster.end_dial(dialled));
         self.link = Some((link.clone(), config_id));
         self.probe_later(connection);
         // The keys may have changed while the link was on no list.
@@ -261,7 +259,7 @@ impl Handler for LinkHandler {
 impl LinkHandler {
     fn end(&mut self) {
         if let Some(gateway) = self.dialled.take() {
-            lock(&self.cluster.0.links).dialling.remove(&gateway);
+            self.cluster.end_dial(gateway);
             self.cluster.tell(&Event::DialFailed(gateway));
         }
         if let Some((link, _)) = self.link.take() {

@@ -232,7 +232,7 @@ impl Standing {
     /// Whether [`Self::enrolled`] may have changed since the last call. A gateway that is out has no view to keep
     /// exact, so it is told only once a beat, and not for each page of each roll.
     pub fn take_news(&mut self, now: Instant) -> bool {
-        (self.phase == Phase::In || now >= self.next_beat) && std::mem::take(&mut self.has_news)
+        (self.phase == Phase::In || self.is_beat_due(now)) && std::mem::take(&mut self.has_news)
     }
 
     /// Whoever is on the roll of any judge that it hears. So it takes a majority to put a gateway out.
@@ -242,9 +242,14 @@ impl Standing {
         entries.map(|entry| (entry.peer, entry.address)).collect()
     }
 
+    /// Whether it is time for the regular ones.
+    pub fn is_beat_due(&self, now: Instant) -> bool {
+        now >= self.next_beat
+    }
+
     /// The beats that are due, each with its judge. They say what is in the view, so that must be published first.
     pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Beat)> {
-        let is_regular = now >= self.next_beat;
+        let is_regular = self.is_beat_due(now);
         if is_regular {
             let interval = beat_interval(self.is_large);
             let offset = Micros::from(self.own.gateway % BURSTS) * interval / Micros::from(BURSTS);

@@ -449,7 +449,7 @@ impl Handler for Phone {
         }
         if let Some(matches) = &self.world.matches {
             let heard = connection.now().0.saturating_sub(connection.since_heard().as_micros() as Micros);
-            matches.lock().on_left(self.part, Some(heard));
+            matches.lock().on_left(self.part, Some((failover::Loss::Gateway, heard)));
         }
         // A random wait of up to 1 s, doubling to 4 s with each failure.
         let mut state = self.world.roles[self.role].state.lock();

@@ -4,6 +4,7 @@ use super::{Phone, Stage};
 use crate::harbor::{CODE_ROOM_LOST, CODE_TOO_SLOW};
 use crate::phones::check::{Finding, Wrong};
 use crate::phones::clock::{Micros, SECOND, to_secs};
+use crate::phones::failover::Loss;
 use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Check, Place};
@@ -171,7 +172,7 @@ impl Phone {
                     // A quiet room was not apart before the kill.
                     let kills = self.world.targets.iter().filter_map(|it| Some(it.history.lock().kills.last()?.start));
                     let since = kills.fold(stream.heard, Micros::max);
-                    matches.lock().on_left(self.part, Some(since));
+                    matches.lock().on_left(self.part, Some((Loss::Home, since)));
                 }
             }
             End::Reset(code) => {

@@ -181,6 +181,8 @@ impl Results {
                 "together_within_3_s": (parted > 0).then(|| round(quick as f64 / parted as f64)),
             },
             "apart_ms": percentiles(apart),
+            "senders_back_ms": percentiles(&matches.senders_back),
+            "rooms_back_ms": percentiles(&matches.rooms_back),
             "phones": self.causes(Group::Failover),
         }))
     }

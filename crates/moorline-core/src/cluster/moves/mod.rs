@@ -119,6 +119,11 @@ impl Channel {
     }
 }
 
+fn channel_of<'a>(channels: &'a mut [Channel], link: &Link) -> Option<&'a mut Channel> {
+    let first = channels.partition_point(|it| it.link.gateway() < link.gateway());
+    channels[first..].iter_mut().find(|it| it.link == *link)
+}
+
 pub(crate) struct Moves {
     addresses: Vec<IpAddr>,
     ledger: Mutex<Ledger>,
@@ -147,6 +152,7 @@ pub(crate) struct Ledger {
     pub places: Places,
     /// By their present names.
     pub arrivals: BTreeMap<Name, Arrival>,
+    /// In the order of their gateways.
     channels: Vec<Channel>,
     departures: Departures,
     /// The arrivals whose names every link has been told.
@@ -209,11 +215,16 @@ impl Ledger {
     }
 
     fn channel(&mut self, link: &Link) -> Option<&mut Channel> {
-        self.channels.iter_mut().find(|channel| channel.link == *link)
+        channel_of(&mut self.channels, link)
     }
 
     fn open(&self) -> Message<'static> {
         Message::Open(self.term.filter(|_| !self.is_leaving).map(|_| self.pass))
+    }
+
+    fn repeat_pass(&mut self, link: &Link) {
+        let open = self.open();
+        self.channel(link).into_iter().for_each(|channel| channel.tell(&open));
     }
 
     fn change_pass(&mut self) {
@@ -231,7 +242,7 @@ impl Ledger {
             self.change_pass();
         }
         view.iter().for_each(|view| self.announce_orphans(cluster, view));
-        self.inquiry.take_if(|inquiry| inquiry.go_on(cluster, view, &mut self.channels, now, lifetime));
+        self.inquiry.take_if(|inquiry| inquiry.go_on(cluster, view.as_deref(), &mut self.channels, now, lifetime));
     }
 
     /// A packet with an old ID is forwarded to its issuer. Once that has gone, whoever gets the packet must know better.
@@ -278,7 +289,7 @@ impl Ledger {
                 channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
                 let orphans = self.announced.iter().filter_map(|name| self.arrivals.get(name));
                 channel.claim(&Vec::from_iter(orphans.flat_map(|arrival| arrival.claims(self.gateway))));
-                self.channels.push(channel);
+                self.channels.insert(self.channels.partition_point(|it| it.link.gateway() <= link.gateway()), channel);
             }
             Event::LinkDown(link) => self.channels.retain(|it| it.link != *link),
             Event::Writable(link) => self.channel(link).into_iter().for_each(Channel::flush),
@@ -294,7 +305,8 @@ impl Ledger {
                 claims.into_iter().for_each(|claim| self.places.note_claim(claim, self.gateway, now))
             }
             Message::Ask(round) => {
-                self.change_pass();
+                // Every sibling asks in a cold start, so only those that have a record to send are told.
+                self.pass += 1;
                 let claims = self.places.claims_on(link.gateway(), self.gateway, now);
                 if let Some(channel) = self.channel(link) {
                     channel.claim(&claims);
@@ -302,7 +314,10 @@ impl Ledger {
                 }
             }
             Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
-            Message::Sync => self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced)),
+            Message::Sync => {
+                self.repeat_pass(link);
+                self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced));
+            }
             Message::Synced => self
                 .channel(link)
                 .into_iter()
@@ -390,6 +405,9 @@ impl Ledger {
 
     pub fn answer(&mut self, link: &Link, number: u64, is_adopted: bool) {
         let is_adopted = self.answers.entry(link.0.incarnation).or_default().decide(number, is_adopted);
+        if !is_adopted {
+            self.repeat_pass(link);
+        }
         let is_leaving = self.is_leaving;
         let Some(channel) = self.channel(link) else { return };
         channel.tell(&Message::Answer { number, is_adopted });

@@ -6,7 +6,7 @@ mod evacuation;
 
 use super::Partition;
 use crate::cluster::moves::{Message, Moves, Name, Note, Place};
-use crate::cluster::{Cluster, Link};
+use crate::cluster::{Cluster, Event, Link};
 use crate::connection::Key;
 use crate::endpoint::Mail;
 use crate::keys::IdContents;
@@ -91,7 +91,10 @@ impl Partition {
         self.with_moves(|this, cluster, moves| match note {
             Note::Event(event) => {
                 moves.ledger().on_event(&event, this.cx.now);
-                moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
+                // A review looks at every member, and the other events come once for each.
+                if matches!(event, Event::In(_) | Event::Out(_) | Event::Left(_)) {
+                    moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
+                }
             }
             Note::Invitation(key, gateway) => this.on_invitation(moves, key, gateway),
             Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes),
