@@ -68,6 +68,14 @@ impl Clerk {
                 Message::Answer(answer) => self.standing.on_answer(answer),
             }
         }
+        let bench = self.standing.summary();
+        for (to, answer) in self.own_judge(now).take_news(now, bench) {
+            if to.peer.gateway == self.cluster.0.gateway {
+                self.standing.on_answer(answer);
+            } else {
+                send(cx, to.peer.gateway, to.address, &Message::Answer(answer), out);
+            }
+        }
         self.publish(cx, now);
         if self.standing.is_beat_due(now) {
             self.cluster.overlook_slow_dials();
@@ -85,7 +93,7 @@ impl Clerk {
         if has_judged_itself {
             self.publish(cx, now);
         }
-        self.deadline = self.standing.deadline(now);
+        self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline());
     }
 
     fn own_judge(&mut self, now: Instant) -> &mut Judge {

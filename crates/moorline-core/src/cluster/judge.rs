@@ -3,11 +3,14 @@
 //! A judge keeps one promise: of any two gateways that hold its leases, each has the other on its copy of the roll, and
 //! their numbers differ.
 
-use super::HOLD;
 use super::beat::{Answer, Beat, Entry, PAGE, Stamp, Verdict};
 use super::bench::Summary;
-use crate::Instant;
+use super::{HOLD, Term};
+use crate::{Instant, MILLISECOND, Micros};
 use std::collections::BTreeMap;
+
+/// News costs a datagram for each member, so when many go out together the next beats fetch the rest.
+const NEWS_INTERVAL: Micros = 100 * MILLISECOND;
 
 /// It outlives its enrolment, so that those who have yet to hear of that can be told.
 struct Line {
@@ -31,26 +34,29 @@ pub(super) struct Judge {
     version: u64,
     /// Nobody is due to be struck off before this.
     next_strike: Instant,
+    /// Since [`Self::take_news`].
+    has_struck: bool,
+    next_news: Instant,
 }
 
 impl Judge {
     pub fn new(now: Instant, gateway: u16, incarnation: u64) -> Self {
-        Self { gateway, incarnation, leases_from: now + HOLD, roll: BTreeMap::new(), version: 0, next_strike: now }
+        Self {
+            gateway,
+            incarnation,
+            leases_from: now + HOLD,
+            roll: BTreeMap::new(),
+            version: 0,
+            next_strike: now,
+            has_struck: false,
+            next_news: now,
+        }
     }
 
     /// `now` must have been read after the beat arrived, or the lease could outlast its place on the roll.
     pub fn answer(&mut self, now: Instant, beat: &Beat, bench: Summary) -> Answer {
         self.strike_off_silent(now);
-        let mut answer = Answer {
-            judge: self.gateway,
-            stamp: Stamp { incarnation: self.incarnation, at: now },
-            term: beat.entry.peer.term,
-            sent_at: beat.sent_at,
-            verdict: Verdict::Stale,
-            versions: (0, 0),
-            entries: Vec::new(),
-            bench,
-        };
+        let mut answer = self.blank_answer(now, beat.entry.peer.term, beat.sent_at, bench);
         if !self.is_fresh(now, beat) {
             return answer;
         }
@@ -64,6 +70,32 @@ impl Judge {
         answer
     }
 
+    fn blank_answer(&self, now: Instant, term: Term, sent_at: Instant, bench: Summary) -> Answer {
+        let (judge, stamp) = (self.gateway, Stamp { incarnation: self.incarnation, at: now });
+        Answer { judge, stamp, term, sent_at, verdict: Verdict::Stale, versions: (0, 0), entries: Vec::new(), bench }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_strike
+    }
+
+    /// A lost gateway's groups wait until every member knows that it is out. So once somebody is struck off, each
+    /// holder gets a second answer to its last beat, with no lease.
+    pub fn take_news(&mut self, now: Instant, bench: Summary) -> Vec<(Entry, Answer)> {
+        self.strike_off_silent(now);
+        if !std::mem::take(&mut self.has_struck) || now < self.next_news {
+            return Vec::new();
+        }
+        self.next_news = now + NEWS_INTERVAL;
+        let news = |line: &Line| {
+            let (entries, versions) = self.changes_since(line.has_version);
+            let blank = self.blank_answer(now, line.entry.peer.term, line.sent_at, bench);
+            (versions.1 == self.version)
+                .then_some((line.entry, Answer { verdict: Verdict::Heard, entries, versions, ..blank }))
+        };
+        self.roll.values().filter(|line| line.is_leased).filter_map(news).collect()
+    }
+
     fn strike_off_silent(&mut self, now: Instant) {
         if now < self.next_strike {
             return;
@@ -71,7 +103,7 @@ impl Judge {
         self.next_strike = now + HOLD;
         for line in self.roll.values_mut().filter(|line| line.entry.is_enrolled) {
             if now - line.heard_at >= HOLD {
-                self.version += 1;
+                (self.version, self.has_struck) = (self.version + 1, true);
                 (line.entry.is_enrolled, line.is_leased, line.version) = (false, false, self.version);
             } else {
                 self.next_strike = self.next_strike.min(line.heard_at + HOLD);

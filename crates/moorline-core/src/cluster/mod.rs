@@ -38,7 +38,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 /// How long a lease lasts for its holder, from when it asked. A pause of this less one beat puts nobody out.
 const LEASE: Micros = 1200 * MILLISECOND;
 /// How long it lasts for its judge, from when that heard the request. The difference covers clocks whose rates differ
-/// by 8%. A lost machine is out within this and one beat.
+/// by 8%. A lost machine is out within this, and one beat more if the judges' news is lost.
 const HOLD: Micros = 1300 * MILLISECOND;
 
 /// What builds on the cluster, such as moves or groups. It is called on the workers' threads, so it must not block.

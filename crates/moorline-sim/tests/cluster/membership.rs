@@ -34,6 +34,16 @@ fn a_paused_gateway_is_out_before_it_runs_again_and_comes_back_in_another_term()
 }
 
 #[test]
+fn everybody_hears_of_a_lost_gateway_as_soon_as_its_leases_are_over_wherever_that_falls_between_beats() {
+    for offset in (0..300).step_by(50) {
+        let (mut site, [lost, others @ ..]) = cluster::<9>();
+        run(&mut site, offset * MS);
+        site.kill(lost);
+        within(&mut site, 1320 * MS, |site| site.are_the_cluster(&others));
+    }
+}
+
+#[test]
 fn three_of_eight_judges_can_be_lost_at_once_and_a_fourth_leaves_nobody_in() {
     let (mut site, hosts) = cluster::<12>();
     hosts[..3].iter().for_each(|&host| site.kill(host));
