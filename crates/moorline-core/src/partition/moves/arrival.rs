@@ -1,6 +1,6 @@
 //! The target's steps: adopt or refuse, and watch over the old names.
 
-use crate::cluster::moves::{Arrival, Moves, OldName, Record};
+use crate::cluster::moves::{Arrival, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link, Term};
 use crate::connection::{Connection, Context, Key, Loaded};
 use crate::endpoint::Mail;
@@ -8,6 +8,7 @@ use crate::partition::schedule::Standing;
 use crate::snapshot::{Clock, VERSIONS, Writer};
 use crate::{Code, Metric, Partition};
 use rand::{Rng, RngCore};
+use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 impl Partition {
@@ -104,11 +105,11 @@ impl Partition {
         }
     }
 
-    /// Every partition that an unsettled connection comes to must watch it.
-    pub(in crate::partition) fn watch_arrival(&mut self, connection: &Connection) {
-        if connection.accounting.has_changed_gateway {
-            self.moving.next_review = self.moving.next_review.min(self.cx.now + 1);
-        }
+    /// Every partition that an unsettled connection comes to must watch it, and it may go on before the next review.
+    pub(in crate::partition) fn watch_arrival(&mut self, key: Key) {
+        self.review_soon();
+        let name = self.name_of(key);
+        self.with_moves(|this, cluster, moves| this.review_arrivals(cluster, moves, name..=name));
     }
 
     /// The names that the peer has not retired. `None` if one of them may have been forgotten by its issuer, or be
@@ -123,17 +124,18 @@ impl Partition {
         .collect()
     }
 
-    pub(super) fn review_arrivals(&mut self, cluster: &Cluster, moves: &Moves) {
+    pub(super) fn review_arrivals(&mut self, cluster: &Cluster, moves: &Moves, names: impl RangeBounds<Name>) {
         let (term, mut decided) = (cluster.view(self.cx.now).map(|view| view.own().term), Vec::new());
-        moves.ledger().arrivals.retain(|name, arrival| {
+        let is_over = |name: &Name, arrival: &mut Arrival| {
             let Some(connection) = self.connections.get(name.slot).filter(|it| it.key == name.key()) else {
-                return self.endpoint.directory().owner(name.key()).is_some();
+                return self.endpoint.directory().owner(name.key()).is_none();
             };
             let kept = self.names_kept(arrival, connection, term);
-            let is_unsettled = kept.as_ref().is_some_and(|names| !names.is_empty());
-            decided.extend((!is_unsettled).then_some((name.slot, kept.is_some())));
-            is_unsettled
-        });
+            let is_over = kept.as_ref().is_none_or(Vec::is_empty);
+            decided.extend(is_over.then_some((name.slot, kept.is_some())));
+            is_over
+        };
+        moves.ledger().arrivals.extract_if(names, is_over).for_each(drop);
         for (slot, is_settled) in decided {
             self.connections.with(&mut self.cx, slot, |connection, cx| {
                 connection.accounting.has_changed_gateway = false;

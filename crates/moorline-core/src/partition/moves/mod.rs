@@ -75,7 +75,7 @@ impl Partition {
         moves.ledger().review(cluster, now, self.name_lifetime());
         let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime() / 2);
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
-        self.review_arrivals(cluster, moves);
+        self.review_arrivals(cluster, moves, ..);
         self.review_wishes();
         let ledger = moves.ledger();
         self.moving.next_review = match () {
