@@ -39,7 +39,8 @@ pub(crate) enum Message<'a> {
     Told(u64),
     /// Asks for a [`Self::Synced`], which follows every record that was sent before this was read.
     Sync,
-    Synced,
+    /// It says whether the worker that reads this link has time to spare.
+    Synced(bool),
 }
 
 /// A connection on its way.
@@ -121,7 +122,7 @@ impl<'a> Message<'a> {
             Self::Ask(round) => numbered(ASK, round),
             Self::Told(round) => numbered(TOLD, round),
             Self::Sync => vec![SYNC],
-            Self::Synced => vec![SYNCED],
+            Self::Synced(has_time) => vec![SYNCED, has_time.into()],
         }
     }
 
@@ -162,7 +163,7 @@ impl<'a> Message<'a> {
             ASK => Self::Ask(from.u64()?),
             TOLD => Self::Told(from.u64()?),
             SYNC => Self::Sync,
-            SYNCED => Self::Synced,
+            SYNCED => Self::Synced(from.u8()? != 0),
             _ => return None,
         })
     }

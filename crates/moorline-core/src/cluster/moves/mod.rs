@@ -97,6 +97,8 @@ struct Channel {
     syncs: usize,
     /// When the sibling last showed that it runs.
     synced_at: Instant,
+    /// Whether it had time to spare then.
+    has_time: bool,
 }
 
 impl Channel {
@@ -196,17 +198,17 @@ impl Ledger {
         self.placed.get(&key.slot) == Some(&key.tag)
     }
 
-    /// Asks for a sibling's connection, if the lot `is_drawn` or that sibling is leaving.
-    pub fn invite(&mut self, cluster: &Cluster, name: Name, is_drawn: bool) {
+    /// Asks for a sibling's connection, if the lot `is_drawn` or that sibling is leaving. Returns whether it has.
+    pub fn invite(&mut self, cluster: &Cluster, name: Name, is_drawn: bool) -> bool {
         let link = (self.term.is_some() && !self.is_leaving).then(|| cluster.link(name.gateway).ok()).flatten();
-        if let Some(link) = link.filter(|link| is_drawn || self.channel(link).is_some_and(|it| it.pass.is_none())) {
-            _ = link.send(PURPOSE, &Message::Invitation(name.key()).encode());
-        }
+        link.filter(|link| is_drawn || self.channel(link).is_some_and(|it| it.pass.is_none()))
+            .is_some_and(|link| link.send(PURPOSE, &Message::Invitation(name.key()).encode()).is_ok())
     }
 
-    /// Whether that gateway takes records. It is dialled if need be.
-    pub fn is_open(&mut self, cluster: &Cluster, gateway: u16) -> bool {
-        cluster.link(gateway).ok().and_then(|link| self.channel(&link)?.pass).is_some()
+    /// Whether that gateway last had time to spare, or `None` if it takes no records. It is dialled if need be.
+    pub fn has_time(&mut self, cluster: &Cluster, gateway: u16) -> Option<bool> {
+        let channel = self.channel(&cluster.link(gateway).ok()?)?;
+        channel.pass.map(|_| channel.has_time)
     }
 
     /// Whether [`Self::review`] has anything to do.
@@ -283,8 +285,14 @@ impl Ledger {
     pub fn on_event(&mut self, event: &Event, now: Instant) {
         match event {
             Event::LinkUp(link) => {
-                let mut channel =
-                    Channel { link: link.clone(), pass: None, synced_at: now, backlog: VecDeque::new(), syncs: 0 };
+                let mut channel = Channel {
+                    link: link.clone(),
+                    pass: None,
+                    synced_at: now,
+                    has_time: false,
+                    backlog: VecDeque::new(),
+                    syncs: 0,
+                };
                 channel.tell(&self.open());
                 channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
                 let orphans = self.announced.iter().filter_map(|name| self.arrivals.get(name));
@@ -298,7 +306,7 @@ impl Ledger {
     }
 
     /// Takes the messages that concern no connection here.
-    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant) {
+    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant, has_time: bool) {
         match message {
             Message::Open(pass) => self.channel(link).into_iter().for_each(|channel| channel.pass = pass),
             Message::Claims(claims) => {
@@ -316,12 +324,13 @@ impl Ledger {
             Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
             Message::Sync => {
                 self.repeat_pass(link);
-                self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced));
+                self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced(has_time)));
             }
-            Message::Synced => self
-                .channel(link)
-                .into_iter()
-                .for_each(|it| (it.syncs, it.synced_at) = (it.syncs.saturating_sub(1), now)),
+            Message::Synced(has_time) => {
+                if let Some(it) = self.channel(link) {
+                    (it.syncs, it.synced_at, it.has_time) = (it.syncs.saturating_sub(1), now, has_time);
+                }
+            }
             Message::Recall(number) => self.answer(link, number, false),
             Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } | Message::Invitation(_) => {}
         }

@@ -25,6 +25,7 @@ pub(super) struct Moving {
     /// By target, those that wait for their next try, and since when.
     untried: BTreeMap<u16, VecDeque<(Name, Instant)>>,
     next_review: Instant,
+    inviting: evacuation::Pace,
     invited: evacuation::Pace,
     sweep: Option<evacuation::Sweep>,
     /// Since an evacuation's last step.
@@ -96,14 +97,14 @@ impl Partition {
                     moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
                 }
             }
-            Note::Invitation(key, gateway) => this.on_invitation(moves, key, gateway),
+            Note::Invitation(key, gateway) => this.on_invitation(cluster, moves, key, gateway),
             Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes),
         });
     }
 
     fn on_moves_message(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, bytes: &[u8]) {
         let Some(message) = Message::decode(bytes) else { return };
-        let may_open_way = matches!(message, Message::Open(_) | Message::Answer { .. } | Message::Synced);
+        let may_open_way = matches!(message, Message::Open(_) | Message::Answer { .. } | Message::Synced(_));
         match message {
             Message::Record { number, oldest_awaited, record } => {
                 if moves.ledger().is_undecided(link, number, oldest_awaited) {
@@ -123,7 +124,7 @@ impl Partition {
                 let (directory, note) = (self.endpoint.directory(), Box::new(Note::Invitation(key, link.gateway())));
                 _ = directory.owner(key).map(|owner| directory.send(owner, Mail::Moves(note)));
             }
-            message => moves.ledger().on_message(link, message, self.cx.now),
+            message => moves.ledger().on_message(link, message, self.cx.now, self.cx.has_time_to_spare),
         }
         // Other partitions may wait to hear that gateway, for room on its link, or to finish a drain.
         if may_open_way {
