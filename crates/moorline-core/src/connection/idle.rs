@@ -23,11 +23,13 @@ pub(super) struct IdleContext<'a> {
     pub is_established: bool,
     /// Without backoff.
     pub pto: Micros,
+    /// That of a probe, whose ACK the peer does not hold back as it was asked to hold others.
+    pub probe_pto: Micros,
 }
 
 impl IdleContext<'_> {
     fn silence_threshold(self) -> Micros {
-        micros(self.config.silence_threshold).max(2 * self.pto)
+        micros(self.config.silence_threshold).max(self.pto + self.probe_pto)
     }
 
     fn answer_wait(self) -> Micros {
@@ -155,7 +157,7 @@ impl Idle {
 
     /// Follows each change of the timeout or of the keep-alive. Returns whether that has changed nothing.
     pub fn find_calm(&mut self, config: &TransportConfig, side: Side) -> bool {
-        let shortest = IdleContext { config, side, is_established: true, pto: 0 };
+        let shortest = IdleContext { config, side, is_established: true, pto: 0, probe_pto: 0 };
         let calm = if side == Side::Server { self.keep_alive_interval(shortest) * 3 / 2 } else { 0 };
         let calm_ms = (calm / MILLISECOND) as u32;
         std::mem::replace(&mut self.calm_ms, calm_ms) == calm_ms

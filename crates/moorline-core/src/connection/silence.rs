@@ -20,6 +20,7 @@ impl Connection {
             side: self.side,
             is_established: self.established,
             pto: self.recovery.pto(),
+            probe_pto: self.recovery.probe_pto(),
         }
     }
 
@@ -135,8 +136,8 @@ impl Connection {
     /// the client waits, asks once more on the old path, and only then suspects its socket. Each time, the
     /// worker is given the server's address, so that it can test whether another socket would get an answer.
     pub(super) fn on_silence(&mut self, cx: &mut Context) {
-        let (config, pto) = (&*self.config, self.recovery.pto());
-        let context = IdleContext { config, side: self.side, is_established: self.established, pto };
+        let (config, pto, probe_pto) = (&*self.config, self.recovery.pto(), self.recovery.probe_pto());
+        let context = IdleContext { config, side: self.side, is_established: self.established, pto, probe_pto };
         let has_asked_again = self.idle.on_silence(cx.now, context, self.unacknowledged_since());
         if self.may_migrate() {
             let is_heard = cx.now < self.idle.unheard_deadline(context);

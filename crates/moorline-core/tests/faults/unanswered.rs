@@ -309,6 +309,31 @@ fn a_server_that_is_heard_while_a_queue_holds_its_acknowledgements_up_is_not_sil
 }
 
 #[test]
+fn acks_that_were_held_back_on_request_put_off_the_news_of_a_silence_only_once() {
+    let (mut world, silences) = (World::pair(|_| {}), Arc::new(Mutex::new(Vec::new())));
+    let mut transport = moorline_core::TransportConfig::default();
+    transport.silence_threshold = std::time::Duration::from_millis(500);
+    let mut dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    dial.transport = Some(Arc::new(transport));
+    let client = world[CLIENT].endpoint.dial(dial, Box::new(Silences(silences.clone()))).unwrap();
+    // A client that is short of time asks for 500 ms.
+    world[CLIENT].partition(0).set_load(moorline_core::driver::Load { busy_permille: 900, ..Default::default() });
+    world.quieten();
+    let server = world[SERVER].accepted().pop().unwrap();
+    let stream = world.open(&server);
+    tick(&mut world, &server, stream, 20, 5 * SECOND);
+    world.run_for(3 * SECOND);
+    client.post(stream, vec![0].into()).unwrap();
+    world.run_for(3 * SECOND);
+    assert!(silences.lock().unwrap().is_empty());
+
+    world.lose(|_| true);
+    client.post(stream, vec![0].into()).unwrap();
+    world.run_for(750 * MS);
+    assert_eq!(*silences.lock().unwrap(), [true]);
+}
+
+#[test]
 fn a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does() {
     let (mut world, server, ticks, silences) = with_ticks();
     let address = world[SERVER].address;
