@@ -13,6 +13,7 @@
 
 mod beat;
 mod bench;
+pub(crate) mod bundle;
 mod clerk;
 mod evacuation;
 pub(crate) mod groups;

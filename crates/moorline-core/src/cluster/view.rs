@@ -42,6 +42,10 @@ impl View {
         self.members.chunk_by(|one, next| one.gateway == next.gateway).map(|terms| terms[0].gateway)
     }
 
+    pub(super) fn has(&self, gateway: u16) -> bool {
+        self.members.binary_search_by_key(&gateway, |peer| peer.gateway).is_ok()
+    }
+
     /// The member that ranks first for a group's name. A change of members moves only the groups that it must.
     pub fn home(&self, group: u64) -> u16 {
         first_for(group, self.gateways()).unwrap_or(self.own.gateway)

@@ -1,6 +1,7 @@
 //! Gateways that leave, and connections that follow their packets.
 
 use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene};
+use moorline_core::driver::Load;
 use moorline_core::{ConnectionError, Metric};
 use moorline_sim::cluster::moves::Scene;
 use moorline_sim::world::{HostId, MS, SECOND};
@@ -97,4 +98,43 @@ fn connections_follow_their_packets_once_unless_their_handlers_have_placed_them(
     assert_eq!(scene.site.world[new].endpoint.connections(), 10);
     assert_eq!(scene.count(Metric::ClusterMovesSent), 10);
     assert_served(&mut scene, placed, first);
+}
+
+#[test]
+fn an_evacuation_is_only_as_quick_as_its_deadline_needs_while_either_end_is_busy() {
+    let moved_in_100_ms = |busy: &[usize], deadline_ms| {
+        let (mut scene, gateways, _) = scene();
+        (0..99).for_each(|_| _ = scene.dial());
+        scene.record().plan.is_quiet = true;
+        run(&mut scene, SECOND);
+        for &index in busy {
+            let load = Load { busy_permille: 900, ..Load::default() };
+            scene.site.world[gateways[index]].partitions().for_each(|partition| partition.set_load(load));
+        }
+        scene.site.world[gateways[0]].endpoint.evacuate(100, Duration::from_millis(deadline_ms), 7);
+        run(&mut scene, 100 * MS);
+        scene.count(Metric::ClusterMovesAdopted)
+    };
+    assert_eq!(moved_in_100_ms(&[], 25_000), 100);
+    for busy in [&[0][..], &[1, 2]] {
+        assert!((40..=60).contains(&moved_in_100_ms(busy, 25_000)));
+        assert_eq!(moved_in_100_ms(busy, 240), 100);
+    }
+}
+
+#[test]
+fn packets_that_are_forwarded_together_share_datagrams() {
+    let (mut scene, [owner, forwarder, _], phone) = scene();
+    (0..60).for_each(|_| _ = scene.dial());
+    ask_for(&mut scene, owner);
+    scene.balancer.borrow_mut().pool = vec![forwarder];
+    scene.site.world[forwarder].paused = true;
+    run(&mut scene, 100 * MS);
+    scene.site.world[forwarder].paused = false;
+    let before = scene.site.world[owner].count(Metric::DatagramsReceived);
+    run(&mut scene, 5 * MS);
+    let [received, opened, forged] = [Metric::DatagramsReceived, Metric::EnvelopesOpened, Metric::EnvelopesForged]
+        .map(|metric| scene.site.world[owner].count(metric));
+    assert!(received - before + 30 < opened && forged == 0, "{} datagrams for {opened}", received - before);
+    assert_served(&mut scene, phone, owner);
 }

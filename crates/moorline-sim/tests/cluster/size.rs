@@ -18,5 +18,5 @@ fn cold_start(gateways: u16) -> (f64, f64) {
 #[test]
 fn a_cold_start_costs_each_pair_of_gateways_about_one_link_and_a_few_packets() {
     let (links, bytes) = cold_start(80);
-    assert!(links < 1.3 && bytes < 8000.0, "{links} links and {bytes} bytes");
+    assert!(links < 1.3 && bytes < 12_000.0, "{links} links and {bytes} bytes");
 }

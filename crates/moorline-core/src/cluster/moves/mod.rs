@@ -249,8 +249,7 @@ impl Ledger {
 
     /// A packet with an old ID is forwarded to its issuer. Once that has gone, whoever gets the packet must know better.
     fn announce_orphans(&mut self, cluster: &Cluster, view: &View) {
-        let is_orphan =
-            |old: &OldName| view.members().binary_search_by_key(&old.name.gateway, |it| it.gateway).is_err();
+        let is_orphan = |old: &OldName| !view.has(old.name.gateway);
         self.announced.retain(|name| self.arrivals.contains_key(name));
         let news =
             self.arrivals.iter().filter(|&(&name, it)| it.names.iter().any(is_orphan) && self.announced.insert(name));
