@@ -14,8 +14,8 @@ use crate::{Ecn, Outbox};
 use std::net::SocketAddr;
 use std::ops::Range;
 
-/// An envelope's first byte with config ID 7, which no secret has. Links have the two below it.
-const MARKER: u8 = 0x3a;
+/// An envelope's first byte with config ID 7, which no secret has. Links and the ferry's stamp have the three below it.
+const MARKER: u8 = 0x3b;
 const HEADER_LEN: usize = 1 + 8;
 const LENGTH_LEN: usize = size_of::<u16>();
 

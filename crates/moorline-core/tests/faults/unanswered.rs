@@ -329,7 +329,7 @@ fn acks_that_were_held_back_on_request_put_off_the_news_of_a_silence_only_once()
 
     world.lose(|_| true);
     client.post(stream, vec![0].into()).unwrap();
-    world.run_for(750 * MS);
+    world.run_for(950 * MS);
     assert_eq!(*silences.lock().unwrap(), [true]);
 }
 

@@ -133,8 +133,10 @@ fn packets_that_are_forwarded_together_share_datagrams() {
     scene.site.world[forwarder].paused = false;
     let before = scene.site.world[owner].count(Metric::DatagramsReceived);
     run(&mut scene, 5 * MS);
-    let [received, opened, forged] = [Metric::DatagramsReceived, Metric::EnvelopesOpened, Metric::EnvelopesForged]
-        .map(|metric| scene.site.world[owner].count(metric));
-    assert!(received - before + 30 < opened && forged == 0, "{} datagrams for {opened}", received - before);
+    let [received, opened] =
+        [Metric::DatagramsReceived, Metric::EnvelopesOpened].map(|metric| scene.site.world[owner].count(metric));
+    assert!(received - before + 30 < opened, "{} datagrams for {opened}", received - before);
     assert_served(&mut scene, phone, owner);
+    assert_eq!([Metric::EnvelopesForged, Metric::FerriedUnproved].map(|metric| scene.count(metric)), [0, 0]);
+    assert_eq!(scene.count(Metric::EnvelopesOpened), scene.count(Metric::Forwarded));
 }
