@@ -315,7 +315,7 @@ fn acks_that_were_held_back_on_request_put_off_the_news_of_a_silence_only_once()
     transport.silence_threshold = std::time::Duration::from_millis(500);
     let mut dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
     dial.transport = Some(Arc::new(transport));
-    let client = world[CLIENT].endpoint.dial(dial, Box::new(Silences(silences.clone()))).unwrap();
+    world[CLIENT].endpoint.dial(dial, Box::new(Silences(silences.clone()))).unwrap();
     // A client that is short of time asks for 500 ms.
     world[CLIENT].partition(0).set_load(moorline_core::driver::Load { busy_permille: 900, ..Default::default() });
     world.quieten();
@@ -323,13 +323,13 @@ fn acks_that_were_held_back_on_request_put_off_the_news_of_a_silence_only_once()
     let stream = world.open(&server);
     tick(&mut world, &server, stream, 20, 5 * SECOND);
     world.run_for(3 * SECOND);
-    client.post(stream, vec![0].into()).unwrap();
+    tick(&mut world, &server, stream, 20, 50 * MS);
     world.run_for(3 * SECOND);
     assert!(silences.lock().unwrap().is_empty());
 
     world.lose(|_| true);
-    client.post(stream, vec![0].into()).unwrap();
-    world.run_for(950 * MS);
+    tick(&mut world, &server, stream, 20, 50 * MS);
+    world.run_for(700 * MS);
     assert_eq!(*silences.lock().unwrap(), [true]);
 }
 
