@@ -9,7 +9,7 @@ use super::check::datagram::DatagramCheck;
 use super::clock::{MS, Micros, NEVER, SECOND, to_secs};
 use super::dial::{HANG_LIMIT, KEEP_ALIVE};
 use super::director::Task;
-use super::failover::{self, MATCH_KEEP_ALIVE};
+use super::failover;
 use super::handshakes::{Attempt, cause, could_be_an_outage};
 use super::network::VOID;
 use super::network::addresses::Lease;
@@ -336,7 +336,7 @@ impl Handler for Phone {
             self.attempt().established(self.world, connection);
         }
         if self.world.setting.failover && self.part.population.plays_matches() {
-            connection.set_keep_alive(Some(MATCH_KEEP_ALIVE)).expect("it is in range");
+            connection.set_keep_alive(Some(failover::match_keep_alive(self.part))).expect("it is in range");
         }
         self.start_sources(connection);
         self.arm_timer(connection);
