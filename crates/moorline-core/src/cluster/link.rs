@@ -14,9 +14,9 @@ use std::sync::{Arc, Mutex};
 pub(super) const QUEUED_MAX: usize = 256 << 10;
 /// Gateways are near each other, so a lost Initial need not cost a second.
 const INITIAL_RTT: Micros = 20 * MILLISECOND;
-/// So many dials are begun at a time. If all of a large cluster dialled everybody at once, the dials would time out
-/// together, and each pair would get two links.
-const DIALS_AT_ONCE: usize = 16;
+/// About so many dials are under way in the whole cluster, which may be on one machine. If all of a large one dialled
+/// everybody at once, its beats would wait behind the handshakes, and each pair would get two links.
+const DIALS_AT_ONCE: usize = 800;
 
 /// Names a channel of every link. Channels do not wait for each other. A purpose whose messages change beyond what its
 /// last release can read takes a new number.
@@ -197,7 +197,7 @@ impl Cluster {
     }
 
     fn begin_dials(&self, links: &mut Links) {
-        while links.recent.len() < DIALS_AT_ONCE
+        while links.recent.len() * links.enrolled.len() < DIALS_AT_ONCE
             && let Some((&distance, &address)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
         {
             let gateway = self.0.gateway.wrapping_add(distance);
