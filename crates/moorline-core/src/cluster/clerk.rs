@@ -3,7 +3,7 @@
 use super::beat::{Answer, Beat, Message};
 use super::judge::Judge;
 use super::standing::Standing;
-use super::{Cluster, Event, HOLD, Peer, View, lock};
+use super::{Cluster, Event, HOLD, LEASE, Peer, View, lock};
 use crate::connection::Context;
 use crate::driver::{Clock, canonical};
 use crate::{Ecn, Instant, Metric, Outbox};
@@ -21,6 +21,8 @@ pub(super) struct Clerk {
     view: Option<Arc<View>>,
     /// Until when a beat from a gateway with other judges is remembered.
     lists_differ_until: Instant,
+    /// When the last regular beats left.
+    beat_at: Instant,
     deadline: Instant,
 }
 
@@ -34,6 +36,7 @@ impl Clerk {
             enrolled: Vec::new(),
             view: None,
             lists_differ_until: Instant::default(),
+            beat_at: Instant::default(),
             deadline: Instant::default(),
         }
     }
@@ -77,8 +80,9 @@ impl Clerk {
             }
         }
         self.publish(cx, now);
-        if self.standing.is_beat_due(now) {
-            self.cluster.overlook_slow_dials();
+        let is_beat = self.standing.is_beat_due(now);
+        if is_beat {
+            self.beat_at = now;
         }
         let mut has_judged_itself = false;
         for (judge, address, beat) in self.standing.take_beats(now, || clock.unix_us()) {
@@ -93,6 +97,7 @@ impl Clerk {
         if has_judged_itself {
             self.publish(cx, now);
         }
+        self.cluster.pace_dials(is_beat, self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE));
         self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline());
     }
 

@@ -168,8 +168,10 @@ pub(super) struct Links {
     /// Oldest first. Two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
     dialling: BTreeSet<u16>,
-    /// Those of them that count towards [`DIALS_AT_ONCE`].
+    /// The dials that count towards [`DIALS_AT_ONCE`].
     recent: BTreeSet<u16>,
+    /// Whether enough judges have answered the last beat. Until then a dial that ends makes no room.
+    are_judges_in_time: bool,
     /// The dials that wait, by how far each number is above this gateway's. They are begun in a circle from `cursor`.
     queued: BTreeMap<u16, SocketAddr>,
     cursor: u16,
@@ -197,6 +199,9 @@ impl Cluster {
     }
 
     fn begin_dials(&self, links: &mut Links) {
+        if links.are_judges_in_time {
+            links.recent.retain(|gateway| links.dialling.contains(gateway));
+        }
         while links.recent.len() * links.enrolled.len() < DIALS_AT_ONCE
             && let Some((&distance, &address)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
         {
@@ -218,14 +223,17 @@ impl Cluster {
     pub(super) fn end_dial(&self, gateway: u16) {
         let mut links = lock(&self.0.links);
         links.dialling.remove(&gateway);
-        links.recent.remove(&gateway);
         self.begin_dials(&mut links);
     }
 
-    /// Called about once a beat, so that dials to gateways that are out of reach hold the others up no longer.
-    pub(super) fn overlook_slow_dials(&self) {
+    /// Judges that are late get the time that handshakes would take. Each beat makes room again, so that neither they
+    /// nor gateways that are out of reach stop all dials.
+    pub(super) fn pace_dials(&self, is_beat: bool, are_judges_in_time: bool) {
         let mut links = lock(&self.0.links);
-        links.recent.clear();
+        links.are_judges_in_time = are_judges_in_time;
+        if is_beat {
+            links.recent.clear();
+        }
         self.begin_dials(&mut links);
     }
 

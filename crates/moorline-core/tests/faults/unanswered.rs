@@ -327,8 +327,8 @@ fn acks_that_were_held_back_on_request_put_off_the_news_of_a_silence_only_once()
     world.run_for(3 * SECOND);
     assert!(silences.lock().unwrap().is_empty());
 
-    world.lose(|_| true);
     tick(&mut world, &server, stream, 20, 50 * MS);
+    world.lose(|_| true);
     world.run_for(700 * MS);
     assert_eq!(*silences.lock().unwrap(), [true]);
 }
