@@ -300,6 +300,9 @@ impl Phone {
         let silent = matches!(error, ConnectionError::Reset | ConnectionError::TimedOut);
         let was_given_up =
             matches!(error, ConnectionError::PeerFailed(error) if error.code == moorline::Code::NO_ERROR);
+        // Unanswered for half of its idle timeout, a phone that keeps changing network spends its last ID.
+        let has_spent_its_ids = matches!(error, ConnectionError::Failed(error)
+            if error.code == moorline::Code::NO_VIABLE_PATH && error.reason.contains("no connection ID"));
         // Keep-alives and backed-off probes can stretch a cut this long into an idle timeout.
         let is_long = |cut: &Range<Micros>| {
             cut.end - cut.start >= KEEP_ALIVE && self.started < cut.end && now < cut.end + HANG_LIMIT
@@ -321,7 +324,9 @@ impl Phone {
                 "after_lost_move"
             }
             None if (silent || was_given_up) && was_cut_long => "after_long_outage",
-            _ if self.world.setting.expect_outages && could_be_an_outage(error) => "after_outside_outage",
+            _ if self.world.setting.expect_outages && (could_be_an_outage(error) || has_spent_its_ids) => {
+                "after_outside_outage"
+            }
             _ => return self.report(connection, Group::UnexpectedClose, cause(error), error),
         };
         self.world.stats(connection).count(Group::ExpectedEnd, format!("{}_{excuse}", cause(error)));
