@@ -66,7 +66,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A browser discards what its page has not read | **None** | |
 | Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
-| Parked streams' wait and CPU | **None,** since speed is for benchmarks. [`bench-deploys`](parked-streams-cost.md) shows both. | |
 | Resumed streams wait for many turns | **None.** [Seed 990004019](checks-of-0.2.0.md) showed it. | |
 | A take-over puts its gateway out | `a_take_over_leaves_its_gateway_in_the_cluster` | |
 

@@ -68,3 +68,5 @@ In one further run of 0.1.0 and one with the pace, the take-over failed, because
 |---|---|---|---|
 | 0.1.0 | 293, 293, 294 | 151, 170; 210, 171; 145, 207 | 28.6, 31.6, 29.5 |
 | As released | 289, 289, 290 | 253, 292; 249, 226; 278, 260 | 33.5, 33.4, 34.1 |
+
+Both [have since been won back](handles-speed.md).
