@@ -2,7 +2,7 @@
 
 use crate::{Dial, Instant, MILLISECOND, Micros, Route, SECOND};
 use rand::Rng;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
@@ -67,6 +67,8 @@ enum Standing {
 struct Crossing {
     server: Arc<Dial>,
     standing: Standing,
+    /// Keeps its server in [`Carrier::servers`].
+    listing: Option<Arc<Dial>>,
     tunnel: Tunnel,
     /// For the tunnel to open.
     waiting: Vec<Vec<u8>>,
@@ -75,6 +77,23 @@ struct Crossing {
     /// Since when the ferry or the server has owed an answer.
     unanswered_since: Instant,
     has_sent_since_review: bool,
+}
+
+#[derive(Clone, Default)]
+struct Servers(Arc<Mutex<HashMap<SocketAddr, Weak<Dial>>>>);
+
+impl Servers {
+    fn lock(&self) -> MutexGuard<'_, HashMap<SocketAddr, Weak<Dial>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The server stays listed until all who have listed it drop what this returns.
+    fn list(&self, server: &Arc<Dial>) -> Arc<Dial> {
+        let mut servers = self.lock();
+        let listing = servers.get(&server.route.remote).and_then(Weak::upgrade).unwrap_or_else(|| server.clone());
+        servers.insert(server.route.remote, Arc::downgrade(&listing));
+        listing
+    }
 }
 
 /// What a route's connections must be told.
@@ -89,10 +108,12 @@ pub struct Carrier {
     tunnels: Box<dyn Tunnels>,
     has_udp: bool,
     crossings: HashMap<Route, Crossing>,
+    /// Routes that keep to UDP, even if another to their server is on TCP.
+    udp_routes: HashSet<Route>,
     routes: BTreeMap<TunnelId, Route>,
     last_tunnel: TunnelId,
-    /// All workers' servers, for a connection that changes its worker or its source address.
-    servers: Arc<Mutex<HashMap<SocketAddr, Weak<Dial>>>>,
+    /// The servers that any worker reaches by TCP, for a connection that changes its worker or its source address.
+    servers: Servers,
     /// What the step at hand has sent, and whether UDP has refused it.
     outgoing: Vec<(Route, Vec<u8>, bool)>,
     pub(crate) received: VecDeque<(Route, Vec<u8>)>,
@@ -104,14 +125,15 @@ pub struct Carrier {
 impl Carrier {
     /// One for each of a client's workers. With `has_udp` a route goes by TCP only if its dial gets no answer by UDP.
     pub fn among(tunnels: Vec<Box<dyn Tunnels>>, has_udp: bool) -> impl Iterator<Item = Self> {
-        let servers = Arc::default();
+        let servers = Servers::default();
         tunnels.into_iter().map(move |tunnels| {
-            let (crossings, routes, last_tunnel, outgoing, received, notices) = Default::default();
-            let (servers, next_dial, next_review) = (Arc::clone(&servers), Instant::NEVER, Instant::NEVER);
+            let (crossings, udp_routes, routes, last_tunnel, outgoing, received, notices) = Default::default();
+            let (servers, next_dial, next_review) = (servers.clone(), Instant::NEVER, Instant::NEVER);
             Self {
                 tunnels,
                 has_udp,
                 crossings,
+                udp_routes,
                 routes,
                 last_tunnel,
                 servers,
@@ -124,14 +146,11 @@ impl Carrier {
         })
     }
 
-    fn servers(&self) -> MutexGuard<'_, HashMap<SocketAddr, Weak<Dial>>> {
-        self.servers.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn add(&mut self, route: Route, server: Arc<Dial>) -> &mut Crossing {
-        self.crossings.entry(route).or_insert(Crossing {
+    fn add(&mut self, route: Route, server: Arc<Dial>, standing: Standing) -> &mut Crossing {
+        self.crossings.entry(route).or_insert_with(|| Crossing {
+            listing: (standing == Standing::Tcp).then(|| self.servers.list(&server)),
             server,
-            standing: if self.has_udp { Standing::Racing } else { Standing::Tcp },
+            standing,
             tunnel: Tunnel::Due(Instant::NEVER),
             waiting: Vec::new(),
             failures: 0,
@@ -142,8 +161,8 @@ impl Carrier {
 
     pub(crate) fn on_dial(&mut self, now: Instant, dial: Dial) {
         let (route, server) = (dial.route, Arc::new(dial));
-        self.servers().insert(route.remote, Arc::downgrade(&server));
-        self.add(route, server.clone()).server = server.clone();
+        let standing = if self.has_udp { Standing::Racing } else { Standing::Tcp };
+        self.add(route, server.clone(), standing).server = server.clone();
         self.next_review = self.next_review.min(now + REVIEW);
     }
 
@@ -161,8 +180,8 @@ impl Carrier {
     /// Follows each step, once the carrier has heard of its dials.
     pub(crate) fn flush(&mut self, now: Instant) {
         for (route, datagram, refused) in std::mem::take(&mut self.outgoing) {
-            if !self.has_udp && !self.crossings.contains_key(&route) {
-                self.follow(route);
+            if !self.has_udp {
+                self.follow(now, route);
             }
             let Some(crossing) = self.crossings.get_mut(&route) else { continue };
             if refused {
@@ -187,12 +206,18 @@ impl Carrier {
         self.tunnels.flush();
     }
 
-    /// A connection has moved to this route. An address that nobody has dialled, such as a preferred one, has no ferry.
-    fn follow(&mut self, route: Route) {
-        let own =
-            || self.crossings.iter().find(|(other, _)| other.remote == route.remote).map(|it| it.1.server.clone());
-        let server = self.servers().get(&route.remote).and_then(Weak::upgrade).or_else(own);
-        server.into_iter().for_each(|server| _ = self.add(route, server));
+    /// [`Self::is_on_tcp`], for a connection that may have just moved to this route. It then goes by TCP if another route to
+    /// its server does. An address that nobody has dialled, such as a preferred one, has no ferry.
+    pub(crate) fn follow(&mut self, now: Instant, route: Route) -> bool {
+        if !self.crossings.contains_key(&route) && !self.udp_routes.contains(&route) {
+            let server = self.servers.lock().get(&route.remote).and_then(Weak::upgrade);
+            match server {
+                Some(server) => _ = self.add(route, server, Standing::Tcp),
+                None => self.udp_routes.extend(self.has_udp.then_some(route)),
+            }
+            self.next_review = self.next_review.min(now + REVIEW);
+        }
+        self.is_on_tcp(route)
     }
 
     /// The Initials whose head start is over. UDP is to have them again, so that one lost packet does not choose TCP.
@@ -238,6 +263,7 @@ impl Carrier {
             return !is_long;
         }
         self.forget(route);
+        self.udp_routes.insert(route);
         true
     }
 
@@ -256,6 +282,7 @@ impl Carrier {
             }
             TunnelEvent::Datagram(datagram) => {
                 (crossing.standing, crossing.failures, crossing.unanswered_since) = (Standing::Tcp, 0, Instant::NEVER);
+                crossing.listing.get_or_insert_with(|| self.servers.list(&crossing.server));
                 self.received.push_back((route, datagram));
             }
             TunnelEvent::Ended(reason) => self.end(now, route, reason, rng),
@@ -327,7 +354,8 @@ impl Carrier {
                 self.end(now, route, "the ferry does not answer".into(), rng);
             }
         }
-        self.servers().retain(|_, server| server.strong_count() > 0);
+        self.udp_routes.retain(|route| in_use.contains_key(route) && !self.crossings.contains_key(route));
+        self.servers.lock().retain(|_, server| server.strong_count() > 0);
     }
 
     pub(crate) fn deadline(&self) -> Instant {

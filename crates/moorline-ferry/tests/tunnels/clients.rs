@@ -2,6 +2,7 @@
 
 use super::*;
 use moorline::{Client, ClientTls, Connection, EndpointConfig, FerryKey, Listener, Metric, Server};
+use tokio::net::UdpSocket;
 
 const PLAYER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 77);
 
@@ -81,4 +82,65 @@ fn a_dial_fails_with_the_cause_if_the_ferry_is_a_stranger_or_gone() {
         running.task.await.unwrap();
         while !error().await.contains("refused") {}
     });
+}
+
+#[test]
+fn a_connection_that_fell_back_stays_on_tcp_when_it_changes_its_address_or_worker() {
+    block_on(async {
+        let (gateway, wall) = (gateway(), UdpSocket::bind(ANY_PORT).await.unwrap());
+        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        let builder = Client::builder(ClientTls::trusting(vec![IDENTITY.cert.der().clone()]).build().unwrap());
+        let phone = builder.workers(2).tcp_port(Some(running.address.port())).bind(([0; 4], 0).into()).unwrap();
+        let ours = phone.connect(wall.local_addr().unwrap(), "localhost").await.unwrap();
+        let theirs = gateway.accept().await.unwrap();
+        let changes: [&dyn Fn(); 3] =
+            [&|| ours.move_to(ours.partition().unwrap() + 1), &|| ours.migrate(Some(PLAYER.into())), &|| {
+                phone.rebind_any().unwrap()
+            }];
+        for change in changes {
+            let before = theirs.route();
+            change();
+            while theirs.route() == before {
+                assert_carries(&ours, &theirs, 10_000).await;
+            }
+            assert_carries(&theirs, &ours, 10_000).await;
+        }
+    });
+}
+
+/// Dials through a ferry that is replaced once the gateway has answered, and before that hears any more.
+fn dial_across_two_ferries(hears_answer: bool) {
+    block_on(async {
+        let (gateway, relay) = (gateway(), UdpSocket::bind(ANY_PORT).await.unwrap());
+        let old = Running::start(Config::new(relay.local_addr().unwrap()), ANY_PORT).await;
+        let phone = phone(&old);
+        let replace = async {
+            let (mut buffer, mut is_answered, tunnel) = ([0; 1500], false, relay.peek_sender().await.unwrap());
+            loop {
+                let (len, sender) = relay.recv_from(&mut buffer).await.unwrap();
+                is_answered |= sender != tunnel;
+                if is_answered && (sender == tunnel || !hears_answer) {
+                    break;
+                }
+                relay.send_to(&buffer[..len], if is_answered { tunnel } else { gateway.local_addr() }).await.unwrap();
+            }
+            old.ferry.drain(Duration::ZERO);
+            old.task.await.unwrap();
+            Running::start(Config::new(gateway.local_addr()), old.address).await
+        };
+        let both = async { tokio::join!(phone.connect(gateway.local_addr(), "localhost"), gateway.accept(), replace) };
+        let (ours, theirs, _) = tokio::time::timeout(Duration::from_secs(15), both).await.expect("no handshake");
+        assert_carries(&ours.unwrap(), &theirs.unwrap(), 10).await;
+    });
+}
+
+#[test]
+fn an_unanswered_dial_outlasts_its_tunnel() {
+    dial_across_two_ferries(false);
+}
+
+#[test]
+#[should_panic = "no handshake"]
+fn an_answered_dial_outlasts_its_tunnel() {
+    dial_across_two_ferries(true);
 }

@@ -99,7 +99,8 @@ impl Datapath for Carried<'_> {
     }
 
     fn send(&mut self, by: SocketId, transmits: &[Transmit<'_>]) -> io::Result<usize> {
-        let for_udp = transmits.iter().take_while(|it| !self.carrier.is_on_tcp(it.route) && !is_initial(it)).count();
+        let for_udp =
+            transmits.iter().take_while(|it| !is_initial(it) && !self.carrier.follow(self.now, it.route)).count();
         if for_udp > 0 {
             return self.udp.send(by, &transmits[..for_udp]);
         }
