@@ -7,6 +7,9 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
+/// docs/cluster.md promises it for any number of gateways.
+const HARMLESS_PAUSE_MAX: Micros = 600_000;
+
 pub struct Target {
     pub address: SocketAddr,
     pub history: Mutex<History>,
@@ -46,6 +49,12 @@ impl History {
     pub fn was_out_since(&self, since: Micros) -> bool {
         self.kills.iter().chain(&self.pauses).any(|outage| since < outage.end)
     }
+
+    /// The same, but for the pauses that a cluster must ride out.
+    pub fn may_have_left_cluster_since(&self, since: Micros) -> bool {
+        let long_pauses = self.pauses.iter().filter(|pause| pause.end - pause.start > HARMLESS_PAUSE_MAX);
+        self.kills.iter().chain(long_pauses).any(|outage| since < outage.end)
+    }
 }
 
 impl Target {
@@ -61,5 +70,19 @@ impl Target {
             self.clock_gap.fetch_min(gap, Relaxed);
         }
         gap.abs_diff(self.clock_gap.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_pause_excuses_no_lost_room() {
+        let mut history = History::default();
+        history.pauses.push(0..200_000);
+        assert!(!history.may_have_left_cluster_since(0));
+        history.pauses.push(1_000_000..3_000_000);
+        assert!(history.may_have_left_cluster_since(0));
     }
 }

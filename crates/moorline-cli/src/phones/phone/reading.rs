@@ -8,6 +8,7 @@ use crate::phones::failover::Loss;
 use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Check, Place};
+use crate::phones::target::Target;
 use crate::phones::workload::Kind;
 use crate::phones::workload::Network;
 use moorline::Turn;
@@ -93,8 +94,8 @@ impl Phone {
     /// Any gateway may have been a room's home.
     fn may_lose_rooms(&self, now: Micros) -> bool {
         let (setting, since) = (&self.world.setting, now.saturating_sub(HEALED_WITHIN));
-        setting.is_cluster
-            && (setting.expect_outages || self.world.targets.iter().any(|it| it.history.lock().was_out_since(since)))
+        let may_have_left = |target: &Target| target.history.lock().may_have_left_cluster_since(since);
+        setting.is_cluster && (setting.expect_outages || self.world.targets.iter().any(may_have_left))
     }
 
     /// Whether none of this phone's packets have been lost or held up on purpose since then.
