@@ -13,3 +13,25 @@ A longer history would cost every room memory all the time, for a move that take
 
 Tests: `a_member_waits_for_a_home_whose_answer_is_on_its_way`, `a_member_misses_nothing_when_it_moves_from_a_gateway_that_is_seconds_behind`.
 The second passed without its fix at first: a busy room filled the slow link's window, so that gateway sent no ack during the move.
+
+## Why the links were seconds behind
+
+A link's statistics showed a round trip of 227 ms against a least one of 0.13, no loss, a window halved to 50 KB, and 1.4 MB unsent. Keel took the
+wait in a busy sibling's socket for its own queue, and gave way to the phones whose messages it carried. Links now use CUBIC.
+Four pairs of clusters, each pair at once on the same cores of a busy machine, with the fixes above in both:
+
+| cores | controller | most unsent on a link, MB | a room's p99, s | resets with code 3 |
+|---|---|---|---|---|
+| 4 | Keel | 2.3, 0.3 | 1.7, 0.9 | 0, 0 |
+| 4 | CUBIC | 0.1, 0.2 | 0.9, 0.9 | 0, 0 |
+| 3 | Keel | 4.2, 4.8 | 16.9, 10.6 | 2,053, 2,593 |
+| 3 | CUBIC | 0.2, 2.1 | 13.7, 9.3 | 0, 11 |
+
+In both of Keel's runs on 3 cores a gateway also went out, which explains part of its resets. Links that lose packets were not compared.
+Test: `a_link_does_not_slow_down_for_a_delay_that_it_has_not_caused`.
+
+## Still open
+
+The 11 were members that asked at a new home while their log was still over 3 s from it. That run also lost one closed connection's last five messages,
+presumably with its member. The new home cannot tell a slow hand-over from one that a cut link blocks, and members must not wait for that.
+A gateway that is starved until it goes out loses its rooms, as a paused one does.

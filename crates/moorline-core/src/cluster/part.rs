@@ -124,6 +124,8 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
     transport.datagram_size_max =
         (players.transport.datagram_size_max - LINK_OVERHEAD as u16).max(DATAGRAM_SIZE_MIN as u16);
     transport.accept_datagrams = false;
+    // Keel would take a busy sibling's delay for a queue of the link's own (journal/bugs/overload-loses-rooms.md).
+    transport.congestion_control = crate::CongestionControl::Cubic;
     config
 }
 

@@ -239,3 +239,34 @@ fn a_member_misses_nothing_when_it_moves_from_a_gateway_that_is_seconds_behind()
     assert_eq!(scene.record().phones[&phones[3]].holder, Some(gateways[1]));
     assert_eq!(endings(&scene, phones[3]), [None]);
 }
+
+/// A busy gateway leaves packets in its socket for longer and longer, whatever its links send.
+#[test]
+fn a_link_does_not_slow_down_for_a_delay_that_it_has_not_caused() {
+    let (mut scene, _, gateways, _) = room();
+    scene.record().plan.is_quiet = true;
+    let view = scene.site.view(gateways[0]).unwrap();
+    let names = (1000..).filter(|&name| view.home(name) == 0).take(40);
+    let mut publishers = Vec::from_iter(names.map(|name| publisher(&scene, gateways[1], name)));
+    for step in 0..300_u64 {
+        let delay = Some(step.saturating_sub(50).min(100) * 2 * MS);
+        scene.site.wires.borrow_mut().faults.insert((gateways[1], gateways[0]), delay);
+        assert!(publishers.iter_mut().all(|it| it.publish(&[0; 1000]).is_ok()), "full at step {step}");
+        scene.run_for(20 * MS).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a member was lost")]
+fn a_member_waits_for_a_log_that_is_on_its_way_to_a_new_home() {
+    let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
+    back_up(&mut scene, gateways[0], gateways[3]);
+    let view = scene.site.view(gateways[0]).unwrap();
+    let rooms = Vec::from_iter((1000..).filter(|&name| view.home(name) == 0).take(2000));
+    let _publishers = Vec::from_iter(rooms.iter().map(|&name| publisher(&scene, gateways[0], name)));
+    scene.run_for(100 * MS).unwrap();
+    scene.site.cluster(gateways[0]).hand_over_logs();
+    scene.record().plan = Plan { rooms, streams: 10, ..Plan::default() };
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(scene.count(Metric::ClusterMembersLost), 0, "a member was lost");
+}
