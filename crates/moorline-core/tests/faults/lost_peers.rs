@@ -70,3 +70,12 @@ fn a_send_just_before_the_idle_timeout_survives_the_loss_of_its_answers() {
     world.expect(3 * SECOND, |_| server.send_end(stream) == Some(Ok(())));
     world.expect_working(&client, &server);
 }
+
+#[test]
+fn a_server_heeds_a_keep_alive_that_is_shortened_in_a_silence() {
+    let (mut world, _client, server) = connected(None);
+    let before = last_sent(&world, SERVER);
+    world.turn(&server, |turn| turn.set_keep_alive(Some(Duration::from_secs(1)))).unwrap();
+    world.run_for(3 * SECOND / 2 + 10 * MS);
+    assert!(last_sent(&world, SERVER) > before);
+}

@@ -161,3 +161,38 @@ impl Saved<'_, Vec<schema::Packet>> for Flight {
         Some(Self { packets: Saved::load(form, cx)?, left: 0 })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Instant;
+    use crate::connection::recovery::SentPackets;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn each_packet_is_acknowledged_once_in_order_and_with_its_own_frames() {
+        let (mut rng, mut sent, mut plain) = (StdRng::seed_from_u64(1), SentPackets::default(), Vec::new());
+        let frames_of = |number: u64| 1 + number as usize % 6;
+        for _ in 0..5000 {
+            for _ in 0..rng.random_range(1..6) {
+                let (number, time) = (sent.take_number(), Instant::default());
+                let frames = SentFrames::from_elem(SentFrame::Datagram(number), frames_of(number));
+                let (acknowledged_below, size, repeat_after_ms, ecn_marked) = Default::default();
+                sent.push(SentPacket { number, time, acknowledged_below, size, repeat_after_ms, ecn_marked, frames });
+                plain.push(number);
+            }
+            let mut edges = [(); 6].map(|()| rng.random_range(plain[0]..=sent.next_number()));
+            edges.sort_unstable();
+            let ranges = edges.rchunks(2).map(|pair| pair[0]..pair[1]);
+            let (place, validity) = sent.take_acked(ranges.clone());
+            let expected = plain.extract_if(.., |number| ranges.clone().any(|range| range.contains(number)));
+            assert!(validity.is_ok() && sent.acked(&place).iter().map(|packet| packet.number).eq(expected));
+            for packet in sent.acked(&place) {
+                let is_own = |frame: &&SentFrame| matches!(frame, SentFrame::Datagram(id) if *id == packet.number);
+                assert_eq!(packet.frames.iter().filter(is_own).count(), frames_of(packet.number));
+            }
+            sent.forget_acked(rng.random());
+            assert!(sent.iter().map(|packet| &packet.number).eq(&plain));
+        }
+    }
+}
