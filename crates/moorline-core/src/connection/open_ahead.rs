@@ -48,17 +48,18 @@ impl Connection {
 
     /// Opens a 1-RTT packet in place, for [`Self::receive_opened`]. Returns `None` if it is not authentic.
     pub fn open_ahead(&mut self, cx: &mut Context, datagram: &mut Incoming<'_>) -> Option<OpenedAhead> {
-        let (arrival, tail) = (&Arrival::of(datagram, None), ResetToken::tail_of(datagram.bytes));
-        let opened = self.open(cx, Level::OneRtt, datagram.bytes, SHORT_NUMBER_OFFSET, arrival);
+        let (arrival, bytes) = Arrival::of(datagram, None);
+        let tail = ResetToken::tail_of(bytes);
+        let opened = self.open(cx, Level::OneRtt, bytes, SHORT_NUMBER_OFFSET, arrival);
         let Some(Opened { number, payload, reserved_bits_set, keys_updated }) =
             opened.map_err(|error| self.fail(cx, error)).ok()?
         else {
-            self.check_for_reset(cx, tail, arrival.route);
+            self.check_for_reset(cx, tail, *arrival.route);
             return None;
         };
-        let (frames_len, is_bare) = survey(&datagram.bytes[payload.clone()]);
+        let (frames_len, is_bare) = survey(&bytes[payload.clone()]);
         let end = payload.start + frames_len;
-        let trailer = &mut datagram.bytes[end..end + TRAILER];
+        let trailer = &mut bytes[end..end + TRAILER];
         trailer[..8].copy_from_slice(&number.to_ne_bytes());
         trailer[8..12].copy_from_slice(&(arrival.size as u32).to_ne_bytes());
         trailer[12..].copy_from_slice(&[payload.start as u8, reserved_bits_set.into(), keys_updated.into()]);
@@ -77,7 +78,8 @@ impl Connection {
             reserved_bits_set: reserved_bits_set != 0,
             keys_updated: keys_updated != 0,
         };
-        let arrival = &Arrival { size: u32::from_ne_bytes([a, b, c, d]) as usize, ..Arrival::of(kept, Some(id)) };
+        let size = u32::from_ne_bytes([a, b, c, d]) as usize;
+        let arrival = Arrival { route: &kept.route, ecn: kept.ecn, size, id: Some(id.into()) };
         self.on_arrival_of(cx, arrival);
         if let Err(error) = self.on_opened(cx, Level::OneRtt, (packet, arrival.size), opened, arrival) {
             self.fail(cx, error);
