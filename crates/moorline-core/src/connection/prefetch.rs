@@ -1,10 +1,7 @@
 //! The memory that a connection will probably need next. Each step reads pointers that the one before has brought.
 
 use super::Connection;
-use super::ids::LocalIds;
-use super::streams::Streams;
-use crate::cpu::prefetch::{prefetch, prefetch_part};
-use std::mem::offset_of;
+use crate::cpu::prefetch::prefetch;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.
@@ -15,15 +12,6 @@ pub(crate) enum Use {
 }
 
 impl Connection {
-    /// All of its own fields that a usual packet reads.
-    #[inline(always)]
-    pub fn prefetch_hot(&self) {
-        prefetch_part(
-            self,
-            offset_of!(Self, ids.local) + LocalIds::HOT_START..offset_of!(Self, streams) + Streams::HOT_END,
-        );
-    }
-
     /// What [`Self::is_moving`] reads.
     #[inline]
     pub fn prefetch_path(&self) {

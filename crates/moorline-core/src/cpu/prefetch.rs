@@ -22,12 +22,6 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     load(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// The same for those of its bytes.
-#[inline(always)]
-pub(crate) fn prefetch_part<T>(value: &T, bytes: std::ops::Range<usize>) {
-    load(std::ptr::from_ref(value).cast::<u8>().wrapping_add(bytes.start), bytes.len());
-}
-
 /// Starts to load an aligned value that another core may have written, so that a write need not ask that core again.
 #[inline]
 pub(crate) fn prefetch_to_write<T>(value: &T) {

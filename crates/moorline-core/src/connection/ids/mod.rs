@@ -34,7 +34,6 @@ impl From<IdContents> for IdInUse {
 }
 
 /// All of it is protocol state.
-#[repr(C)]
 pub(super) struct ConnectionIds {
     pub local: LocalIds,
     pub peer: PeerIds,
