@@ -1,0 +1,73 @@
+# A packet's way through a connection
+
+## The problem
+
+Our own code took 3.6 µs a message where the roofline allows 0.6, and [every profile was flat](mixes.md#where-the-time-goes). This is the part in `connection/`, apart from streams.
+
+Times on a shared machine swung by half, so we counted instructions. `benches/packets.rs` plays a gateway and 400 phones in memory, and callgrind's counts repeat to 0.3%, but for
+2% in the large scene. They include the ciphers, streams and the partition. Under valgrind ring takes no VAES and SHA-256 is in software, so ciphers count for too much.
+
+| an echo, one packet in and one out | instructions | ns with 20,000 phones, side by side, one run |
+|---|---|---|
+| Before | 14,750 | 2,160 |
+| After most of this, and the first change to streams | 10,680 | 1,450 |
+| The prototype's lane, on ring | 7,590, of which about 2,300 are the lane's own | 940 |
+
+## What each change gains alone
+
+Instructions a message, beside the commit before. Other work landed in between, so these do not add up to the fall in the total.
+
+| change | ticks | uplink | echo | lossy | large | requests | rooms |
+|---|---|---|---|---|---|---|---|
+| *Before* | 9,600 | 8,000 | 14,750 | 17,790 | 59,250 | 31,390 | 10,260 |
+| Timers of silence are worked out only after a silence | -430 | -209 | -224 | -304 | -339 | -544 | -241 |
+| A thin connection has no pacer | -191 | -44 | -303 | -304 | -67 | -319 | -189 |
+| STREAM and ACK are read in line, and the route is compared once | -87 | -349 | -438 | -563 | -1,137 | -607 | -118 |
+| The highest received range is inline | -47 | -194 | -257 | -336 | -655 | -406 | -65 |
+| Loss is looked for only behind an overtaken packet | -77 | -47 | -238 | -227 | -261 | -249 | -87 |
+| The builder skips questions that cannot matter | -146 | -11 | -185 | -218 | -280 | -187 | -138 |
+| Acknowledged packets are read where they lie | -73 | +6 | -76 | -73 | -231 | -67 | -73 |
+| `Plan::Streams` | -224 | -110 | -176 | -235 | -324 | -339 | -205 |
+| Varints without an indirect jump, and one check for a header | -139 | -82 | -264 | -263 | -437 | -280 | -137 |
+| Level and draft stay in registers; the calm span and the need of IDs are noted (two commits) | -270 | -170 | -262 | -338 | -515 | -465 | -216 |
+| Lists of several frames are reused | +4 | -3 | +19 | +19 | +36 | +11 | +5 |
+| Three gaps among received packets are inline | +22 | +12 | +52 | +61 | +79 | +61 | +23 |
+| The route is borrowed, and a thinned path's request is settled early | -15 | -43 | -84 | -76 | -196 | -126 | -21 |
+
+The two that cost instructions save allocations that these scenes never make: each packet has one frame, and our phones skip no number, as quinn's do. Their gain was not measured.
+
+## The choices
+
+- **One path.** `Plan::Streams` is a value of the plan, for a steady connection with only its streams' frames. The same builder is compiled once more with that value known.
+  `specialised!` had been meant to do this, and the assembly showed that it did not: the compiler forgets what it has read from a connection at the first call or store that might change it.
+- **A server wakes at a lower bound** of its keep-alive and idle timers, which the next packet nearly always moves. A silent peer can cost one needless turn. The auditor recomputes the span.
+- **The pacer lives with the controller.** With under half of an initial window in flight it never held a packet back, and took 156 instructions twice for each echo.
+- **A tap's closure takes values.** One that borrowed `level` kept it in memory for the whole packet, although there was no tap.
+
+## What failed
+
+**A hot record and a cold part.** "Put a connection's cold fields at its two ends, and load only the middle" loaded 1,060 of 1,272 bytes. One process switched between the two at random for each step,
+with the new way twice as a control. These are ns for a packet in and one out, with 20,000 phones.
+
+| three runs | whole | hot part | hot part again |
+|---|---|---|---|
+| echo | 1,155, 1,255, 1,294 | 1,154, 1,244, 1,271 | 1,173, 1,235, 1,277 |
+| rooms | 1,910, 1,449, 2,094 | 1,885, 1,427, 2,066 | 1,886, 1,406, 2,092 |
+| requests | 1,781, 1,304, 1,696 | 1,784, 1,310, 1,718 | 1,793, 1,308, 1,728 |
+
+That is 1% either way, since a new stream reads the cold end. It was reverted. Adjacent lines are nearly free, and the rare parts were boxed already.
+
+So the planned boxed cold part with one summary was **not built**. By the assembly, a summary would save about ten instructions at each of six checks. A record of ten lines needs times and packet numbers
+of 32 bits everywhere. Packets in flight stay on the heap: thinned ACKs leave five to ten, and a connection has 8 bytes to spare in its size class.
+
+A handshake's instructions were counted too. They are nearly all TLS's.
+
+## A faster worker drew more packets
+
+A worker asked for [fewer ACKs](acks-and-repeats.md#thinning-more-on-a-busy-worker) from 65% load. With the same 8,000 phones of `mix-rooms`, packets in for each message rose from 0.34 to 0.49 as the
+code got faster. The mark for ACKs is now 50%, which is about the old one scaled by the gain. Eager repeats and handshakes keep 65%. Thinning at any load was measured before, and made p99.9 under loss half as long again.
+
+## What is left
+
+An echo has about 2,700 instructions here, where it had 5,000, with no part over 100. `mix-uplink` sends nearly one lone ACK for each message: `--max-ack-delay 250ms` made 0.98 into 0.57 in one run.
+That would cost every phone's probe timeout as much, so the default stays.
