@@ -62,10 +62,20 @@ of 32 bits everywhere. Packets in flight stay on the heap: thinned ACKs leave fi
 
 A handshake's instructions were counted too. They are nearly all TLS's.
 
-## A faster worker drew more packets
+## Open: a faster worker draws more packets
 
-A worker asked for [fewer ACKs](acks-and-repeats.md#thinning-more-on-a-busy-worker) from 65% load. With the same 8,000 phones of `mix-rooms`, packets in for each message rose from 0.34 to 0.49 as the
-code got faster. The mark for ACKs is now 50%, which is about the old one scaled by the gain. Eager repeats and handshakes keep 65%. Thinning at any load was measured before, and made p99.9 under loss half as long again.
+A worker asks for [fewer ACKs](acks-and-repeats.md#thinning-more-on-a-busy-worker) from 65% load. With the same 8,000 phones of `mix-rooms`, packets in for each message rose from 0.34 to 0.49 as the
+code got faster. "Ask for fewer ACKs from half load" gave ACKs a mark of their own. Side by side with 7,000 phones it had 0.43 and 0.37 against 0.59 and 0.62, so the mark is the cause.
+Those runs were invalid, on a loaded machine, and their p99 was worse: 22 and 18 ms against 8 and 11.
+
+It was **reverted**, since `players_keep_their_delay_beside_large_rooms_that_grow_loud_slowly` failed. That allows a p99 of 25 ms.
+
+| mark, % | 30 | 45 | 49 | 50 | 55 | 60 | 64 | 65 |
+|---|---|---|---|---|---|---|---|---|
+| The players' p99, ms | 27 | 20 | 26 | 37 | 23 | 16 | 28 | 10 |
+| The same, with the new mark only while no flow is heavy | 20 | 23 | 26 | 32 | 22 | 16 | 28 | 10 |
+
+There is no trend, and even 64% fails. So 45% or 55% would pass by luck, and 65% may too. First find why the scheduler's outcome swings so far, and then lower the mark.
 
 ## What is left
 

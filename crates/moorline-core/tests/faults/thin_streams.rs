@@ -177,18 +177,3 @@ fn only_a_busy_worker_that_may_confirm_lazily_asks_for_no_ack_of_an_answer_while
     assert!(!asks(true, 900, 100));
     assert!(asks(false, 900, 100) && asks(true, 100, 100) && asks(true, 900, 4));
 }
-
-#[test]
-fn a_worker_that_is_half_busy_soon_asks_for_fewer_acks() {
-    let asks = |busy_permille| {
-        let (mut world, _client, server) = World::connected(|_| {});
-        let stream = world.open(&server);
-        for _ in 0..20 {
-            let load = moorline_core::driver::Load { busy_permille, ..Default::default() };
-            (0..2).for_each(|index| world[SERVER].partition(index).set_load(load));
-            tick(&mut world, &server, stream, 10, 1, 10 * MS);
-        }
-        world.frames().any(|frame| matches!(frame, Frame::AckFrequency { max_ack_delay_us: 500_000, .. }))
-    };
-    assert!(asks(520) && !asks(480));
-}
