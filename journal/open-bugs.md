@@ -41,6 +41,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A narrow path and a sender that retries | `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` | |
 | A quinn phone stalls after an outage | | `first-data-cut` |
 | A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
+| A faster worker gets more ACKs | **None.** [The cause, and a fix that failed](way-of-a-packet.md#open-a-faster-worker-draws-more-packets). | |
 | A request for an ACK waits for the pacer | `bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned` | |
 
 ## Clients

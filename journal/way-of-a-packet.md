@@ -77,6 +77,31 @@ It was **reverted**, since `players_keep_their_delay_beside_large_rooms_that_gro
 
 There is no trend, and even 64% fails. So 45% or 55% would pass by luck, and 65% may too. First find why the scheduler's outcome swings so far, and then lower the mark.
 
+## Why the gateway takes four times the benchmark's time
+
+The benchmark's echo takes about 1 µs, and the gateway 4.2 µs of user time a message. This is one profile of `harbor.toml` at 16,000 phones, with 9,400 samples in user code. It is of a `quick` build
+on a loaded machine, and the referee called the run invalid. Inlined code counts with its caller.
+
+| part | share, % | µs | in the benchmark's echo |
+|---|---|---|---|
+| Partition | 20 | 0.84 | But for the worker's loop |
+| Connection and wire | 19 | 0.78 | Yes |
+| Packets' and IDs' ciphers | 14 | 0.59 | With short packets, and with kept key schedules |
+| TLS | 10 | 0.42 | No |
+| Streams | 6 | 0.23 | One stream |
+| Groups | 6 | 0.24 | No |
+| libc, mostly copies | 5 | 0.22 | Hardly |
+| The allocator | 5 | 0.20 | No |
+| Datapath | 4 | 0.17 | No |
+| Tick thread | 4 | 0.15 | No |
+| Queues, the handler and the rest | 8 | 0.33 | Hardly |
+
+So about 1.7 µs is work that the benchmark does not do. The rest is 2.4 µs for 1.6 packets, which is three times the benchmark's price for the same code.
+
+Prefetch instructions themselves hold about 0.35 µs. Of that the connection has 0.14, keys 0.04, a stream and its bytes 0.04, the handler 0.02 and packets in flight 0.01.
+That leaves over 1 µs, spread evenly over all lines. It may be code and branch history that each system call leaves cold, the build's sixteen codegen units against the benchmark's one, or the
+busy neighbours. **These were not told apart:** the machine has no counters. A guided build, which mostly rearranges code, gains a tenth of all CPU, which fits the first.
+
 ## What is left
 
 An echo has about 2,700 instructions here, where it had 5,000, with no part over 100. `mix-uplink` sends nearly one lone ACK for each message: `--max-ack-delay 250ms` made 0.98 into 0.57 in one run.
