@@ -75,7 +75,7 @@ a row says otherwise. Each row is one run, but for the first. No run had a wrong
 | 400 gateways with a shared address, started together | It holds | **Missed.** They did not all count each other in within 30 s. |
 | 1% loss, with slow readers | | Not measured: the workload file was invalid. The demo and a test have a gateway leave under 1% and 3% loss. |
 
-Neither miss was traced, so these are guesses:
+These were the guesses. [cluster-at-scale.md](cluster-at-scale.md) has what was found.
 
 - Plain ECMP gives nearly every phone another gateway when the oldest goes and a new one comes. So all gateways forward
   nearly every packet, and move all their phones, at once and with no CPU to spare. The run with 50,000 had a hash that moves only the

@@ -97,7 +97,8 @@ impl Clerk {
         if has_judged_itself {
             self.publish(cx, now);
         }
-        self.cluster.pace_dials(is_beat, self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE));
+        let is_answered = self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE);
+        self.cluster.pace_dials(self.list.len(), is_beat, is_answered);
         self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline());
     }
 

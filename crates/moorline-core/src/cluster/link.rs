@@ -172,6 +172,8 @@ pub(super) struct Links {
     recent: BTreeSet<u16>,
     /// Whether enough judges have answered the last beat. Until then a dial that ends makes no room.
     are_judges_in_time: bool,
+    /// How many gateways the list has. The rolls would not do: they are empty while no judge is heard.
+    listed: usize,
     /// The dials that wait, by how far each number is above this gateway's. They are begun in a circle from `cursor`.
     queued: BTreeMap<u16, SocketAddr>,
     cursor: u16,
@@ -202,7 +204,7 @@ impl Cluster {
         if links.are_judges_in_time {
             links.recent.retain(|gateway| links.dialling.contains(gateway));
         }
-        while links.recent.len() * links.enrolled.len() < DIALS_AT_ONCE
+        while links.recent.len() * links.listed < DIALS_AT_ONCE
             && let Some((&distance, &address)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
         {
             let gateway = self.0.gateway.wrapping_add(distance);
@@ -228,9 +230,9 @@ impl Cluster {
 
     /// Judges that are late get the time that handshakes would take. Each beat makes room again, so that neither they
     /// nor gateways that are out of reach stop all dials.
-    pub(super) fn pace_dials(&self, is_beat: bool, are_judges_in_time: bool) {
+    pub(super) fn pace_dials(&self, listed: usize, is_beat: bool, are_judges_in_time: bool) {
         let mut links = lock(&self.0.links);
-        links.are_judges_in_time = are_judges_in_time;
+        (links.listed, links.are_judges_in_time) = (listed, are_judges_in_time);
         if is_beat {
             links.recent.clear();
         }

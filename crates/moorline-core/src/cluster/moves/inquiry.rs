@@ -2,8 +2,9 @@
 
 use super::names::remembered_for;
 use super::{Channel, Message, PURPOSE, channel_of};
-use crate::cluster::{Cluster, Link, Peer, View};
+use crate::cluster::{Cluster, Event, Link, Peer, View};
 use crate::{Instant, Micros};
+use std::collections::BTreeSet;
 
 /// It is over once every member of one view has answered. Whoever enters later gets a name only from one of them. A
 /// member that leaves without an answer may have passed a connection to one that had answered, so that begins a new round.
@@ -14,6 +15,8 @@ pub(super) struct Inquiry {
     round: u64,
     /// Those that owe an answer, and the link on which each was asked.
     owing: Vec<(Peer, Option<Link>)>,
+    /// The gateways that events have concerned. Only they are looked at, since a large cluster's inquiries last for seconds.
+    unreviewed: BTreeSet<u16>,
 }
 
 impl Inquiry {
@@ -26,12 +29,20 @@ impl Inquiry {
         now: Instant,
         lifetime: Micros,
     ) -> bool {
-        let has_lost_one = |view: &View| self.owing.iter().any(|(peer, _)| view.members().binary_search(peer).is_err());
+        let mut unreviewed = if view.is_some() { std::mem::take(&mut self.unreviewed) } else { BTreeSet::new() };
+        let is_unreviewed = |peer: &Peer| unreviewed.contains(&peer.gateway);
+        let has_lost_one = |view: &View| {
+            self.owing.iter().any(|(peer, _)| is_unreviewed(peer) && view.members().binary_search(peer).is_err())
+        };
         if let Some(view) = view.filter(|view| self.round == 0 || has_lost_one(view)) {
             let others = view.members().iter().filter(|peer| peer.gateway != cluster.gateway());
             (self.owing, self.round) = (others.map(|&peer| (peer, None)).collect(), self.round + 1);
+            unreviewed.extend(view.gateways());
         }
         self.owing.retain_mut(|(peer, asked)| {
+            if !unreviewed.contains(&peer.gateway) {
+                return true;
+            }
             let link = cluster.link(peer.gateway).ok().filter(|link| link.reaches(peer.term));
             let Some(channel) = link.as_ref().and_then(|link| channel_of(channels, link)) else {
                 return true;
@@ -44,6 +55,15 @@ impl Inquiry {
         // One that is never in still has resets to send in the end.
         let has_outlived_names = now - *self.began.get_or_insert(now) >= remembered_for(lifetime);
         self.round > 0 && self.owing.is_empty() || has_outlived_names
+    }
+
+    pub fn on_event(&mut self, event: &Event) {
+        match event {
+            Event::LinkUp(link) | Event::LinkDown(link) => _ = self.unreviewed.insert(link.gateway()),
+            Event::DialFailed(gateway) | Event::Left(Peer { gateway, .. }) => _ = self.unreviewed.insert(*gateway),
+            Event::In(_) => self.unreviewed.extend(self.owing.iter().map(|(peer, _)| peer.gateway)),
+            _ => {}
+        }
     }
 
     pub fn on_told(&mut self, link: &Link, round: u64) {

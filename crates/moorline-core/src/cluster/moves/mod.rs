@@ -63,7 +63,9 @@ impl ClusterUser for Courier {
 
     fn on_event(&self, _: &Cluster, event: &Event) {
         let link = if let Event::LinkUp(link) | Event::LinkDown(link) = event { Some(link) } else { None };
-        self.mail(link, Note::Event(event.clone()));
+        if !matches!(event, Event::Joined(_)) {
+            self.mail(link, Note::Event(event.clone()));
+        }
     }
 
     fn on_message(&self, _: &Cluster, link: &Link, message: &[u8]) -> bool {
@@ -282,6 +284,7 @@ impl Ledger {
     }
 
     pub fn on_event(&mut self, event: &Event, now: Instant) {
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_event(event));
         match event {
             Event::LinkUp(link) => {
                 let mut channel = Channel {

@@ -1,7 +1,7 @@
 //! Sending a predecessor's resets, at a pace that the handshakes they cause can be served at.
 
 use crate::driver::BATCH;
-use crate::partition::tuning::{HANDSHAKE, HEAVY_ROUND, PATIENCE, REFUSE_AFTER, RETRY_AFTER};
+use crate::partition::tuning::{HANDSHAKE, HEAVY_ROUND, OVERDUE, PATIENCE, REFUSE_AFTER, RETRY_AFTER};
 use crate::wire::LOCAL_ID_LEN;
 use crate::{Instant, Outbox, Partition, Route};
 
@@ -57,8 +57,8 @@ impl Replay {
         if now < self.due {
             return;
         }
-        if partition.holds_resets() {
-            self.due = now + PATIENCE;
+        if !self.hints.is_empty() && partition.holds_resets() {
+            self.due = now + OVERDUE;
             return;
         }
         let burst = self.burst(now, partition);
