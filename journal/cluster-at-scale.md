@@ -92,8 +92,8 @@ A phone that sends only once a second cannot make 1.5 s without more packets.
 
 ## Unannounced orphans
 
-With `announce_orphans` planted away, 2,000 seeds of `--moves` passed, so that bug has no patch. The likely reason is that the stranger's
-packets keep a leaving gateway forwarding until its phones have settled.
+With `announce_orphans` planted away, 2,000 seeds of `--moves` passed, so that bug has no patch. So did the scripted test: the holder's probes bring the phone new IDs
+anyway. That test now also follows a packet with the old ID to the holder.
 
 ## Not measured
 

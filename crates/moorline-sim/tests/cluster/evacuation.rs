@@ -3,8 +3,8 @@
 use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene};
 use moorline_core::driver::Load;
 use moorline_core::{ConnectionError, Metric};
-use moorline_sim::cluster::moves::Scene;
-use moorline_sim::world::{HostId, MS, SECOND};
+use moorline_sim::cluster::moves::{FLEET, Scene};
+use moorline_sim::world::{Datagram, HostId, MS, SECOND};
 use std::time::Duration;
 
 fn evacuate(scene: &Scene, gateway: HostId, deadline_s: u64) {
@@ -59,7 +59,15 @@ fn a_phone_in_a_tunnel_is_found_by_any_sibling_after_its_gateway_has_gone_for_go
     let holder = scene.holder(phone).unwrap();
     ask_for(&mut scene, holder);
     scene.balancer.borrow_mut().pool = vec![if holder == one { other } else { one }];
-    run(&mut scene, SECOND);
+    run(&mut scene, 2 * SECOND);
+    // The holder's own probes would also mend it, so first see that a packet with the old ID gets there.
+    let id = scene.record().phone(phone).ids.first().unwrap().clone();
+    let (before, via) =
+        (scene.site.world[holder].count(Metric::DroppedUndecryptable), Some(scene.balancer.borrow().pool[0]));
+    let datagram = Datagram::new((HostId(250).ip(0, 1), 999).into(), FLEET, [&[0x40], &id[..], &[0; 32]].concat());
+    scene.site.world.inject(0, Datagram { via, ..datagram });
+    run(&mut scene, 20 * MS);
+    assert_eq!(scene.site.world[holder].count(Metric::DroppedUndecryptable), before + 1);
     assert_served(&mut scene, phone, holder);
 }
 

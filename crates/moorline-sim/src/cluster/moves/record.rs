@@ -64,7 +64,7 @@ pub struct PhoneRecord {
     sequences: BTreeMap<Vec<u8>, u64>,
     retired: BTreeSet<u64>,
     /// The IDs that it has sent to or been given and not retired, and where it last sent from.
-    pub(super) ids: BTreeSet<Vec<u8>>,
+    pub ids: BTreeSet<Vec<u8>>,
     pub(super) route: Option<Route>,
     /// The IDs whose reset tokens have been sent.
     pub(super) exposed: BTreeSet<Vec<u8>>,
