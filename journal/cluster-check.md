@@ -35,3 +35,21 @@ would pass. So would a needless code 3 beside a real fault.
 ## What it found
 
 [Evacuation and tasks](bugs/evacuation-leaves-tasks.md), [a false confirmation](bugs/confirmed-for-another.md) and [rooms lost under overload](bugs/overload-loses-rooms.md).
+`moorline phones` also excused code 3 after a pause of any length. It now excuses none after 600 ms or less. With `--expect-outages` it still excuses all.
+
+## The last run
+
+After those fixes, on a machine with a load of about 130 on 32 cores, all 11 scenarios broke no rule on either server. Each had 0.5 to 2.1 million
+deliveries. So did evacuations with a hall of 5,000.
+
+| what | result |
+|---|---|
+| From a killed home's last message to the room's next greeting | 1.4 s at the median, and 1.9 s at most |
+| The same, when the kill comes amid an evacuation | **Up to 2.5 s, which misses the 2 s.** Not traced. The gateway that was leaving stayed for its whole 25 s. |
+| A gateway leaves while it is cut from one sibling | 3 to 8 of 107 rooms gave code 3 until the cut healed. |
+| All gateways leave at once | Every phone is drained, and all exit with 0, after refusing dials for their whole 25 s. |
+| Memory for a member, over a local room's, from one run of `moorline fleet` each | 1.0 KB in a quiet room of 6, with 8,000 phones. About 17 KB at 10 messages a second each, with only 1,200. |
+
+Two earlier saturated runs had each left 2 tick streams stalled, and that was **not reproduced**. Four runs of quinn phones on two saturated gateways, with
+9,000 and 16,000 phones, stalled nothing. One run before links used CUBIC, whose phones were starved too, stalled streams of every kind. No tick of this check skipped a
+record or missed its FIN on a live connection.

@@ -1,7 +1,7 @@
 //! Lies in a good record, which show that each of the judge's rules can fail.
 
 use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, judge};
-use crate::record::{Connection, End, Kind, Manner, Stream, StreamEnd, now};
+use crate::record::{Connection, End, Kind, Manner, Stream, StreamEnd};
 
 type Lie = fn(&mut [Connection]);
 
@@ -20,7 +20,7 @@ const LIES: [(&str, Lie); 13] = [
     ("last words", |record| say_more(record, Manner::Closer)),
     ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_ROOM_LOST), 0))),
     ("stream ended", |record| longest(record, Manner::Witness).finished = None),
-    ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_TOO_SLOW), now()))),
+    ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_TOO_SLOW), 0))),
     ("stall", |record| end_one(record, End::Stalled)),
     ("false reset", |record| end_one(record, End::Reset)),
     ("connection ended", |record| end_one(record, End::Drained)),
@@ -36,7 +36,10 @@ fn longest(record: &mut [Connection], manner: Manner) -> &mut Stream {
 }
 
 fn say_more(record: &mut [Connection], manner: Manner) {
-    members(record, manner).for_each(|stream| stream.sent.extend(stream.sent.last().copied()));
+    for stream in members(record, manner) {
+        stream.sent.extend(stream.sent.last().copied());
+        stream.lens.extend(stream.lens.last().copied());
+    }
 }
 
 fn end_one(record: &mut [Connection], end: End) {
