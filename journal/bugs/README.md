@@ -75,6 +75,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [K7, clientfixes-9: a take-over amid tokio's `write_all`, `read_exact` or `copy` repeated or lost bytes](k7-tokio-adapters.md)
 - [K75, K76 and K37: a take-over on a busy host delays and refuses (open)](k75-long-freezes.md)
 - [A kept scrape connection read 0 connections after a deploy](kept-scrape.md)
+- [A group lost a last call's bytes in a deploy with 0.1.0](last-calls-with-0.1.0.md)
 - [lasts-2: a last call that hangs keeps a crashed successor from being restarted](lasts-2-stuck-last-call-blocks-a-restart.md)
 - [late-4: a roll-back to ddf82da confirms FINs that come in its freeze, for readers that it has failed](late-4-roll-back-confirms-fins-of-its-freeze.md)
 - [leads-10: unread datagram outcomes vanished in a take-over](leads-10-datagram-outcomes.md)
@@ -127,6 +128,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [upgrades-3: dead routers of a multipath route stalled established phones](upgrades-3-multipath-dead-routers.md)
 - [upgrades-4: a router on a device without ARP counted as dead](upgrades-4-router-without-arp.md)
 - [upgrades-5: the manual left out two limits of a roll-back to ddf82da](upgrades-5-limits-of-a-roll-back.md)
+- [A visit parked members of a group that had become small](visit-to-a-shrinking-group.md)
 - [vouch-1: the hold before a freeze times other streams' reads out (open)](vouch-1-the-hold-times-reads-out.md)
 - [vouch-2: the hold before a freeze overflows a fast sender's posts (open)](vouch-2-the-hold-overflows-posts.md)
 - [watches-1, watches-2, watches-6, K7: a take-over lost what an adapter had taken, whenever it excused the reader](watches-1-2-6-unsaved-bytes-forbid-a-commit.md)
@@ -153,14 +155,17 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [In C, CLOSED came before READABLE (clients-1, clients-8)](clients-1-closed-before-readable.md)
 - [A dead server's connection ended as a clean close (clients-7)](clients-7-failover-closed-says-ok.md)
 - [In C, a dial waited for the first poll, and an early close lost its code](clients-close-before-connected.md)
+- [A turn's close refused posts that had succeeded](close-passes-queued-posts.md)
 - [Withheld ACKs broke more than they mended (closes-1 to closes-6)](closes-1-to-6-withheld-acks.md)
 - [`Turn::finish` went ahead of queued posts (confirm-1)](confirm-1-finish-passes-posts.md)
 - [confirm-3: the examples dropped a closed player's last messages](confirm-3-examples-drop-last-lines.md)
 - [confirm-4: a close said `Ok` although it cut a group's message](confirm-4-close-cuts-message.md)
+- [A game server was told that a lost message was confirmed](confirmed-for-another.md)
 - [A failover dialled again after the application's close (connectors-1, clientfixes-5)](connectors-1-failover-redials-after-close.md)
 - [The h3 adapter's graceful close stopped the client's control streams (connectors-2)](connectors-2-h3-close-cuts-responses.md)
 - [A panic in `on_handshake_failed` left a failover neither dialling nor stopped (connectors-9)](connectors-9-failover-wedged-by-panic.md)
 - [core-2: one costly handshake stopped the idle TLS pool afterwards](core-2-costly-handshake-stops-the-pool.md)
+- [An evacuation on the handles lost closed connections' messages](evacuation-leaves-tasks.md)
 - [halts-2: another stack that reads slowly is taken for one that does not read](halts-2-steady-reader-is-stopped.md)
 - [halts-3: stops that became needless in an outage ended the healed connection with NO_VIABLE_PATH](halts-3-needless-stops-end-a-healed-connection.md)
 - [A closing end dropped datagrams uncounted (handles-12)](handles-12-closing-datagrams.md)
@@ -186,6 +191,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [overload-12: phones that only sent were never taken for stopped](overload-12-talking-non-readers.md)
 - [overload-2: a full room lost the last messages of a phone that closed](overload-2-last-words.md)
 - [A page lost the last bytes of a close that reported success](page-loses-last-bytes.md)
+- [quinn's `stopped()` can miss a stop](quinn-forgets-a-stop.md)
 - [An ACK left without its stop, and quinn forgets a stop (recloses-1, recloses-2)](recloses-1-ack-without-stop.md)
 - [Ticks stalled on a long path whose port changes each second (recloses-4, core-5)](recloses-4-long-path-changing-port.md)
 - [A close that an outage held up lost the phone's last messages (record-2, K1)](record-2-close-stops-streams.md)
@@ -215,6 +221,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [overload-5: in a full room, loud members starved quiet ones](overload-5-loud-starve-quiet.md)
 - [overload-7: members were reset for the lag that a busy worker had made](overload-7-reset-after-recovery.md)
 - [overload-8: a member was reset for bytes that it was not owed](overload-8-own-lag.md)
+- [A replacement under overload reset room streams](overload-loses-rooms.md)
 - [A new address on a narrow path was challenged for two days (seeds-8)](seeds-8-narrow-new-path.md)
 - [tally-1: an overloaded gateway drops a slow member's acknowledged messages](tally-1-slow-members-last-messages.md)
 - [tally-2: past half of the memory budget, rooms on an overloaded worker stand still](tally-2-full-rooms-stand-still.md)
@@ -264,10 +271,12 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [sources-5: a container with the same user number was given the fleet's secret](sources-5-neighbouring-container.md)
 - [sources-6: a reload takes the wrong issuer of a leaf signed with ECDSA and SHA-512](sources-6-wrong-issuer-with-sha512.md)
 - [A stream that was resumed from every offer starved its connection (streams-2, streams-7)](streams-2-streams-7-busy-reader.md)
+- [Open: a connection times out if its tunnel ends in the handshake](tunnel-ends-in-a-handshake.md)
 - [turns-8: a `from_rustls` client whose connection is short loses its ticket](turns-8-short-connections-lose-tickets.md)
 
 ## Memory and overload
 
+- [A tiny budget dropped a burst on a worker that was a moment late](a-tiny-budget-drops-a-burst.md)
 - [`open_bi` starved tasks in line once the runtime was 10 ms late (clientfixes-1)](clientfixes-1-open-bi-starves.md)
 - [core-6: the gateway keeps some 100 MiB after an overload (open)](core-6-memory-partly-kept.md)
 - [Two kinds of half message keep newcomers out (open)](half-messages-keep-newcomers-out.md)
@@ -309,10 +318,12 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [lines-3 and lines-4: a lost connection kept the client's healthy one from a new socket](lines-3-and-4-rebinds-beside-a-lost-connection.md)
 - [A poller of higher priority leaves half of a narrow path idle (mixes-1, open)](mixes-1-poller-idles-the-path.md)
 - [A late tick is still reset beside 4 KiB sends, or posts that pile up (mixes-2, open)](mixes-2-late-tick-still-reset.md)
+- [A move to a gateway that had just failed lost acknowledged bytes](moves-lost-with-their-bytes.md)
 - [operator-2: on the wildcard address, a gateway starts with a sibling's number](operator-2-siblings-number.md)
 - [operator-5: a frozen or restored state directory loses the hints, uncounted](operator-5-hints-lost-uncounted.md)
 - [operator-9: a killed gateway keeps its port for seconds](operator-9-slow-death.md)
 - [reloads-1: on a busy host, a gateway that had handed over lost its last log lines](reloads-1-leaving-gateway-loses-its-log.md)
+- [A reset waited for the long read after a stall](reset-behind-a-long-read.md)
 - [retest-1: with `ip_nonlocal_bind`, every IPv6 address in the list is "ours"](retest-1-any-ipv6-address-is-ours.md)
 - [Lower priorities waited for many round trips in a small connection window (seeds-10)](seeds-10-small-connection-window.md)
 - [seeds-13: a timer ran after the idle timeout](seeds-13-timer-after-the-timeout.md)
@@ -361,6 +372,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A worker that ran as a task slept with a datagram in its socket](slept-on-datagram.md)
 - [A supplied socket in an unexpected state spun, stalled or hung the client (sources-7, connectors-5, clientfixes-8)](sources-7-supplied-socket-states.md)
 - [Going back to a kept socket left a portable worker polling (sources-8)](sources-8-portable-socket-used-again.md)
+- [Any dying process let a gateway start without its AF_XDP queue](xdp-a-dying-process-excuses-a-start.md)
 
 ## The API, C and the rest
 
@@ -375,6 +387,8 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Any program that made a client crashed under valgrind (connectors-7)](connectors-7-valgrind.md)
 - [On the h3 adapter, one cancelled response ended the connection (connectors-8)](connectors-8-h3-cancel-ends-connection.md)
 - [cuts-9: a slow reader on the handles counted as paused](cuts-9-slow-readers-count-as-paused.md)
+- [A connection that fell back to TCP went back to UDP on a new route](fallback-forgotten-on-a-new-route.md)
+- [The ferry's page did not get nginx to work](ferry-behind-nginx.md)
 - [`expires_after` did not count from the call (handles-13, clientfixes-7)](handles-13-datagram-expiry.md)
 - [A host's waker that stepped the worker deadlocked `try_open_bi` (handles-17, clientfixes-6)](handles-17-stepping-waker.md)
 - [A runtime that blocked again and again was never left (handles-5, K59)](handles-5-blocked-runtime.md)
