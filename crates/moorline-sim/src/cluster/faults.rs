@@ -243,13 +243,19 @@ impl Run {
         let (wires, hosts) = (self.site.wires.clone(), self.hosts());
         for mut datagram in wires.borrow().recorded.choose_multiple(&mut self.rng, 300).cloned() {
             let index = self.rng.random_range(0..datagram.bytes.len());
-            match self.rng.random_range(0..6) {
+            let (change, delay) = (self.rng.random_range(0..6), self.rng.random_range(0..3 * SECOND));
+            match change {
                 0 => datagram.bytes[index] ^= 1,
                 1 => datagram.bytes.truncate(index.max(1)),
                 2 => datagram.to = pick(&mut self.rng, &hosts).address(),
                 _ => {}
             }
-            self.site.world.inject(self.rng.random_range(0..3 * SECOND), datagram);
+            // A link's datagram ends in its packet's first byte. After a cut or a change of kind that would be ciphertext,
+            // which no seed decides.
+            if let ((1, _) | (0, 0), [_, .., last]) = ((change, index), &mut datagram.bytes[..]) {
+                *last = delay as u8;
+            }
+            self.site.world.inject(delay, datagram);
         }
     }
 }
