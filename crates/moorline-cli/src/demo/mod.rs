@@ -1,4 +1,4 @@
-//! `moorline demo`: the whole job in about 20 seconds, with no set-up.
+//! `moorline demo`: the whole job in about 25 seconds, with no set-up.
 
 mod promises;
 

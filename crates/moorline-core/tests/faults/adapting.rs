@@ -1,4 +1,4 @@
-//! What changes with load and path (docs/architecture.md).
+//! What changes with load and path (src/README.md).
 
 use crate::harness::*;
 use moorline_core::driver::Load;
