@@ -376,6 +376,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## The API, C and the rest
 
+- [A seed that did not replay](a-seed-that-did-not-replay.md)
 - [Four faults around the commit, found in the first fixes](around-the-commit.md)
 - [audit-1: the audit took a dead connection's last offer for a sign of life](audit-1-last-offer-taken-for-an-arrival.md)
 - [callers-6: waiting behind siblings was taken for a peer that does not read](callers-6-siblings-taken-for-a-paused-reader.md)
