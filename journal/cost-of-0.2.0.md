@@ -139,3 +139,16 @@ new code took 72 ms or more, and one of 0.1.0's three. So a longer freeze is lik
 ## Not measured
 
 AF_XDP, guided builds, capacity, WebTransport and clusters.
+
+## The deploy again, after the speed work and the cluster
+
+The referee played `harbor.toml` at 50,000 phones for 45 s on loopback, with rotation, key updates, moves between 4 workers, and a deploy from 0.1.0 to 08c89cb2.
+Both were `quick` builds, so the times do not compare with those above.
+
+| run | valid, and every promise kept | freeze, ms | p99, p99.9, worst, ms |
+|---|---|---|---|
+| 1 | yes | 126 | 39, 132, 233 |
+| 2 | yes | 117 | 29, 105, 188 |
+| 3 | yes | 100 | 20, 94, 181 |
+
+No handshake was refused. All three were over the delay budget.
