@@ -1,6 +1,6 @@
 # The cluster at scale: 400 gateways, replacements under load, and a lost machine
 
-[evacuation.md](evacuation.md) missed three rows of the cluster's table, and guessed at why. **Every run here was on a
+[evacuation.md](evacuation.md) missed three rows of the cluster's table, and guessed at why. **Every run before [the last section](#on-a-machine-of-its-own) was on a
 32-core machine that others kept at a load of 50 to 130**, with builds of the `quick` profile. The referee called all of its runs
 invalid for its own lag. Counts can be trusted, and delays only roughly. Each row is one run.
 
@@ -95,6 +95,71 @@ A phone that sends only once a second cannot make 1.5 s without more packets.
 With `announce_orphans` planted away, 2,000 seeds of `--moves` passed, so that bug has no patch. So did the scripted test: the holder's probes bring the phone new IDs
 anyway. That test now also follows a packet with the old ID to the holder.
 
-## Not measured
+## Not measured on the busy machine
 
 The row with 1% loss, and the CPU of spread rooms beside eight gateways with local ones.
+
+## On a machine of its own
+
+These are release builds of "Have an inquiry look only at the gateways that events concern, and record the runs", on a 32-core
+AMD EPYC virtual machine that ran nothing else. Six batches ran in turn, and every run is here. **The host was not quiet at first:**
+
+| batch | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Length, s | 84 | 99 | 48 | 61 | 59 | 109 |
+| The virtual cores' wait for the host, s in all | 476 | 427 | 98 | 9 | 0.5 | 2.5 |
+
+### Spread rooms
+
+Eight lone gateways with 6,250 phones each, then a cluster of eight behind ECMP with 50,000, for 6 s. The cluster kept every promise.
+
+| batch | local: cores, µs a message, worst room p99 in ms | spread: cores, µs | spread rooms: p50, p99, p99.9, worst, ms | CPU ratio | valid |
+|---|---|---|---|---|---|
+| 1 | 5.71, 24.77, 30.0 | 6.49, 29.13 | 5.9, 22.9, 37.1, 58.7 | 1.18 | Neither. The spread run's send lag passed 2 ms. |
+| 1, with 49,000 | | 6.59, 30.36 | 6.7, 37.7, 68.7, 111.6 | | No, for send lag |
+| 3 | 5.14, 22.30, 4.7 | 5.91, 26.53 | 4.4, 8.4, 13.7, 23.4 | 1.19 | Both |
+| 5 | 4.53, 19.67, 2.1 | 5.17, 23.34 | 4.0, 7.0, 7.9, 16.5 | 1.19 | Both |
+
+The manual had 1.25 from earlier runs, and 1.52 behind ECMP.
+
+### Replacements
+
+Eight gateways on eight cores, behind ECMP. Batch 1 set 49,000 phones as 80% load, though 50,000 took only 65% in batch 5.
+Every run was valid and kept every promise. The older build is "Add a guide that builds a backend", from before this file's fixes.
+The lossy mix also has 0.5% of phones that download, and 0.5% that never read.
+
+| batch | run | phones | s | cores | µs | rooms: p50, p99, p99.9, worst, ms | all: p99, p99.9, worst | leaves reported, s |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 8 replacements asked for | 49,000 | 66 | 7.05 | 32.32 | 6.1, 33.9, 86.6, 307 | 32.3, 88.6, 307 | 9.66, 6.76, 9.43, 8.26, 8.12, 7.21 |
+| 2 | 2, older build | 49,000 | 16 | 6.78 | 31.07 | 5.5, 52.2, 93.1, 237 | 49.7, 89.9, 237 | 7.32 |
+| 6 | 3 | 31,850 | 22 | 4.91 | 35.22 | 3.9, 7.2, 9.6, 37 | 6.9, 8.7, 114 | 2.88, 3.33, 4.89 |
+| 4 | None, 1% loss | 41,650 | 10 | 5.40 | 28.43 | 4.0, 32.1, 89.9, 825 | 30.3, 101.5, 855 | |
+| 4 | 3, 1% loss | 41,650 | 30 | 6.08 | 31.92 | 4.5, 33.8, 87.7, 998 | 31.6, 103.7, 3,441 | 8.00, 8.75, 6.55 |
+
+**50 ms at 80% load is missed.** The host's part in that is unknown: the calm run with 49,000 phones reached 112 ms.
+One run of each build, of unequal lengths, does not show which is better. With 31,850 phones, one second of the 22 had a message over 50 ms.
+With loss, p99 and p99.9 are within 3 ms of the calm run. **The worst is not**, in a run three times as long.
+
+### A lost machine, and a leave
+
+These ran under `moorline fleet`, which **called all three invalid**. Its reasons were not recorded. No promise was broken, and no term ended.
+In the first two, one of 8 gateways is killed, with 10,000 phones each. Each cell is a count, then p50, p99 and the worst in ms.
+
+| batch | cores | senders back | rooms back | apart | all messages | rooms lost, stateless resets |
+|---|---|---|---|---|---|---|
+| 3 | 5.39 | 1,192: 1,002, 1,510, 1,812 | 2,612: 1,207, 1,408, 1,419 | 3,919: 1,255, 2,470, 3,326 | 2,419,145: 4, 34, 186 | 8,746, 2,820 |
+| 6 | 4.62 | 1,187: 1,002, 1,427, 1,544 | 2,783: 1,240, 1,314, 1,330 | 3,903: 1,282, 2,161, 2,941 | 2,420,819: 3, 19, 109 | 8,311, 3,024 |
+
+So the senders' 1.5 s was missed once, by 10 ms, and met once.
+
+In batch 5, one of 3 gateways left in 5.69 s, with 50,000 phones and 6 workers each. The gateways took 9.43 cores.
+Of 9,398,171 messages, p50 was 3 ms, p99 40 and the worst 262.
+
+### 400 gateways
+
+| batch | run | result |
+|---|---|---|
+| 1 | A cold start with a shared address | Started in 1.4 s, all in at 3.8 s, all linked at 6.9 s, for 179 s of CPU. Scaled from every fifth gateway: 178,150 link handshakes counted, 816 MB sent, no term ended. One gateway had 9,186 resident pages. |
+| 1 | The same gateways, idle | The first 8 took 2.60% of a core (2.68% at most), and the others 1.32% (1.50%). Both are more than on the busy machine. |
+| 1 | `moorline fleet`, 20 phones each, no faults | Invalid, with the reason not recorded. No promise broken, no term ended, 15.4 cores. Of 278,891 messages, p50 was 2 ms, p99 32 and the worst 132. |
+| 6 | The same with the default faults, for 10 s and a drain of 20 s | **Stopped by its limit of 60 s, with no verdict.** Its last count was 7,975 phones in service at 10 s. The cause is unknown. |
