@@ -25,3 +25,12 @@ The five cases that it printed are handshakes that were refused as "overloaded" 
 connections, and was being replaced about three times a second. Its successor's workers were full for a second, with a queue delay of over 100 ms. The gateway's own lane had no
 delay over 63 ms in 55 take-overs. It fits the known issue that a take-over short of CPU refuses newcomers, but also [the longer wait of parked streams](parked-streams-cost.md).
 0.1.0 was not run beside it, so a regression is not ruled out.
+
+## After the speed work and the cluster
+
+At 948968b8:
+
+- **One of 80,000 fresh seeds fails:** 179943680863773, by `P2 ignored reset`. It is not traced. [Another cause](bugs/reset-behind-a-long-read.md) of that rule's failure had been fixed.
+- Of the 22 planted bugs that patch the streams or had been refreshed, 18 were run, with 5,000 seeds each in place of the default 20,000. Sixteen were caught. **Two were not:**
+  envelopes that keep their room in the outbox, and a small connection window that is all kept back.
+- With its defaults `planted/run.sh` stops before it plants anything, since room 1978 fails without a plant, as it did in 0.1.0.

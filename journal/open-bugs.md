@@ -21,6 +21,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Several deploys a second | `a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second`, `tasks_that_publish_through_the_group_keep_their_places_in_line` | |
 | Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
 | A slowed worker heeds a reset late | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
+| A server does not heed a reset in time | **None.** [Seed 179943680863773](checks-of-0.2.0.md) showed it. | |
 | A hundred stops or resets behind a full window | `accepted_bytes_keep_the_deadline_although_hundreds_of_streams_are_then_stopped` | |
 
 ## Streams and paths
