@@ -76,16 +76,7 @@ Chromium, or 16 in Firefox, the server could open none.
 
 Where the peer has given no credit for the three bytes, the reset goes without them.
 
-RESET_STREAM_AT is still needed to announce the later drafts. Sending it is this same state with one more frame. Taking it
-means that a receiving half delivers up to the reliable size before it reports the reset. The design, which is not built:
-
-- It is parameter 0x1d and frame 0x24, and a new `schema::Extension`.
-- Sending: where the peer offers the parameter, write RESET_STREAM_AT with a reliable size of 3 beside the prefix, in place of
-  waiting for the prefix's ACK. The half is done when both are acknowledged.
-- Receiving: `ReceiveHalf::on_reset` takes the least reliable size seen, keeps the assembler, cuts offers at that size, and
-  becomes `Reader::Reset` once `consumed` reaches it. Credit beyond it is returned at once.
-- Announce one session and none of the draft's flow-control settings, so that no WT_MAX_* capsule is needed.
-- The later drafts' `webtransport-h3` token is refused by h3 0.0.9's `Protocol`.
+RESET_STREAM_AT was still needed to announce the later drafts, and [came afterwards](reliable-reset.md).
 
 ## The library
 
@@ -106,7 +97,7 @@ Read in the draft's repository (17), Google's quiche (`http_constants.h`) and ne
 |---|---|---|---|
 | 0x2b603742 | 02 | yes | Chromium 148 and Firefox 140 both connect. |
 | 0xc671706a | 07 | yes | quiche knows it, and it needs no reliable reset. |
-| 0x14e9cd29, 0x2c7cf000, 0x20b8933b | 13 and later | no | They require RESET_STREAM_AT. Safari is reported to need the first. |
+| 0x14e9cd29, 0x2c7cf000, 0x20b8933b | 13 and later | [later](reliable-reset.md) | They require RESET_STREAM_AT. |
 
 ## What the browsers showed
 

@@ -3,6 +3,7 @@
 use crate::codes::{self, Violation};
 use crate::messages::SECTION_LEN_MAX;
 use crate::records::{self, GOAWAY, Records, SETTINGS, put_varint, record};
+use moorline_core::Side;
 use moorline_core::wire::Reader;
 
 const MAX_FIELD_SECTION_SIZE: u64 = 0x06;
@@ -10,16 +11,21 @@ const MAX_FIELD_SECTION_SIZE: u64 = 0x06;
 const ENABLE_CONNECT_PROTOCOL: u64 = 0x08;
 /// RFC 9297 2.1.1.
 const H3_DATAGRAM: u64 = 0x33;
-/// The settings that announce drafts 02 and 07, with one session. Later dialects need RESET_STREAM_AT.
+/// The settings that announce drafts 02 and 07, with one session. Our client speaks only these.
 const DIALECTS: [u64; 2] = [0x2b60_3742, 0xc671_706a];
+/// Those of drafts 13 and 14, 15 and 16, and 17. They need RESET_STREAM_AT, which a server with a layer offers.
+const LATER_DIALECTS: [u64; 3] = [WT_MAX_SESSIONS, 0x2c7c_f000, 0x20b8_933b];
+const WT_MAX_SESSIONS: u64 = 0x14e9_cd29;
+const WT_INITIAL_MAX_DATA: u64 = 0x2b61;
 
 const CANCEL_PUSH: u64 = 0x03;
 const MAX_PUSH_ID: u64 = 0x0d;
 pub const SETTINGS_LEN_MAX: usize = 1024;
 
 /// All that we send on our control stream. QPACK's table has no room by default, so it needs no streams (RFC 9204 4.2).
-pub fn greeting() -> Vec<u8> {
-    let switches = [ENABLE_CONNECT_PROTOCOL, H3_DATAGRAM].into_iter().chain(DIALECTS).map(|name| [name, 1]);
+pub fn greeting(side: Side) -> Vec<u8> {
+    let dialects = DIALECTS.into_iter().chain(LATER_DIALECTS.into_iter().filter(|_| side == Side::Server));
+    let switches = [ENABLE_CONNECT_PROTOCOL, H3_DATAGRAM].into_iter().chain(dialects).map(|name| [name, 1]);
     let mut settings = Vec::new();
     switches
         .flatten()
@@ -34,6 +40,8 @@ pub struct Settings {
     pub has_datagrams: bool,
     /// Only a server has to say so.
     pub takes_sessions: bool,
+    /// It knows the flow control of sessions.
+    pub counts_credit: bool,
 }
 
 impl Settings {
@@ -49,7 +57,8 @@ impl Settings {
         }
         let is_on = |name| settings.iter().any(|setting| setting.0 == name && setting.1 > 0);
         let takes_sessions = is_on(ENABLE_CONNECT_PROTOCOL) && DIALECTS.into_iter().any(is_on);
-        Ok(Self { has_datagrams: is_on(H3_DATAGRAM), takes_sessions })
+        let counts_credit = is_on(WT_MAX_SESSIONS) || is_on(WT_INITIAL_MAX_DATA);
+        Ok(Self { has_datagrams: is_on(H3_DATAGRAM), takes_sessions, counts_credit })
     }
 }
 

@@ -4,7 +4,7 @@ use crate::codes::{self, Violation};
 use crate::records::{HEADERS, record};
 use h3::ext::Protocol;
 use h3::proto::headers::Header;
-use h3::qpack::{self, DecoderError};
+use h3::qpack::{self, DecoderError, HeaderField};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 use moorline_core::ConfigError;
 
@@ -15,9 +15,19 @@ const MALFORMED: Violation = Violation(codes::MESSAGE_ERROR, "malformed headers"
 
 fn decode(mut section: &[u8]) -> Result<Header, Violation> {
     match qpack::decode_stateless(&mut section, SECTION_LEN_MAX as u64) {
-        Ok(decoded) => decoded.fields.try_into().map_err(|_| MALFORMED),
+        Ok(decoded) => {
+            Vec::from_iter(decoded.fields.into_iter().map(with_first_token)).try_into().map_err(|_| MALFORMED)
+        }
         Err(DecoderError::HeaderTooLong(_)) => Err(Violation(codes::EXCESSIVE_LOAD, "the headers are too long")),
         Err(_) => Err(Violation(codes::QPACK_DECOMPRESSION_FAILED, "the headers cannot be decoded")),
+    }
+}
+
+/// Draft 15 renamed the protocol, and h3 refuses a name that it does not know.
+fn with_first_token(field: HeaderField) -> HeaderField {
+    match (&*field.name, &*field.value) {
+        (b":protocol", b"webtransport-h3") => field.with_value(Protocol::WEB_TRANSPORT.as_str()),
+        _ => field,
     }
 }
 

@@ -65,8 +65,13 @@ fn damaged_streams_read_the_same_in_pieces() {
     use rand::{Rng, SeedableRng};
     let request = messages::encode_request(http::Request::get("https://example.com/game?a").body(()).unwrap()).unwrap();
     let capsules = [request_stream::drain(), request_stream::close(7, "bye")].concat();
-    let samples =
-        [&control::greeting()[1..], &request, &request[2..], &capsules, &[0x40, 0x41, 0xc0, 0, 0, 0, 0, 0, 0, 0]];
+    let samples = [
+        &control::greeting(moorline_core::Side::Server)[1..],
+        &request,
+        &request[2..],
+        &capsules,
+        &[0x40, 0x41, 0xc0, 0, 0, 0, 0, 0, 0, 0],
+    ];
     let mut rng = rand::rngs::StdRng::seed_from_u64(0);
     for round in 0..50_000 {
         let mut input = [&[rng.random_range(0..8)], samples[round % 5], samples[rng.random_range(0..5)]].concat();

@@ -2,10 +2,14 @@
 
 use crate::codes::{self, Violation};
 use crate::messages::SECTION_LEN_MAX;
-use crate::records::{self, DATA, HEADERS, Records, record};
+use crate::records::{self, DATA, HEADERS, Records, put_varint, record};
 
 const CLOSE_SESSION: u64 = 0x2843;
 const DRAIN_SESSION: u64 = 0x78ae;
+/// WT_MAX_DATA, and WT_MAX_STREAMS for each direction.
+const LIMITS: [u64; 3] = [0x190b_4d3d, 0x190b_4d3f, 0x190b_4d40];
+/// The most that a count of streams can be.
+const LIMIT_MAX: u64 = 1 << 60;
 /// A code and a reason.
 const CLOSE_LEN_MAX: usize = 4 + 1024;
 
@@ -18,6 +22,14 @@ pub fn close(code: u64, reason: &str) -> Vec<u8> {
 
 pub fn drain() -> Vec<u8> {
     record(DATA, &record(DRAIN_SESSION, &[]))
+}
+
+/// A lone session needs only QUIC's flow control, so we announce none of the draft's, and a client must then ignore this.
+/// But Safari is reported to send nothing without it (journal/reliable-reset.md).
+pub fn all_credit() -> Vec<u8> {
+    let mut most = Vec::new();
+    put_varint(&mut most, LIMIT_MAX);
+    LIMITS.map(|limit| record(DATA, &record(limit, &most))).concat()
 }
 
 /// What the peer's capsules have said.

@@ -67,6 +67,12 @@ impl Turn<'_> {
         self.connection.streams.has_reader(stream)
     }
 
+    /// In [`Handler::on_read_failed`]: whether the peer has asked that the stream's start be read in spite of its reset.
+    /// Only a server with a layer allows that.
+    pub fn is_reset_reliable(&self, stream: StreamId) -> bool {
+        self.connection.streams.is_reset_reliable(stream)
+    }
+
     /// The layer has turned its peer away.
     pub fn count_refusal(&self) {
         self.cx.metrics.count(Metric::HandshakesRefused);

@@ -58,6 +58,8 @@ schema! {
         3 Datagrams,
         /// Its application protocol is a layer's, such as WebTransport's. A reader needs that layer too.
         4 Layer,
+        /// A stream's final size is that of a RESET_STREAM_AT, and must not be taken for a FIN's.
+        5 PendingReset,
     }
 
     /// Where a frame that must arrive stands.
@@ -316,6 +318,7 @@ schema! {
         /// The streams that the peer stopped when nothing was owed. Any below `stopped_below` may be one too.
         19 stopped: Vec<u64>,
         20 stopped_below: u64,
+        21 peer_takes_reset_at: bool,
     }
 
     /// The order in which accepted bytes leave.
@@ -483,6 +486,8 @@ schema! {
         17 owes_stop: bool,
         /// It was stopped for holding too much, and the peer has not acknowledged that.
         18 unannounced_overflow: bool,
+        /// The reader is offered this much before it hears of the reset.
+        19 reliable_size: u64,
     }
 
     /// Bytes that have been acknowledged and not read, in order or not.

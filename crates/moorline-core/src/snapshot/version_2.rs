@@ -22,7 +22,7 @@ use std::net::IpAddr;
 pub(super) fn knows(extension: &Extension) -> bool {
     match extension {
         Extension::Datagrams | Extension::AckFrequency | Extension::Warnings => true,
-        Extension::Layer | Extension::Unknown => false,
+        Extension::Layer | Extension::PendingReset | Extension::Unknown => false,
     }
 }
 
@@ -573,6 +573,7 @@ forms! {
             open, send_order, sent, send_limit, blocked_frame, credit_kept_back, credit, our_bidirectional,
             our_unidirectional, their_bidirectional, their_unidirectional, window, learned_window,
             peer_window_bidirectional, peer_window_unidirectional, peer_window_own, read_on_gone, has_discarded, stopped,
+            peer_takes_reset_at: _,
             stopped_below,
         } = it;
         out.record(|out| {
@@ -616,6 +617,7 @@ forms! {
             open,
             stopped: Vec::new(),
             stopped_below: 0,
+            peer_takes_reset_at: false,
         };
         if from.bytes.is_empty() {
             // It came from a release that kept no account of stops, so any stream may have had one.
@@ -715,7 +717,7 @@ forms! {
     Receiving<'a>: |it, out| {
         let Self {
             reader, consumed, ahead, size_is_final, unread, limit, owes_limit, window, defers_credit, withheld, raised_at,
-            progressed_at, probation, reset_code, stop, stop_code, owes_stop, unannounced_overflow,
+            progressed_at, probation, reset_code, stop, stop_code, owes_stop, unannounced_overflow, reliable_size: _,
         } = it;
         let has_more = unread.is_some() || *reset_code != 0 || *stop_code != 0 || *unannounced_overflow;
         out.record(|out| {

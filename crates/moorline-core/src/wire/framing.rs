@@ -26,15 +26,14 @@ pub struct Framing {
 
 impl Framing {
     /// [`Frame::write`] for a frame that has the application's code or datagram.
-    pub(crate) fn write(&self, frame: Frame<'_>, writer: &mut Writer<'_>) -> bool {
-        let to_wire = self.code_to_wire;
-        match frame {
-            Frame::ResetStream { stream, code, final_size } => {
-                Frame::ResetStream { stream, code: to_wire(code), final_size }.write(writer)
+    pub(crate) fn write(&self, mut frame: Frame<'_>, writer: &mut Writer<'_>) -> bool {
+        match &mut frame {
+            Frame::ResetStream { code, .. } | Frame::ResetStreamAt { code, .. } | Frame::StopSending { code, .. } => {
+                *code = (self.code_to_wire)(*code);
             }
-            Frame::StopSending { stream, code } => Frame::StopSending { stream, code: to_wire(code) }.write(writer),
-            Frame::Datagram(data) => Frame::Datagram(&[self.datagram_prefix, data].concat()).write(writer),
-            _ => frame.write(writer),
+            Frame::Datagram(data) => return Frame::Datagram(&[self.datagram_prefix, data].concat()).write(writer),
+            _ => {}
         }
+        frame.write(writer)
     }
 }

@@ -17,6 +17,7 @@ pub fn examples() -> Vec<(&'static str, Frame<'static>, &'static str)> {
     vec![
         ("00", Frame::Padding, "HNP"),
         ("01", Frame::Ping, "H"),
+        ("24 04 05 06 03", Frame::ResetStreamAt { stream: STREAM, code: 5, final_size: 6, reliable_size: 3 }, ""),
         ("04 04 05 06", Frame::ResetStream { stream: STREAM, code: 5, final_size: 6 }, ""),
         ("05 04 05", Frame::StopSending { stream: STREAM, code: 5 }, ""),
         ("06 05 02 6869", Frame::Crypto { offset: 5, data: b"hi" }, "H"),

@@ -7,6 +7,7 @@ use crate::control::{self, Settings};
 use crate::framing::{FRAMING, REQUEST};
 use crate::messages::{self, SECTION_LEN_MAX};
 use crate::records::HEAD_LEN_MAX;
+use crate::request_stream;
 use bytes::Bytes;
 use http::StatusCode;
 use moorline_core::{Code, ConnectionError, Direction, Handler, Service, Side, StreamId, Turn};
@@ -66,7 +67,7 @@ pub(super) fn greet(turn: &mut Turn<'_>) -> Result<(), Violation> {
     let control = control.ok_or(Violation(codes::STREAM_CREATION_ERROR, "the peer allows HTTP/3 no streams"))?;
     turn.set_lasting(control, true);
     turn.set_timer(Some(turn.now() + turn.config().handshake_timeout));
-    send(turn, control, &control::greeting());
+    send(turn, control, &control::greeting(turn.side()));
     Ok(())
 }
 
@@ -168,5 +169,8 @@ fn answer(
         Some(request) => layer.judge(request),
     };
     send(turn, REQUEST, &messages::encode_response(status, request.as_ref()));
+    if status.is_success() && settings.counts_credit {
+        send(turn, REQUEST, &request_stream::all_credit());
+    }
     Ok(status)
 }

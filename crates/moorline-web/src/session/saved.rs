@@ -41,7 +41,7 @@ impl Session {
             own.extend(bytes);
         }
         let places = [control.frames, request_stream.frames, request_stream.capsules].map(|it| [it.kind, it.left]);
-        let settings = [control.settings.is_some(), control.settings.is_some_and(|it| it.has_datagrams)];
+        let settings = control.settings.map_or([false; 3], |it| [true, it.has_datagrams, it.counts_credit]);
         let fields = places.into_iter().flatten().chain(settings.map(u64::from)).chain([roles.0.len() as u64]);
         let roles = roles.0.iter().flat_map(|(stream, role)| [stream.0].into_iter().chain(role.to_fields()));
         fields.chain(roles).for_each(|field| put_varint(&mut own, field));
@@ -68,8 +68,10 @@ impl Session {
         for place in [&mut self.control.frames, &mut self.request_stream.frames, &mut self.request_stream.capsules] {
             *place = Records { kind: from.varint()?, left: from.varint()? };
         }
-        let (has_settings, has_datagrams) = (from.varint()? != 0, from.varint()? != 0);
-        self.control.settings = has_settings.then_some(Settings { has_datagrams, takes_sessions: false });
+        let (has_settings, has_datagrams, counts_credit) =
+            (from.varint()? != 0, from.varint()? != 0, from.varint()? != 0);
+        self.control.settings =
+            has_settings.then_some(Settings { has_datagrams, counts_credit, takes_sessions: false });
         for _ in 0..from.varint()? {
             self.roles.set(StreamId(from.varint()?), Role::load(from)?);
         }

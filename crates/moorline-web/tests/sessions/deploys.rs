@@ -44,12 +44,12 @@ impl Handler for Echo {
     }
 }
 
-fn echoing(setup: &mut EndpointSetup) {
+pub fn echoing(setup: &mut EndpointSetup) {
     churn(setup);
     setup.server.as_mut().unwrap().1 = Arc::new(Echo);
 }
 
-fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
+pub fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
     deploy_in(VERSION, world, old, configure)
 }
 

@@ -74,7 +74,7 @@ impl Streams {
     pub fn exhausted_window(&self, id: StreamId) -> u64 {
         let is_exhausted = self.get(id).is_some_and(|stream| stream.send.is_out_of_credit());
         let kind = if id.initiator() == self.side { id.direction() as usize } else { 2 };
-        if is_exhausted { self.peer_windows.get(kind) } else { 0 }
+        if is_exhausted { self.peer_terms.window(kind) } else { 0 }
     }
 
     /// The bytes that the peer has taken so far, by its credit and its acknowledgements.

@@ -115,9 +115,10 @@ impl Speaker {
         *highest = end.max(*highest);
         let ending = script.below(16);
         let fin = ending == 14 && end == *highest;
-        *is_final |= fin || ending == 15;
+        *is_final |= fin || ending == 13 || ending == 15;
         let data = &content(offset, (end - offset) as usize);
         RawPeer::encode(&[match ending {
+            13 => Frame::ResetStreamAt { stream, code: 0, final_size: *highest, reliable_size: offset },
             15 => Frame::ResetStream { stream, code: script.varint(), final_size: *highest },
             _ => Frame::Stream { stream, offset, data, fin },
         }])

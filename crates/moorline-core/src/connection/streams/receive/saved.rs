@@ -5,7 +5,8 @@ use crate::snapshot::schema::{ReaderState, Receiving};
 use crate::snapshot::{Loading, Saved, Saving, saved};
 use crate::wire::VARINT_MAX;
 
-static NOTHING_RARE: Rare = Rare { assembler: None, reset_code: 0, stop_code: 0, unannounced_overflow: false };
+static NOTHING_RARE: Rare =
+    Rare { assembler: None, reset_code: 0, reliable_size: 0, stop_code: 0, unannounced_overflow: false };
 
 impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
     fn save(&'a self, cx: &mut Saving<'_>) -> Receiving<'a> {
@@ -26,7 +27,8 @@ impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
             stop,
             defers_credit,
         } = *self;
-        let Rare { assembler, reset_code, stop_code, unannounced_overflow } = rare.as_deref().unwrap_or(&NOTHING_RARE);
+        let Rare { assembler, reset_code, reliable_size, stop_code, unannounced_overflow } =
+            rare.as_deref().unwrap_or(&NOTHING_RARE);
         Receiving {
             reader: reader.save(cx),
             consumed,
@@ -42,6 +44,7 @@ impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
             progressed_at: progressed_at.save(cx),
             probation,
             reset_code: *reset_code,
+            reliable_size: *reliable_size,
             stop: stop.save(cx),
             stop_code: *stop_code,
             owes_stop,
@@ -50,14 +53,15 @@ impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
     }
 
     fn load(form: Receiving<'a>, cx: &Loading<'_>) -> Option<Self> {
-        let Receiving { reset_code, stop_code, unannounced_overflow, .. } = form;
-        let is_rare = form.unread.is_some() || reset_code != 0 || stop_code != 0 || unannounced_overflow;
+        let Receiving { reset_code, reliable_size, stop_code, unannounced_overflow, .. } = form;
+        let is_rare = form.unread.is_some() || [reset_code, reliable_size, stop_code] != [0; 3] || unannounced_overflow;
         let assembler = Saved::load(form.unread, cx)?;
         let half = Self {
             consumed: form.consumed,
             highest: form.consumed.checked_add(form.ahead)?,
             limit: form.limit,
-            rare: is_rare.then(|| Box::new(Rare { assembler, reset_code, stop_code, unannounced_overflow })),
+            rare: is_rare
+                .then(|| Box::new(Rare { assembler, reset_code, reliable_size, stop_code, unannounced_overflow })),
             window: form.window,
             withheld: form.withheld,
             raised_at: Saved::load(form.raised_at, cx)?,

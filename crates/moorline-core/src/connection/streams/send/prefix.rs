@@ -1,7 +1,8 @@
 //! A reset waits until the peer has the stream's prefix, which is all that it still sends.
 //!
 //! A browser ignores a stream whose prefix never came. It would not end its own half, and the stream would count against
-//! its limit for good. RESET_STREAM_AT is made for this, but this way needs nothing of the peer.
+//! its limit for good. Waiting needs nothing of the peer. One that takes RESET_STREAM_AT is then sent that, so that its
+//! transport keeps a prefix that it has acknowledged and its HTTP/3 has yet to read.
 
 use super::{SendBuffer, SendHalf, State};
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
@@ -54,6 +55,16 @@ impl SendHalf {
             self.state = State::Reset(Delivery::Sent);
         }
         true
+    }
+
+    pub(super) fn reset_frame(&self, stream: StreamId, keeps_prefix: bool) -> Option<Frame<'static>> {
+        let (&(code, ref cause), final_size) = (self.rare.as_ref()?.reset.as_ref()?, self.sent);
+        // In these cases the prefix may never have arrived.
+        let is_excepted = final_size < END || matches!(cause, SendError::Stopped(_));
+        Some(match keeps_prefix && !is_excepted {
+            true => Frame::ResetStreamAt { stream, code, final_size, reliable_size: END },
+            false => Frame::ResetStream { stream, code, final_size },
+        })
     }
 
     #[inline]
