@@ -80,7 +80,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | Probes for a larger size where fragments cannot be forbidden | **None.** [Why it is left](bugs/refused-socket-option.md). | |
-| A host drops UDP batches | `a_transfer_goes_on_in_single_datagrams_where_batches_are_dropped` | |
 
 ## Deploys and restarts
 

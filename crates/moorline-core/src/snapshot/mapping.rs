@@ -164,6 +164,16 @@ impl<'a, A: smallvec::Array<Item = u8>> Saved<'a, Cow<'a, [u8]>> for SmallVec<A>
     }
 }
 
+impl Saved<'_, u16> for std::num::NonZeroU16 {
+    fn save(&self, _: &mut Saving<'_>) -> u16 {
+        self.get()
+    }
+
+    fn load(form: u16, _: &Loading<'_>) -> Option<Self> {
+        Self::new(form)
+    }
+}
+
 impl<'a, Form, T: Saved<'a, Form>> Saved<'a, Option<Form>> for Option<T> {
     #[inline]
     fn save(&'a self, cx: &mut Saving<'_>) -> Option<Form> {

@@ -20,6 +20,7 @@ mod drained_newcomers;
 mod drained_requests;
 mod drained_transfers;
 mod drains;
+mod dropped_batches;
 mod early_writes;
 mod failover;
 mod false_address;

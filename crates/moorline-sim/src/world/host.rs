@@ -76,6 +76,10 @@ pub struct Host {
     pub dead_neighbours: Vec<IpAddr>,
     /// Its link refuses a larger datagram.
     pub datagram_size_max: usize,
+    /// It drops a transmit of more bytes than this, as a firewall or a driver that knows no GSO does.
+    pub transmit_size_max: usize,
+    /// Whether it says so, with EPERM.
+    pub reports_drops: bool,
     /// The least time between one partition's handshakes, whatever time it has to spare.
     pub handshake_interval: Micros,
     /// The wall clock when the monotonic one was 0.
@@ -130,6 +134,8 @@ impl Host {
             send_interval: 0,
             dead_neighbours: Vec::new(),
             datagram_size_max: usize::MAX,
+            transmit_size_max: usize::MAX,
+            reports_drops: false,
             handshake_interval: 0,
             unix_origin_s: Self::UNIX_ORIGIN_S,
             clock_lag,
@@ -243,6 +249,8 @@ impl Host {
             sees_local_address: self.sees_local_address,
             send_interval: self.send_interval,
             dead_neighbours: &self.dead_neighbours,
+            transmit_size_max: self.transmit_size_max,
+            reports_drops: self.reports_drops,
             datagram_size_max: self.datagram_size_max,
             batch_max: scheduling.batch_max,
         };

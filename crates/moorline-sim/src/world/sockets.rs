@@ -126,6 +126,8 @@ pub(super) struct StepIo<'a> {
     pub sees_local_address: bool,
     pub send_interval: Micros,
     pub dead_neighbours: &'a [IpAddr],
+    pub transmit_size_max: usize,
+    pub reports_drops: bool,
     pub datagram_size_max: usize,
     pub batch_max: usize,
 }
@@ -144,6 +146,8 @@ impl StepIo<'_> {
             return Err(io::ErrorKind::NetworkUnreachable.into());
         } else if transmit.segment_size > self.datagram_size_max {
             return Err(io::Error::other("message too long"));
+        } else if transmit.bytes.len() > self.transmit_size_max && self.reports_drops {
+            return Err(io::ErrorKind::PermissionDenied.into());
         } else if self.sockets.writable_at(by) > now {
             return Err(io::ErrorKind::WouldBlock.into());
         } else if self.dead_neighbours.contains(&remote.ip()) {
@@ -185,6 +189,9 @@ impl Datapath for StepIo<'_> {
                 return if taken > 0 { Ok(taken) } else { Err(error) };
             }
             self.spend(self.costs.send_ns, transmit.bytes.len());
+            if transmit.bytes.len() > self.transmit_size_max {
+                continue;
+            }
             let ip = transmit.route.local.or(ip).unwrap_or(self.address.ip());
             let (from, sent) = (SocketAddr::new(ip, self.address.port() + port), self.threads.worked_until());
             let datagram = |bytes: &[u8]| Datagram::new(from, transmit.route.remote, bytes.into());

@@ -153,6 +153,9 @@ impl Recovery {
         // A probe on another space's timer must not repeat data that cannot have been answered yet.
         let age_min = if level == Level::OneRtt { self.rtt.smoothed() } else { 0 };
         sent.probes = count;
+        if level != Level::OneRtt {
+            self.mtu.gso.on_handshake_probe();
+        }
         // The probe takes the place of any early repeat.
         sent.take_repeats(Instant::NEVER);
         let mut size = 0;

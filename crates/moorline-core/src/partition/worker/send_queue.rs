@@ -146,6 +146,11 @@ impl SendQueue {
         // The error may have been ICMP's answer to an earlier datagram, for another peer.
         let error = match io.send(self.socket, &[transmit]) {
             Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => error,
+            // A firewall may refuse only the batch, and only towards this peer.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && transmit.datagrams().nth(1).is_some() => {
+                let singles = Transmits::from_iter(Offloads { segments: false, ..self.offloads }.apply(transmit));
+                return io.send(self.socket, &singles).map(|_| 1);
+            }
             result => return result,
         };
         // An option is given up only when doing without it works, so one bad address cannot cause that.
