@@ -22,6 +22,6 @@
 
 **Cost.** Four bytes, found in `Mtu`'s padding. A turn of one packet runs none of it, and nor does the ACK of a small packet.
 
-**Tests.** Four in `faults/dropped_batches.rs`, which all failed before. The simulator's hosts gained the fault. On 10 ms, 2 MB take 173 ms with batches, the same with EPERM,
+**Tests.** Four in `faults/dropped_batches.rs`, which all failed before. The simulator's hosts gained the fault. On a round trip of 20 ms, 2 MB take 173 ms with batches, the same with EPERM,
 and 1,415 ms with silent drops. We had guessed under 1,173, and the test's first draft said so. Finding the fault takes about 100 ms, but its losses end slow start.
 We did not undo that cut, since real congestion can look the same. A handshake on such a host still costs a PTO, about a second, and two if both flights are batches.

@@ -1,5 +1,7 @@
 //! What a connection reports about itself and its streams.
 
+use crate::Route;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Why a stream's bytes are not leaving.
@@ -37,6 +39,18 @@ pub struct Stats {
     pub rtt: Duration,
     /// The least round-trip time on this path.
     pub rtt_min: Duration,
+    /// By how much round trips have lately differed from `rtt`, on average. It starts at half of the first.
+    pub jitter: Duration,
+    /// How many of this end's last few hundred packets were declared lost. Bare ACKs are not counted, since nothing
+    /// reports their loss. Both shares start afresh in a new process, and stand still while nothing arrives.
+    pub outgoing_loss_percent: u8,
+    /// How many of the peer's last few hundred packets never came, or were dropped here for overload. A peer that sends in
+    /// bulk may skip numbers on purpose (RFC 9000 21.4), which reads as a percent or two.
+    pub incoming_loss_percent: u8,
+    /// How long ago the peer's last packet arrived.
+    pub since_heard: Duration,
+    /// The path in use.
+    pub route: Route,
     /// Bytes that may be in flight.
     pub congestion_window: u64,
     /// Bytes sent and not yet acknowledged or lost.
@@ -57,4 +71,11 @@ pub struct Stats {
     pub open_streams: u64,
     /// Stream bytes held, for sending and for reading.
     pub held_bytes: u64,
+}
+
+/// It leads nowhere.
+impl Default for Route {
+    fn default() -> Self {
+        SocketAddr::from(([0; 4], 0)).into()
+    }
 }

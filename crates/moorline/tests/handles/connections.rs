@@ -58,3 +58,30 @@ async fn streams_survive_moves_key_updates_and_new_ids() {
     let stats = client.stats().await.unwrap();
     assert!(stats.key_updates > 0 && stats.packets_sent > 2800, "{stats:?}");
 }
+
+#[tokio::test]
+async fn stats_show_loss_and_a_silence_that_grows_between_turns() {
+    let ends = Ends::with(|config| config.keep_alive = None);
+    let (client, server) = ends.connect().await;
+    tokio::spawn(echo(server.clone()));
+    ends.loss.set_percent(10);
+    check_echo(&client, 300_000).await;
+    ends.loss.set_percent(100);
+    let stats = server.current_stats();
+    assert!(stats.incoming_loss_percent > 2 && stats.outgoing_loss_percent > 2 && !stats.jitter.is_zero(), "{stats:?}");
+    assert_eq!(stats.route.remote, ends.client.local_addr());
+    server.abort(0, "");
+    patiently(server.closed()).await;
+    let before = server.current_stats().since_heard;
+    assert!(before < PATIENCE);
+    until(async || server.current_stats().since_heard > before).await;
+}
+
+#[test]
+fn a_listener_is_ready_until_it_stops_and_live_after_that() {
+    let ends = Ends::new();
+    let health = ends.listener.health();
+    assert!(health.is_ready());
+    ends.listener.stop();
+    assert!(!health.is_ready() && health.is_live(PATIENCE));
+}

@@ -34,7 +34,7 @@ impl Worker {
         if carrier.is_review_due(now) {
             let mut in_use = HashMap::new();
             for connection in partition.connections.iter().filter(|it| !it.has_ended()) {
-                *in_use.entry(connection.route()).or_default() |= connection.stats().bytes_in_flight > 0;
+                *in_use.entry(connection.route()).or_default() |= connection.stats(now).bytes_in_flight > 0;
             }
             carrier.review(now, &in_use, &mut partition.cx.rng);
         }
