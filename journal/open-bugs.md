@@ -60,9 +60,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A large client chain | `a_client_with_a_large_chain_resumes` | |
 | CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |
 | tokio prints a panic | `nor_does_anything_panic_beside_a_runtime_that_has_one` | |
-| An overloaded evacuation loses room members | `a_member_waits_for_a_log_that_is_on_its_way_to_a_new_home` | |
 | A move to another port | **None**. It is not refused, because the demo's balancer and the tests' give each gateway a port of its own. | |
-| Rooms take 2.5 s after a kill amid an evacuation | **None**. `testbed/cluster/faults.py killed_in_evacuation` prints the time. | |
 
 ## Browsers and the cluster
 

@@ -30,8 +30,8 @@ Four pairs of clusters, each pair at once on the same cores of a busy machine, w
 In both of Keel's runs on 3 cores a gateway also went out, which explains part of its resets. Links that lose packets were not compared.
 Test: `a_link_does_not_slow_down_for_a_delay_that_it_has_not_caused`.
 
-## Still open
+## What was left
 
 The 11 were members that asked at a new home while their log was still over 3 s from it. That run also lost one closed connection's last five messages,
 presumably with its member. The new home cannot tell a slow hand-over from one that a cut link blocks, and members must not wait for that.
-A gateway that is starved until it goes out loses its rooms, as a paused one does.
+A gateway that is starved until it goes out loses its rooms, as a paused one does. [Both were fixed later](../time-loses-nobody.md).

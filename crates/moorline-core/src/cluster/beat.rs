@@ -187,7 +187,7 @@ mod tests {
     fn a_full_answer_fits_any_path_and_no_part_of_it_is_taken_for_one() {
         let keys = crate::keys::FleetKeys::new(&crate::keys::Keyring::random(), &crate::keys::Identity::Numbered(1));
         let bytes = full_answer().encode();
-        assert!(keys.seal_beat(1, &bytes).len() <= crate::wire::DATAGRAM_SIZE_MIN);
+        assert!(keys.seal_beat(1, crate::keys::Lane::Long, &bytes).len() < crate::wire::DATAGRAM_SIZE_MIN);
         assert_eq!(Message::decode(&bytes), Some(full_answer()));
         assert!((0..bytes.len()).all(|len| Message::decode(&bytes[..len]).is_none()));
     }

@@ -6,6 +6,7 @@ use super::standing::Standing;
 use super::{Cluster, Event, HOLD, LEASE, Peer, View, lock};
 use crate::connection::Context;
 use crate::driver::{Clock, canonical};
+use crate::keys::Lane;
 use crate::{Ecn, Instant, Metric, Outbox};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -65,9 +66,9 @@ impl Clerk {
             self.standing.set_list(now, &self.list);
         }
         self.own_judge(now);
-        for message in messages {
+        for (message, lane) in messages {
             match message {
-                Message::Beat(beat) => self.judge(cx, now, &beat, out),
+                Message::Beat(beat) => self.judge(cx, now, &beat, lane, out),
                 Message::Answer(answer) => self.standing.on_answer(answer),
             }
         }
@@ -76,7 +77,7 @@ impl Clerk {
             if to.peer.gateway == self.cluster.0.gateway {
                 self.standing.on_answer(answer);
             } else {
-                send(cx, to.peer.gateway, to.address, &Message::Answer(answer), out);
+                send(cx, to.peer.gateway, to.address, Lane::Short, &Message::Answer(answer), out);
             }
         }
         self.publish(cx, now);
@@ -85,13 +86,13 @@ impl Clerk {
             self.beat_at = now;
         }
         let mut has_judged_itself = false;
-        for (judge, address, beat) in self.standing.take_beats(now, || clock.unix_us()) {
+        for (judge, address, lane, beat) in self.standing.take_beats(now, || clock.unix_us()) {
             if judge == self.cluster.0.gateway {
                 let answer = self.answer(now, &beat);
                 self.standing.on_answer(answer);
                 has_judged_itself = true;
             } else {
-                send(cx, judge, address, &Message::Beat(beat), out);
+                send(cx, judge, address, lane, &Message::Beat(beat), out);
             }
         }
         if has_judged_itself {
@@ -111,12 +112,12 @@ impl Clerk {
         self.own_judge(now).answer(now, beat, bench)
     }
 
-    fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, out: &mut Outbox) {
+    fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, lane: Lane, out: &mut Outbox) {
         let answer = self.answer(now, beat);
         if beat.bench != self.standing.bench_digest() && answer.verdict != super::beat::Verdict::Stale {
             self.lists_differ_until = now + HOLD;
         }
-        send(cx, beat.entry.peer.gateway, beat.entry.address, &Message::Answer(answer), out);
+        send(cx, beat.entry.peer.gateway, beat.entry.address, lane, &Message::Answer(answer), out);
     }
 
     fn publish(&mut self, cx: &Context, now: Instant) {
@@ -177,7 +178,7 @@ impl Drop for Clerk {
     }
 }
 
-fn send(cx: &Context, gateway: u16, address: SocketAddr, message: &Message, out: &mut Outbox) {
-    out.push(canonical(address).into(), Ecn::NotEct, &cx.keys.seal_beat(gateway, &message.encode()));
+fn send(cx: &Context, gateway: u16, address: SocketAddr, lane: Lane, message: &Message, out: &mut Outbox) {
+    out.push(canonical(address).into(), Ecn::NotEct, &cx.keys.seal_beat(gateway, lane, &message.encode()));
     cx.metrics.count(Metric::ClusterBeatsSent);
 }

@@ -11,6 +11,8 @@ use std::time::Duration;
 const PATIENCE: Micros = 3 * SECOND;
 /// A balancer tells nobody that it has dropped a gateway. This long with no packet to pass on and no dial is taken for that.
 const QUIET: Micros = SECOND;
+/// How long past its deadline it waits for siblings that are merely slow, since the application may never stop publishing.
+const OVERTIME: Micros = 60 * SECOND;
 
 pub(crate) struct Evacuation {
     pub period: Micros,
@@ -38,17 +40,22 @@ impl Evacuation {
         if brought != progress.brought.0 {
             progress.brought = (brought, now);
         }
-        if has_wishes || endpoint.is_idle() {
+        let moves = endpoint.cluster().and_then(|it| it.moves());
+        if has_wishes || endpoint.is_idle() || moves.is_some_and(|it| it.ledger().awaits_answers()) {
             progress.wished_at = now;
         }
         let (left, is_unneeded) =
             (progress.began + self.period - now, endpoint.is_idle() && now - progress.brought.1 >= QUIET);
-        let may_move = endpoint.cluster().is_some_and(|it| it.moves().is_some()) && now - progress.wished_at < PATIENCE;
+        let may_move = moves.is_some() && now - progress.wished_at < PATIENCE;
         let drains = is_unneeded || left <= self.period / 2 || !may_move;
         // Only once it drains can no connection come after the look.
         let is_draining = endpoint.drain_code().is_some();
         let owes_nothing = || endpoint.cluster().is_none_or(|it| it.has_handed_over_logs() && it.has_confirmed_all());
-        progress.is_over |= is_draining && (is_unneeded && owes_nothing() || left == 0) || endpoint.is_shut_down();
+        let is_hopeless = || {
+            now >= progress.began + self.period + OVERTIME || endpoint.cluster().is_some_and(|it| it.knows_of_fault())
+        };
+        let is_done = || (is_unneeded || left == 0) && owes_nothing() || left == 0 && is_hopeless();
+        progress.is_over |= is_draining && is_done() || endpoint.is_shut_down();
         let is_over = progress.is_over;
         drop(guard);
         if drains && !is_draining {
@@ -77,9 +84,11 @@ impl Endpoint {
         self.wake_all();
     }
 
-    /// Whether [`Self::evacuate`] has begun in a cluster, and the process should not exit yet. That lasts until the
-    /// deadline, or until no connection is left, the balancer has sent nothing for a second, the groups' logs are handed
-    /// over, and their homes have confirmed all that was published here.
+    /// Whether [`Self::evacuate`] has begun in a cluster, and the process should not exit yet. That lasts until no
+    /// connection is left and the balancer has sent nothing for a second, or else until the deadline.
+    ///
+    /// It also lasts until the groups' logs are handed over, and their homes have confirmed all that was published here.
+    /// For that it outlasts the deadline by up to a minute, unless a gateway is out or cut off.
     pub fn is_evacuating(&self) -> bool {
         self.evacuation().is_some_and(|it| !lock(&it.progress).as_ref().is_some_and(|progress| progress.is_over))
     }

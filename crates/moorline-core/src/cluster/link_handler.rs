@@ -5,7 +5,7 @@ use super::{Cluster, Event, Link, Purpose, lock};
 use crate::keys::{Signature, Signed};
 use crate::wire::Reader;
 use crate::{
-    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn,
+    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn, micros,
 };
 use bytes::{Buf, BufMut};
 use std::any::Any;
@@ -17,8 +17,8 @@ pub(super) const DIAL_TIMEOUT: Micros = 2 * SECOND;
 /// A link's probes back off no further than this, so that it works as soon as a cut has healed.
 const PROBE_EVERY: Micros = 250 * MILLISECOND;
 /// So many in a row without an answer end a link, since no reset may come for one that its sibling has forgotten. They
-/// are counted, not timed, so that a pause of this end's ends nothing.
-const PROBES_MAX: u8 = 8;
+/// are counted, not timed, so that a pause of this end's ends nothing. Those of the first two round trips do not count.
+const PROBES_MAX: u64 = 8;
 const LENGTH_LEN: usize = size_of::<u32>();
 
 /// What each end sends first, and again under each new minting secret. A later release may append to the claim.
@@ -47,7 +47,7 @@ pub(super) struct LinkHandler {
     receiving: BTreeMap<Purpose, StreamId>,
     /// When the timer for the next probe was set, while it runs.
     waits_since: Option<Instant>,
-    unanswered: u8,
+    unanswered: u64,
 }
 
 /// Each direction has its own, so a proof cannot be sent back.
@@ -233,12 +233,13 @@ impl Handler for LinkHandler {
         let is_unheard =
             self.waits_since.take().is_some_and(|since| connection.now() - connection.since_heard() < since);
         let is_held_up = lock(self.outgoing()).queues.values().any(|queue| !queue.bytes.is_empty());
-        let is_waiting = is_held_up || connection.stats().bytes_in_flight > 0;
+        let stats = connection.stats();
+        let is_waiting = is_held_up || stats.bytes_in_flight > 0;
         let is_silent = is_waiting && is_unheard;
         self.unanswered = if is_silent { self.unanswered + 1 } else { 0 };
         if self.link.is_none() {
             connection.abort(0, "the peer has not proved the keyring in time");
-        } else if self.unanswered > PROBES_MAX {
+        } else if self.unanswered > PROBES_MAX + 2 * micros(stats.rtt) / PROBE_EVERY {
             connection.abort(0, "the sibling does not answer");
         } else if is_waiting {
             if is_silent {

@@ -30,7 +30,7 @@ pub use part::ClusterSetup;
 pub(crate) use part::Part;
 pub use view::{Peer, Term, View};
 
-use crate::keys::FleetKeys;
+use crate::keys::{FleetKeys, Lane};
 use crate::tls::ClientTls;
 use crate::{Endpoint, Instant, MILLISECOND, Micros};
 use std::fmt;
@@ -90,7 +90,7 @@ struct Shared {
     /// The view, and when its leases run out.
     view: Mutex<Option<(Arc<View>, Instant)>>,
     /// Authentic beats and answers, which wait for the clerk.
-    inbox: Mutex<Vec<beat::Message>>,
+    inbox: Mutex<Vec<(beat::Message, Lane)>>,
     keys: Mutex<Arc<FleetKeys>>,
     links: Mutex<link::Links>,
     groups: groups::Groups,

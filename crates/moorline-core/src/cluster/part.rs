@@ -10,7 +10,7 @@ use crate::config::require;
 use crate::connection::Context;
 use crate::driver::{Clock, EndpointSetup};
 use crate::endpoint::Mail;
-use crate::keys::{BEAT_PREFIX, Identity, Keyring, LINK_OVERHEAD};
+use crate::keys::{BEAT_PREFIX, Identity, Keyring, LINK_OVERHEAD, Lane};
 use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
 use crate::{
     Admission, ConfigError, Endpoint, EndpointConfig, Handler, Incoming, Instant, Metric, Micros, Outbox, Partition,
@@ -200,16 +200,14 @@ impl Share {
 
 impl Part for Share {
     fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool {
-        if !datagram.starts_with(BEAT_PREFIX) {
-            return false;
-        }
+        let Some(lane) = Lane::of(datagram) else { return false };
         let Some(message) = cx.keys.open_beat(datagram) else {
             cx.metrics.count(Metric::ClusterForged);
             return true;
         };
         let mut inbox = lock(&self.cluster.0.inbox);
         if inbox.len() < INBOX_MAX {
-            inbox.extend(Message::decode(message));
+            inbox.extend(Message::decode(message).map(|message| (message, lane)));
         }
         drop(inbox);
         if self.clerk.is_none() {

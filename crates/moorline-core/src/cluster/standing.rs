@@ -3,6 +3,7 @@
 use super::beat::{Answer, Beat, Entry, Stamp, Verdict};
 use super::bench::{Bench, Summary};
 use super::{HOLD, LEASE, Peer, Term};
+use crate::keys::Lane;
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
@@ -46,12 +47,22 @@ struct Seat {
     /// When the last beat that has had an answer was sent.
     answered: Instant,
     is_hurried: bool,
+    /// It changes after each beat that has had no answer.
+    lane: Lane,
 }
 
 impl Seat {
     fn new(address: SocketAddr) -> Self {
         let (sent_at, answered) = Default::default();
-        Self { address, current: Hearing::default(), former: Vec::new(), sent_at, answered, is_hurried: true }
+        Self {
+            address,
+            current: Hearing::default(),
+            former: Vec::new(),
+            sent_at,
+            answered,
+            is_hurried: true,
+            lane: Lane::Short,
+        }
     }
 
     fn hearings(&self) -> impl Iterator<Item = &Hearing> {
@@ -248,7 +259,7 @@ impl Standing {
     }
 
     /// The beats that are due, each with its judge. They say what is in the view, so that must be published first.
-    pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Beat)> {
+    pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Lane, Beat)> {
         let is_regular = self.is_beat_due(now);
         if is_regular {
             let interval = beat_interval(self.is_large);
@@ -264,9 +275,12 @@ impl Standing {
                 || now > seat.sent_at && (is_regular || phase == Phase::Retired && seat.is_hurried)
         };
         let beat = |(&judge, seat): (&u16, &mut Seat)| {
+            if seat.answered < seat.sent_at {
+                seat.lane = seat.lane.other();
+            }
             (seat.sent_at, seat.is_hurried) = (now, false);
             let Hearing { stamp, version, .. } = seat.current;
-            (judge, seat.address, Beat { entry, sent_at: now, stamp, version, bench })
+            (judge, seat.address, seat.lane, Beat { entry, sent_at: now, stamp, version, bench })
         };
         self.seats.iter_mut().filter(|(_, seat)| is_due(seat)).map(beat).collect()
     }

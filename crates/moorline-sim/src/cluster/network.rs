@@ -8,11 +8,17 @@ use std::collections::BTreeMap;
 
 /// Enough for several seconds of a cluster's datagrams.
 const RECORDED_MAX: usize = 4096;
+/// The first byte of a link's datagram, after its handshake.
+const LINK_SHORT: u8 = 0x38;
 
 /// Its fields may be changed at any time.
 pub struct Wires {
     /// By sender and receiver: how much later datagrams arrive, or `None` if they never do.
     pub faults: BTreeMap<(HostId, HostId), Option<Micros>>,
+    /// How much later still the links' data arrives, as in a deep overload.
+    pub backlog: Micros,
+    /// A machine whose socket for long headers, or else for all others, is so full that it takes nothing.
+    pub flooded: Option<(HostId, bool)>,
     /// The share of datagrams that are lost. As many arrive twice.
     pub loss: f64,
     /// The most by which a datagram's delay varies.
@@ -24,7 +30,15 @@ pub struct Wires {
 
 impl Wires {
     pub(super) fn new(seed: u64) -> Self {
-        Self { faults: BTreeMap::new(), loss: 0.0, jitter: 0, recorded: Vec::new(), rng: StdRng::seed_from_u64(seed) }
+        Self {
+            faults: BTreeMap::new(),
+            backlog: 0,
+            flooded: None,
+            loss: 0.0,
+            jitter: 0,
+            recorded: Vec::new(),
+            rng: StdRng::seed_from_u64(seed),
+        }
     }
 
     /// Drops what any of `from` sends to any of `to`.
@@ -43,6 +57,14 @@ impl Network for Wires {
     fn carry(&mut self, _now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
         let ends = HostId::owning(datagram.from.ip()).zip(datagram.receiver());
         let Some(extra) = ends.and_then(|ends| self.faults.get(&ends).copied()).unwrap_or(Some(0)) else { return };
+        if self
+            .flooded
+            .is_some_and(|(host, is_long)| datagram.receiver() == Some(host) && datagram.is_long() == is_long)
+        {
+            return;
+        }
+        let is_links = matches!(datagram.bytes.first(), Some(&LINK_SHORT));
+        let extra = extra + if is_links { self.backlog } else { 0 };
         let copies = 1 + usize::from(self.rng.random_bool(self.loss)) - usize::from(self.rng.random_bool(self.loss));
         for _ in 0..copies {
             deliver(MS / 4 + extra + self.rng.random_range(0..=self.jitter), datagram.clone());

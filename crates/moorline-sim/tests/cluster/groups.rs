@@ -257,7 +257,6 @@ fn a_link_does_not_slow_down_for_a_delay_that_it_has_not_caused() {
 }
 
 #[test]
-#[should_panic(expected = "a member was lost")]
 fn a_member_waits_for_a_log_that_is_on_its_way_to_a_new_home() {
     let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
     back_up(&mut scene, gateways[0], gateways[3]);
@@ -269,4 +268,54 @@ fn a_member_waits_for_a_log_that_is_on_its_way_to_a_new_home() {
     scene.record().plan = Plan { rooms, streams: 10, ..Plan::default() };
     scene.run_for(8 * SECOND).unwrap();
     assert_eq!(scene.count(Metric::ClusterMembersLost), 0, "a member was lost");
+}
+
+fn evacuate(scene: &Scene, gateway: HostId, deadline_s: u64) {
+    scene.set_pool(scene.gateways.iter().copied().filter(|&it| it != gateway).collect());
+    scene.site.world[gateway].endpoint.evacuate(100, std::time::Duration::from_secs(deadline_s), 0);
+}
+
+fn await_exit(scene: &mut Scene, gateway: HostId) {
+    assert!(scene.run_until(300 * SECOND, |scene| !scene.site.world[gateway].endpoint.is_evacuating()).unwrap());
+    scene.kill(gateway);
+    scene.site.wires.borrow_mut().backlog = 0;
+    scene.settle().unwrap();
+}
+
+#[test]
+fn an_evacuation_loses_nobody_and_nothing_although_the_links_are_seconds_behind() {
+    for leaving in [0, 3] {
+        let (mut scene, _, gateways, phones) = room();
+        scene.back_up_links(3500 * MS).unwrap();
+        evacuate(&scene, gateways[leaving], 600);
+        await_exit(&mut scene, gateways[leaving]);
+        assert_eq!(phones.map(|phone| endings(&scene, phone)), [[None]; 4]);
+        assert!(scene.record().phones.values().all(|phone| phone.end.is_none()));
+    }
+}
+
+#[test]
+fn a_gateway_outstays_its_deadline_for_a_home_that_is_slow_but_not_for_one_that_is_cut_off() {
+    for is_cut in [false, true] {
+        let (mut scene, _, gateways, _) = room();
+        scene.back_up_links(2 * SECOND).unwrap();
+        scene.site.wires.borrow_mut().cut(&gateways[..is_cut.into()], &gateways[3..]);
+        evacuate(&scene, gateways[3], 1);
+        assert!(scene.run_until(12 * SECOND, |scene| !scene.site.world[gateways[3]].endpoint.is_evacuating()).unwrap());
+        assert_eq!(scene.site.cluster(gateways[3]).has_confirmed_all(), !is_cut);
+    }
+}
+
+#[test]
+fn a_room_whose_log_was_sent_to_a_lost_machine_works_again_within_two_seconds() {
+    let mut lost = 0;
+    for dead in 1..4 {
+        let (mut scene, room, gateways, phones) = room();
+        scene.kill(gateways[dead]);
+        scene.site.cluster(gateways[0]).hand_over_logs();
+        scene.run_for(1600 * MS).unwrap();
+        assert!(scene.homes().unwrap().contains_key(&room) && is_in(&scene, phones[0]));
+        lost += endings(&scene, phones[0]).len() - 1;
+    }
+    assert_eq!(lost, 1);
 }

@@ -247,3 +247,15 @@ fn a_cluster_of_over_200_is_back_in_time_after_an_outage_and_those_that_wait_bea
     run(&mut site, SECOND);
     assert_eq!(site.world[twin].count(Metric::ClusterBeatsSent) - before, 2 * 8);
 }
+
+#[test]
+fn a_gateway_stays_in_and_can_enter_while_either_of_its_sockets_is_full() {
+    for is_long in [false, true] {
+        let (mut site, hosts) = cluster::<3>();
+        site.wires.borrow_mut().flooded = Some((hosts[0], is_long));
+        run(&mut site, 10 * SECOND);
+        assert_eq!(hosts.map(|host| site.terms_ended(host)), [0; 3]);
+        site.restart(hosts[0], |_| {});
+        within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&hosts));
+    }
+}

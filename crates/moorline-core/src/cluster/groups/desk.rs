@@ -96,7 +96,7 @@ impl ClusterUser for Courier {
                 lock(&groups.siblings).on_link_up(Way::new(link.gateway(), Some(link.clone()), tray));
             }
             Event::LinkDown(link) => lock(&groups.siblings).on_link_down(link),
-            Event::DialFailed(_) => lock(&groups.siblings).on_dial_failed(),
+            Event::DialFailed(gateway) => lock(&groups.siblings).on_dial_failed(*gateway),
             Event::Writable(_) => return,
             _ => {}
         }
@@ -192,8 +192,8 @@ impl Desk {
             self.next_ask_review = if self.asks.is_empty() { Instant::NEVER } else { now + ASK_REVIEW };
         }
         if now >= self.next_probe {
-            let has_ways = lock(&self.cluster.groups().siblings).probe_ways_in_use();
-            self.next_probe = if has_ways { now + PROBE_EVERY } else { Instant::NEVER };
+            let goes_on = lock(&self.cluster.groups().siblings).probe(&self.cluster);
+            self.next_probe = if goes_on { now + PROBE_EVERY } else { Instant::NEVER };
         }
         if now >= self.next_flush {
             self.flush(now);
@@ -232,8 +232,8 @@ impl Desk {
         let (cluster, siblings) = (&self.cluster, &self.cluster.groups().siblings);
         let at = Arrival { cluster, ring, way };
         match frame {
-            Frame::Status { term, is_leaving } => {
-                way.link.iter().for_each(|link| lock(siblings).on_status(link, term, is_leaving));
+            Frame::Status { term, is_leaving, is_cut_off } => {
+                lock(siblings).on_status(way, term, is_leaving, is_cut_off);
                 *ring = self.ring(now);
             }
             Frame::Clear { round } => {
@@ -254,7 +254,9 @@ impl Desk {
             Frame::Ack { name, offset } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_ack(endpoint, way, offset)));
             }
-            Frame::Log { name, log } => at.home(name, |homes, scope| homes.on_log(scope, endpoint, way, name, log)),
+            Frame::Log { name, term, log } => {
+                at.home(name, |homes, scope| homes.on_log(scope, endpoint, way, name, term, log))
+            }
             Frame::Taken { name } => at.home(name, |homes, scope| homes.on_taken(scope, way, name)),
             Frame::Refused { name, gateway } => {
                 at.home(name, |homes, scope| homes.on_refused(scope, way, name, gateway))
@@ -265,7 +267,16 @@ impl Desk {
             Frame::Elsewhere { name, attempt, gateway } => {
                 at.replica(name, |it, cx| it.on_elsewhere(cx.scope, attempt, gateway));
             }
-            Frame::PutOff { name, attempt } => at.replica(name, |it, _| it.on_put_off(attempt)),
+            Frame::PutOff { name, attempt, is_sound } => at.replica(name, |it, _| it.on_put_off(attempt, is_sound)),
+            Frame::Seated { name, ticket } => _ = cluster.with_replica(name, |it, _| it.on_seated(ticket)),
+            Frame::Call { name } => cluster.with_shard_of(name, |replicas, _, _| {
+                if !replicas.all.contains_key(&name) {
+                    way.send(&Frame::Absent { name });
+                }
+            }),
+            Frame::Absent { name } => {
+                at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_absent(way.gateway)));
+            }
             Frame::Entries { name, from, entries } => at.replica(name, |it, cx| it.on_entries(cx, from, entries)),
             Frame::Repeated { name, sender, number } => at.replica(name, |it, cx| it.on_repeated(cx, sender, number)),
         }

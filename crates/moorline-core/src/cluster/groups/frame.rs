@@ -117,8 +117,9 @@ macro_rules! frames {
 }
 
 frames! {
-    /// The first on a way, and again at each change. It has the count of the sender's latest term.
-    0 Status { term: Option<u32>, is_leaving: bool },
+    /// The first on a way, and again at each change. It has the count of the sender's latest term, and says
+    /// whether the sender is out, or cannot reach a member.
+    0 Status { term: Option<u32>, is_leaving: bool, is_cut_off: bool },
     /// Asks for a `Clear` once the receiver has no log left that the sender wins among those gateways.
     1 Ask { round: u64, rivals: Vec<u16> },
     2 Clear { round: u64 },
@@ -135,12 +136,19 @@ frames! {
     9 Repeated { name: u64, sender: u64, number: u64 },
     /// The replica needs nothing before that offset, and has room for more.
     10 Ack { name: u64, offset: u64 },
-    11 Log { name: u64, log: SavedLog<'a> },
+    /// The receiver may take it only in its term of that count.
+    11 Log { name: u64, term: u32, log: SavedLog<'a> },
     12 Taken { name: u64 },
     /// The receiver of a `Log` has not used it and never will. It takes that gateway for the home.
     13 Refused { name: u64, gateway: Option<u16> },
-    /// That attach waits for other gateways, which may be out of reach.
-    14 PutOff { name: u64, attempt: u64 },
+    /// That attach depends on other gateways. Unless the sender's ring is sound, they may be out of reach.
+    14 PutOff { name: u64, attempt: u64, is_sound: bool },
+    /// The home keeps that member's place for the sender, or the member has ended.
+    15 Seated { name: u64, ticket: u64 },
+    /// The receiver has a place in a log here, and has not attached.
+    16 Call { name: u64 },
+    /// The sender has no replica of that group.
+    17 Absent { name: u64 },
 }
 
 fields! {

@@ -70,12 +70,14 @@ impl Homes {
     pub fn on_attach(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {
         self.forget_waiting(name, &request.way);
         let (own, home) = (scope.cluster.gateway(), scope.ring.home(name));
+        let put_off = Frame::PutOff { name, attempt: request.attempt, is_sound: scope.ring.is_sound };
         match (self.log(name), home) {
             (Some(log), _) if log.sent_by.is_none() => return log.attach(request),
             (Some(_), _) | (None, None) => {}
             (None, Some(home)) if home != own => {
                 // Its status may show that it is no home after all.
                 scope.way_to(home);
+                request.way.send(&put_off);
                 return request.send_to(name, home);
             }
             (None, Some(_)) if scope.ring.is_cleared(name) => {
@@ -85,7 +87,7 @@ impl Homes {
             (None, Some(_)) => lock(&scope.cluster.groups().siblings).inquire_about(scope.cluster, name),
         }
         if !self.logs.contains_key(&name) {
-            request.way.send(&Frame::PutOff { name, attempt: request.attempt });
+            request.way.send(&put_off);
         }
         self.waiting.entry(name).or_default().push(request);
     }
@@ -114,9 +116,18 @@ impl Homes {
     }
 
     /// A log of a group that is cleared was given up for lost by its sender, so another may have followed it.
-    pub fn on_log(&mut self, scope: Scope<'_>, endpoint: &Endpoint, way: &Arc<Way>, name: u64, log: SavedLog<'_>) {
+    pub fn on_log(
+        &mut self,
+        scope: Scope<'_>,
+        endpoint: &Endpoint,
+        way: &Arc<Way>,
+        name: u64,
+        term: u32,
+        log: SavedLog<'_>,
+    ) {
         let home = scope.ring.home(name);
-        if home != Some(scope.cluster.gateway()) || scope.ring.is_cleared(name) || self.logs.contains_key(&name) {
+        let is_for_us = home == Some(scope.cluster.gateway()) && scope.ring.term().is_some_and(|it| it.count == term);
+        if !is_for_us || scope.ring.is_cleared(name) || self.logs.contains_key(&name) {
             home.and_then(|home| scope.way_to(home));
             return way.send(&Frame::Refused { name, gateway: home });
         }
@@ -125,12 +136,12 @@ impl Homes {
     }
 
     fn take_unanswered(&mut self, name: u64, way: &Arc<Way>) -> Option<Log> {
-        self.logs.get_mut(&name)?.sent_by.take_if(|sent_by| Arc::ptr_eq(sent_by, way))?;
+        self.logs.get_mut(&name)?.sent_by.take_if(|(sent_by, _)| Arc::ptr_eq(sent_by, way))?;
         self.unanswered.remove(&name);
         self.logs.remove(&name)
     }
 
-    /// Also for a way that went down before the answer. Only the target knows whether it has the log.
+    /// Also for a way that went down, or a target that went out, before the answer. Only the target knows whether it has the log.
     pub fn on_taken(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64) {
         let Some(mut log) = self.take_unanswered(name, way) else { return };
         log.send_readers_to(way.gateway);
@@ -156,11 +167,14 @@ impl Homes {
             let Some(log) = self.logs.get_mut(&name).filter(|_| home != Some(scope.cluster.gateway())) else {
                 continue;
             };
-            match home.and_then(|home| scope.way_to(home)) {
-                Some(way) if way.is_congested() && !self.unanswered.is_empty() => return self.misplaced.push(name),
-                Some(way) => {
-                    way.send(&Frame::Log { name, log: log.save() });
-                    log.sent_by = Some(way);
+            let way = home.and_then(|home| scope.way_to(home));
+            match way.as_ref().and_then(|way| scope.ring.reached_by(way).last()).zip(way) {
+                Some((_, way)) if way.is_congested() && !self.unanswered.is_empty() => {
+                    return self.misplaced.push(name);
+                }
+                Some((peer, way)) => {
+                    way.send(&Frame::Log { name, term: peer.term.count, log: log.save() });
+                    log.sent_by = Some((way, peer));
                     self.unanswered.insert(name);
                 }
                 None => self.deferred.push(name),
@@ -194,8 +208,11 @@ impl Homes {
                 self.log(name).into_iter().for_each(|log| log.dismiss_unreachable(ring, own));
             }
             for name in self.unanswered.clone() {
-                let way = self.logs.get(&name).and_then(|log| log.sent_by.clone()).filter(|way| way.is_down());
-                way.into_iter().for_each(|way| self.on_taken(scope, &way, name));
+                if let Some((way, target)) = self.logs.get(&name).and_then(|log| log.sent_by.clone())
+                    && !ring.reached_by(&way).any(|peer| peer == target)
+                {
+                    self.on_taken(scope, &way, name);
+                }
             }
         }
         // A newcomer says on a link when it is ready for its share.
@@ -221,7 +238,7 @@ impl Homes {
         self.due.dedup();
         self.due.retain(|name| {
             let Some(log) = self.logs.get_mut(name) else { return false };
-            log.is_due = log.visit(endpoint, scope.cluster.gateway());
+            log.is_due = log.visit(scope, endpoint);
             if log.is_forsaken() { self.logs.remove(name).is_none() } else { log.is_due }
         });
         self.misplaced.append(&mut self.deferred);

@@ -1,11 +1,12 @@
 //! A group's log at its home: the order of its messages, and the replicas that read it.
 
-use super::Held;
 use super::frame::{Entry, Frame, Latest, Mark, SavedLog, SavedReader};
 use super::replica::ACK_EVERY;
 use super::ring::Ring;
 use super::way::Way;
+use super::{Held, Scope};
 use crate::Endpoint;
+use crate::cluster::Peer;
 use bytes::{Buf, BytesMut};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,17 +15,19 @@ use std::sync::Arc;
 const WINDOW: u64 = 256 << 10;
 /// The same under memory pressure, and what a reader may have in flight on a congested way. Its ack then brings more.
 const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
-/// The most that is kept, behind all acks, for members that are between gateways.
+/// The most that is kept, behind all acks, for members whose move a fault has hit.
 const HISTORY_LEN_MAX: u64 = 4 << 20;
 /// The same past a quarter of the memory budget, so that histories never put connections under pressure.
 const HISTORY_LEN_MIN: u64 = 16 << 10;
 const VISITS_A_SECOND: u32 = 10;
 /// How long a log without readers is kept: longer than members wait.
 const UNREAD_VISITS: u8 = 40;
-/// How long a reader whose way has gone keeps its place. Its next attach may be behind seconds of a link's backlog.
+/// How long a reader whose way has gone keeps its place during a fault.
 const GRACE_VISITS: u8 = 100;
 /// How long it also holds the window, unless its gateway is out. After that it has only the history.
 const HOLD_VISITS: u8 = 10;
+/// How often it is asked for otherwise.
+const CALL_VISITS: u32 = 5;
 /// A sender's number is remembered at least this long after its entry has gone, which is as long as a replica tries.
 const SENDER_VISITS: u32 = 60 * VISITS_A_SECOND;
 
@@ -61,6 +64,10 @@ impl Reader {
         self.way.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, way))
     }
 
+    fn is_away(&self) -> bool {
+        self.way.as_ref().is_none_or(|(way, _)| way.is_down())
+    }
+
     fn send_to(&mut self, name: u64, gateway: u16) {
         if let Some((way, attempt)) = self.way.take() {
             way.send(&Frame::Elsewhere { name, attempt, gateway });
@@ -86,7 +93,7 @@ pub(super) struct Log {
     held: Held,
     pub is_due: bool,
     /// Where it has been sent. Nothing is added while that gateway's answer is awaited.
-    pub sent_by: Option<Arc<Way>>,
+    pub sent_by: Option<(Arc<Way>, Peer)>,
 }
 
 impl Log {
@@ -149,8 +156,7 @@ impl Log {
         let from = Mark { offset: wanted.clamp(self.start.offset, self.head()), ..self.start };
         way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.forgotten[0] });
         // An attach on another way that is up may be the later one.
-        let is_away = |reader: &Reader| reader.way.as_ref().is_none_or(|(way, _)| way.is_down());
-        self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && is_away(it)));
+        self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && it.is_away()));
         self.readers.push(Reader::new(way.gateway, Some((way, attempt)), from.offset));
         self.visits_unread = 0;
         self.send();
@@ -158,6 +164,11 @@ impl Log {
 
     pub fn detach(&mut self, way: &Arc<Way>) {
         self.readers.retain(|reader| !reader.is_on(way));
+        self.send();
+    }
+
+    pub fn on_absent(&mut self, gateway: u16) {
+        self.readers.retain(|reader| !(reader.gateway == gateway && reader.is_away()));
         self.send();
     }
 
@@ -274,14 +285,26 @@ impl Log {
         self.visits_unread > UNREAD_VISITS
     }
 
+    /// A reader that is away may be seconds behind on a link, or may have detached from the last home too late.
+    fn call_readers(&mut self, scope: Scope<'_>) {
+        for reader in self.readers.iter_mut().filter(|reader| reader.way.is_none()) {
+            if !(scope.ring.is_sound && scope.ring.has(reader.gateway)) {
+                reader.visits_away += 1;
+            } else if self.visits.is_multiple_of(CALL_VISITS) {
+                scope.way_to(reader.gateway).into_iter().for_each(|way| way.send(&Frame::Call { name: self.name }));
+            }
+        }
+    }
+
     /// Returns whether it needs another visit.
-    pub fn visit(&mut self, endpoint: &Endpoint, own: u16) -> bool {
+    pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) -> bool {
+        let own = scope.cluster.gateway();
         if self.sent_by.is_some() {
             return true;
         }
         self.visits = self.visits.wrapping_add(1);
         self.visits_unread += u8::from(self.readers.is_empty());
-        self.readers.iter_mut().for_each(|reader| reader.visits_away += u8::from(reader.way.is_none()));
+        self.call_readers(scope);
         self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
         self.send();
         if !self.has_no_room(endpoint) {

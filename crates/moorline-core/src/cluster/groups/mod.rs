@@ -7,6 +7,8 @@
 //!    `seat` takes only the one that it is at.
 //! 3. A message is kept where it was published until it has come back in the log, and is sent again after each attach.
 //!    The home knows repeats by their senders' numbers.
+//! 4. Time alone loses no member. Whoever passes a place in a log on keeps it until its next holder has it, and waits
+//!    are counted only while the `ring` knows of a fault.
 //!
 //! So attaching again repairs a move, a new home and a broken link alike. journal/cluster-groups.md has the argument.
 //!
@@ -187,9 +189,15 @@ impl Cluster {
         self.all_shards(|shard| shard.ring.is_leaving && (shard.homes.is_empty() || shard.ring.homes.is_empty()))
     }
 
-    /// Whether no message that was published here awaits its home, even one of a connection that has ended or moved.
+    /// Whether no message that was published here awaits its home, even one of a connection that has ended or moved,
+    /// and every member that has moved has its place at the home through its new gateway.
     pub fn has_confirmed_all(&self) -> bool {
-        self.all_shards(|shard| shard.replicas.unconfirmed() == 0)
+        self.all_shards(|shard| shard.replicas.unconfirmed() == 0 && !shard.replicas.keep_places())
+    }
+
+    /// Whether this gateway or a sibling is out, or cut off from a member.
+    pub(super) fn knows_of_fault(&self) -> bool {
+        !self.all_shards(|shard| shard.ring.is_sound)
     }
 
     /// The groups whose logs this gateway would add to at `now`.

@@ -6,8 +6,9 @@ use super::way::Way;
 use crate::Instant;
 use crate::cluster::view::first_for;
 use crate::cluster::{Cluster, Link, Peer, Term, View};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What a gateway knew at one time. Each shard acts on the latest that it has followed.
 #[derive(Default)]
@@ -22,6 +23,9 @@ pub(super) struct Ring {
     /// The members that serve as homes.
     pub homes: Vec<u16>,
     pub is_leaving: bool,
+    /// There is a home, and neither this gateway nor any member that it has a way to is out, or cut off from a member.
+    /// Whatever it waits for will then come, however late, or a link will end.
+    pub is_sound: bool,
     cleared: Option<Rivals>,
 }
 
@@ -45,9 +49,15 @@ impl Ring {
 
     /// Whether the way is up, and leads to a member.
     pub fn is_open(&self, way: &Way) -> bool {
+        self.reached_by(way).next().is_some()
+    }
+
+    /// The terms of the way's process that are in the view, oldest first. None if it is down.
+    pub fn reached_by(&self, way: &Way) -> impl Iterator<Item = Peer> {
         let members = self.view.as_ref().map_or(&[][..], |view| view.members());
         let terms = &members[members.partition_point(|peer| peer.gateway < way.gateway)..];
-        !way.is_down() && terms.iter().take_while(|peer| peer.gateway == way.gateway).any(|peer| way.reaches(peer))
+        let terms = terms.iter().copied().take_while(|peer| peer.gateway == way.gateway);
+        terms.filter(|peer| !way.is_down() && way.reaches(peer))
     }
 }
 
@@ -68,6 +78,10 @@ pub(super) struct Siblings {
     /// By number and incarnation.
     statuses: BTreeMap<(u16, u64), Status>,
     own: Status,
+    /// The members whose last link has ended, or whose last dial has failed.
+    unreachable: BTreeSet<u16>,
+    /// It is in, and no member is unreachable.
+    reaches_all: bool,
     /// The first of this term. Its members count as homes until they say otherwise, and later ones once they say so.
     first_view: Option<Arc<View>>,
     inquiry: Option<Inquiry>,
@@ -94,6 +108,7 @@ impl Siblings {
 
     pub fn on_link_up(&mut self, way: Arc<Way>) {
         way.send(&self.status());
+        self.unreachable.remove(&way.gateway);
         self.ways.entry(way.gateway).or_default().push(way);
         self.has_changed = true;
     }
@@ -102,15 +117,18 @@ impl Siblings {
         self.way_of(link).into_iter().for_each(|way| way.set_down());
         self.ways.entry(link.gateway()).or_default().retain(|way| !way.is_down());
         self.ways.retain(|_, ways| !ways.is_empty());
-        (self.has_changed, self.breaks) = (true, self.breaks + 1);
+        self.breaks += 1;
+        self.on_dial_failed(link.gateway());
     }
 
-    /// So that whoever needs that link dials again.
-    pub fn on_dial_failed(&mut self) {
+    pub fn on_dial_failed(&mut self, gateway: u16) {
+        self.unreachable.extend((!self.ways.contains_key(&gateway)).then_some(gateway));
         self.has_changed = true;
     }
 
-    pub fn on_status(&mut self, link: &Link, term: Option<u32>, is_leaving: bool) {
+    pub fn on_status(&mut self, way: &Way, term: Option<u32>, is_leaving: bool, is_cut_off: bool) {
+        let Some(link) = &way.link else { return };
+        self.has_changed |= way.is_cut_off.swap(is_cut_off, Relaxed) != is_cut_off;
         let last = self.statuses.get(&process(link)).copied();
         let known = last.unwrap_or_default();
         let status = Status { term: term.max(known.term), is_leaving: is_leaving || known.is_leaving };
@@ -123,13 +141,25 @@ impl Siblings {
     }
 
     fn status(&self) -> Frame<'static> {
-        Frame::Status { term: self.own.term, is_leaving: self.own.is_leaving }
+        Frame::Status { term: self.own.term, is_leaving: self.own.is_leaving, is_cut_off: !self.reaches_all }
     }
 
     fn announce(&mut self, own: Status) {
         if std::mem::replace(&mut self.own, own) != own {
-            self.ways.values().flatten().for_each(|way| way.send(&self.status()));
-            self.has_changed = true;
+            self.tell_all();
+        }
+    }
+
+    fn tell_all(&mut self) {
+        self.ways.values().flatten().for_each(|way| way.send(&self.status()));
+        self.has_changed = true;
+    }
+
+    fn review_unreachable(&mut self, view: Option<&View>) {
+        self.unreachable.retain(|&gateway| view.is_some_and(|view| view.has(gateway)));
+        let reaches_all = view.is_some() && self.unreachable.is_empty();
+        if std::mem::replace(&mut self.reaches_all, reaches_all) != reaches_all {
+            self.tell_all();
         }
     }
 
@@ -138,11 +168,15 @@ impl Siblings {
     }
 
     /// A link finds out that it is cut only if it has something to send, and a group may only listen. A way is in use
-    /// while a log or a replica holds it. Returns whether there are any ways.
-    pub fn probe_ways_in_use(&self) -> bool {
-        let in_use = self.ways.values().flatten().filter(|way| Arc::strong_count(way) > 1);
-        in_use.for_each(|way| way.send(&self.status()));
-        !self.ways.is_empty()
+    /// while a log or a replica holds it, or its sibling is no home. Only a dial shows that a cut has healed.
+    ///
+    /// Returns whether it needs another call.
+    pub fn probe(&self, cluster: &Cluster) -> bool {
+        self.unreachable.iter().for_each(|&gateway| _ = cluster.link(gateway));
+        let is_in_use =
+            |way: &&Arc<Way>| Arc::strong_count(way) > 1 || self.ring.homes.binary_search(&way.gateway).is_err();
+        self.ways.values().flatten().filter(is_in_use).for_each(|way| way.send(&self.status()));
+        !(self.ways.is_empty() && self.unreachable.is_empty())
     }
 
     fn status_of(&self, view: &View, peer: &Peer) -> Option<Status> {
@@ -198,7 +232,9 @@ impl Siblings {
                 self.inquiry = Some(inquiry);
             }
         }
-        if std::mem::take(&mut self.has_changed) {
+        if self.has_changed {
+            self.review_unreachable(view.as_deref());
+            self.has_changed = false;
             self.replace_ring(view, stay);
             cluster.groups().trays.iter().for_each(|tray| tray.note_news());
         }
@@ -217,6 +253,9 @@ impl Siblings {
         }
         self.cleared.iter_mut().for_each(|rivals| rivals.extend(homes.iter().copied()));
         let (version, breaks, is_leaving) = (self.ring.version + 1, self.breaks, self.own.is_leaving);
-        self.ring = Arc::new(Ring { version, stay, breaks, view, homes, is_leaving, cleared: self.cleared.clone() });
+        let is_member = |way: &&Arc<Way>| view.as_ref().is_some_and(|view| view.has(way.gateway));
+        let hears_of_fault = self.ways.values().flatten().filter(is_member).any(|way| way.is_cut_off.load(Relaxed));
+        let (is_sound, cleared) = (self.reaches_all && !hears_of_fault && !homes.is_empty(), self.cleared.clone());
+        self.ring = Arc::new(Ring { version, stay, breaks, view, homes, is_leaving, is_sound, cleared });
     }
 }

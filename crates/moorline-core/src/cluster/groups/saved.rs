@@ -1,9 +1,9 @@
 //! Members' places, which pass with their connection to another gateway.
 
-use super::frame::{Field, Mark, fields};
+use super::frame::{Field, Frame, Mark, fields};
 use super::replica::Replica;
 use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Link, lock};
 use crate::connection::{Connection, Key};
 use crate::endpoint::Seating;
 use crate::wire::Reader;
@@ -14,6 +14,8 @@ fields! {
     struct Place<'a> {
         name: u64,
         stream: u64,
+        /// Its source keeps the place under this number.
+        ticket: u64,
         home: Option<u16>,
         at: Option<Mark>,
         /// What its stream has yet to take of the entries before that. `None` if it gets no more.
@@ -24,6 +26,12 @@ fields! {
     }
 }
 
+/// The group, ticket and mark of each saved seat that is in a log.
+fn marks_in(saved: &[u8]) -> impl Iterator<Item = (u64, u64, Mark)> {
+    let mut from = Reader::new(saved);
+    std::iter::from_fn(move || Place::take(&mut from)).filter_map(|place| Some((place.name, place.ticket, place.at?)))
+}
+
 impl Replica {
     fn save_place(&self, seat: &Seat, owed: Option<&[u8]>, has_handle: bool, out: &mut Vec<u8>) {
         let at = match seat.position {
@@ -32,8 +40,18 @@ impl Replica {
             Position::Head => self.head,
         };
         let (name, home, stream) = (self.group.name(), self.home(), seat.stream.map_or(0, |(_, stream)| stream.0));
-        Place { name, stream, home, at, owed, unconfirmed: &seat.unconfirmed, has_handle, is_lost: seat.is_lost }
-            .put(out);
+        Place {
+            name,
+            stream,
+            ticket: seat.sender,
+            home,
+            at,
+            owed,
+            unconfirmed: &seat.unconfirmed,
+            has_handle,
+            is_lost: seat.is_lost,
+        }
+        .put(out);
     }
 }
 
@@ -60,11 +78,33 @@ impl Cluster {
         may_move
     }
 
+    /// The places are about to be sent on that link.
+    pub(crate) fn keep_places(&self, link: &Link, saved: &[u8]) {
+        let Some(way) = lock(&self.groups().siblings).way_of(link).cloned() else { return };
+        for (name, ticket, at) in marks_in(saved) {
+            self.with_replica(name, |replica, _| replica.keep_place(ticket, at, way.clone()));
+        }
+    }
+
+    /// Undoes [`Self::keep_places`] for a connection that has stayed, or come back.
+    pub(crate) fn release_places(&self, saved: &[u8]) {
+        marks_in(saved).for_each(|(name, ticket, _)| _ = self.with_replica(name, |it, _| it.on_seated(ticket)));
+    }
+
+    /// The connection that came on that link has been adopted.
+    pub(crate) fn take_over_places(&self, link: &Link, saved: &[u8]) {
+        let Some(way) = lock(&self.groups().siblings).way_of(link).cloned() else { return };
+        for (name, ticket, _) in marks_in(saved) {
+            self.with_replica(name, |replica, _| replica.take_over_place(ticket, way.clone()))
+                .unwrap_or_else(|| way.send(&Frame::Seated { name, ticket }));
+        }
+    }
+
     /// Call it before the handler is restored, and [`Self::settle_places`] after. `None` if they cannot be read.
     pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
-            let Place { name, stream, home, at, owed, unconfirmed, has_handle, is_lost } = Field::take(from)?;
+            let Place { name, stream, home, at, owed, unconfirmed, has_handle, is_lost, .. } = Field::take(from)?;
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {

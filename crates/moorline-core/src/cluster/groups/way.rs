@@ -21,6 +21,8 @@ pub(super) struct Way {
     outgoing: Mutex<Vec<u8>>,
     incoming: Mutex<Vec<u8>>,
     is_down: AtomicBool,
+    /// In its sibling's last status.
+    pub is_cut_off: AtomicBool,
 }
 
 fn consume(buffer: &mut Vec<u8>, len: usize) {
@@ -32,8 +34,8 @@ fn consume(buffer: &mut Vec<u8>, len: usize) {
 
 impl Way {
     pub fn new(gateway: u16, link: Option<Link>, tray: Arc<Tray>) -> Arc<Self> {
-        let (outgoing, incoming, is_down) = Default::default();
-        Arc::new(Self { gateway, link, tray, outgoing, incoming, is_down })
+        let (outgoing, incoming, is_down, is_cut_off) = Default::default();
+        Arc::new(Self { gateway, link, tray, outgoing, incoming, is_down, is_cut_off })
     }
 
     pub fn is_down(&self) -> bool {

@@ -35,6 +35,7 @@ impl Partition {
         match connection {
             Some(connection) => {
                 self.cx.metrics.count(Metric::ClusterMovesAdopted);
+                cluster.take_over_places(link, record.places);
                 self.lodge(connection, record.allowance);
             }
             None => _ = self.endpoint.directory().release(key),

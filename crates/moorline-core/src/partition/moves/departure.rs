@@ -18,7 +18,7 @@ pub(super) enum Cause {
 
 impl Cause {
     /// How long a connection that cannot go yet is tried again. Further packets renew a wish, and so does an
-    /// evacuation, with another target.
+    /// evacuation, with another target. An evacuation's is tried at least once, however slowly its target answers.
     fn lasts(self) -> Micros {
         match self {
             Self::Handler => 5 * SECOND,
@@ -61,10 +61,15 @@ impl Partition {
         }
     }
 
-    pub(super) fn review_wishes(&mut self) {
+    pub(super) fn review_wishes(&mut self, cluster: &Cluster, moves: &Moves) {
+        let awaits_target = |wish: &Wish| {
+            wish.cause == Cause::Evacuation
+                && wish.is_queued
+                && moves.ledger().has_time(cluster, wish.gateway).is_some()
+        };
         let (directory, super::Moving { wishes, untried, .. }) = (self.endpoint.directory(), &mut self.moving);
         wishes.retain(|&name, wish| match directory.owner(name.key()) {
-            Some(owner) if self.cx.now < wish.until => {
+            Some(owner) if self.cx.now < wish.until || awaits_target(wish) => {
                 if owner != self.cx.partition {
                     if wish.cause == Cause::Handler {
                         _ = directory.send(owner, Mail::MoveToGateway(name.key(), wish.gateway));
@@ -136,8 +141,7 @@ impl Partition {
             .ok()
             .filter(|()| application.len() + saved.len() + places.len() <= cause.record_len_max())?;
 
-        let mut ledger = moves.ledger();
-        let (mut names, count) = match ledger.arrivals.get(&name) {
+        let (mut names, count) = match moves.ledger().arrivals.get(&name) {
             Some(arrival) => (self.names_kept(arrival, connection, Some(term))?, arrival.moves),
             None => (Vec::new(), 0),
         };
@@ -159,7 +163,13 @@ impl Partition {
             connection,
             places,
         };
-        endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term)).then_some(())?;
+        cluster.keep_places(link, places);
+        let mut ledger = moves.ledger();
+        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term)) {
+            drop(ledger);
+            cluster.release_places(places);
+            return None;
+        }
         ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition), seal);
         drop(ledger);
 
@@ -183,6 +193,7 @@ impl Partition {
         record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
         let loaded = self.claim_slot(&departure).and_then(|key| self.load_arrival(key, &record, Clock::Shared));
         let Some(connection) = loaded else { return self.give_back(&departure) };
+        cluster.release_places(record.places);
         moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));
         self.lodge(connection, record.allowance);
     }
@@ -196,6 +207,7 @@ impl Partition {
     /// may have used its keys, so nothing is sent.
     pub(super) fn give_back(&mut self, departure: &Departure) {
         self.cx.metrics.count(Metric::ClusterMovesLost);
+        self.endpoint.cluster().into_iter().for_each(|cluster| cluster.release_places(departure.record().places));
         let key = self.claim_slot(departure).unwrap_or(departure.key);
         match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
             Some(mut connection) => {

@@ -84,7 +84,8 @@ impl Partition {
         if now < sweep.next_step {
             return;
         }
-        let is_over = evacuation.review(&self.endpoint, now, std::mem::take(&mut self.moving.has_wished));
+        let has_wishes = std::mem::take(&mut self.moving.has_wished) || !self.moving.wishes.is_empty();
+        let is_over = evacuation.review(&self.endpoint, now, has_wishes);
         sweep.next_step = if is_over { Instant::NEVER } else { now + STEP };
         self.note_leaving();
         if self.endpoint.drain_code().is_none() {

@@ -77,7 +77,7 @@ impl Partition {
         let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime() / 2);
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         self.review_arrivals(cluster, moves, ..);
-        self.review_wishes();
+        self.review_wishes(cluster, moves);
         let ledger = moves.ledger();
         self.moving.next_review = match () {
             () if ledger.holds_resets() || !ledger.arrivals.is_empty() => now + REVIEW_EVERY,

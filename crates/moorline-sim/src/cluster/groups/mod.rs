@@ -40,6 +40,8 @@ enum Fault {
     Refusals,
     /// Gateways hand their logs over, are emptied by moves or a drain, and exit. Other processes follow.
     Replace,
+    /// A gateway evacuates while every link is seconds behind.
+    Overload,
     AbortLink,
     Pause,
     Kill,
@@ -76,6 +78,8 @@ const HARSH: [(Fault, usize); 12] = [
 enum Weather {
     /// Mild, with moves and hand-overs.
     Planned,
+    /// The same, with moves that take many seconds, and an idle timeout that allows for them.
+    Overloaded,
     /// Mild, with links that end. That could take a connection or a log that is on its way, so none is.
     Breaks,
     Harsh,
@@ -87,13 +91,21 @@ pub fn run_groups(seed: u64) -> Report {
     let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
     let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
+    let weather = if weather == Weather::Planned && seed % 4 == 3 { Weather::Overloaded } else { weather };
+    let idle_timeout = scene::IDLE_TIMEOUT * if weather == Weather::Overloaded { 20 } else { 1 };
     let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
     let is_tight = weather == Weather::Harsh && rng.random_ratio(1, 5);
     let trace = format!(
         "seed {seed}: {weather:?}, moves {has_moves}, tight {is_tight}, {gateways} gateways, {workers} workers\n"
     );
     let mut run = Run {
-        scene: Scene::new(seed, gateways, workers, if is_tight { 1 << 20 } else { 1 << 30 }),
+        scene: Scene::with_idle_timeout(
+            seed,
+            gateways,
+            workers,
+            if is_tight { 1 << 20 } else { 1 << 30 },
+            idle_timeout,
+        ),
         rng,
         weather,
         has_moves,
@@ -133,6 +145,7 @@ impl Run {
         self.scene.run_for(if self.rng.random() { 3 * SECOND } else { 0 })?;
         let own: &[_] = match self.weather {
             Weather::Planned => &[(Fault::Replace, 4)],
+            Weather::Overloaded => &[(Fault::Overload, 12)],
             Weather::Breaks => &[(Fault::AbortLink, 8)],
             Weather::Harsh => &HARSH,
         };
@@ -204,6 +217,7 @@ impl Run {
             }
             Fault::Refusals => self.scene.record().plan.refusals = pick(&mut self.rng, &[0.0, 0.1, 0.5]),
             Fault::Replace => self.replace(&one[..one.len().min((hosts.len() - 1) / 2)])?,
+            Fault::Overload => self.evacuate_in_overload(host)?,
             Fault::AbortLink => self.scene.site.cluster(host).link(other[0].0.into()).iter().for_each(|it| it.abort()),
             Fault::Pause => self.scene.site.world[host].paused ^= true,
             Fault::Kill => self.scene.kill(host),
@@ -287,6 +301,24 @@ impl Run {
         }
         hosts.iter().for_each(|&host| self.scene.restart(host));
         self.pass(IN_WITHIN * u64::from(is_mild))?;
+        self.serve_on_all_but(&[]);
+        Ok(())
+    }
+
+    fn evacuate_in_overload(&mut self, host: HostId) -> Verdict {
+        self.scene.record().plan.targets.clear();
+        // With loss too, a link would carry less than its rooms publish, for good.
+        self.scene.site.wires.borrow_mut().loss = 0.0;
+        self.scene.back_up_links(self.rng.random_range(300 * MS..2500 * MS))?;
+        self.scene.set_pool(self.scene.gateways.iter().copied().filter(|&it| it != host).collect());
+        self.scene.site.world[host].endpoint.evacuate(100, Duration::from_secs(600), 0);
+        self.pass(5 * SECOND)?;
+        let has_left = self.scene.run_until(240 * SECOND, |scene| !scene.site.world[host].endpoint.is_evacuating())?;
+        demand!(has_left, "group stall", "{host:?} cannot leave in an overload");
+        self.scene.record().reach("a gateway left in an overload");
+        self.scene.site.wires.borrow_mut().backlog = 0;
+        self.scene.restart(host);
+        self.pass(IN_WITHIN)?;
         self.serve_on_all_but(&[]);
         Ok(())
     }

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(6);
 const TICK: Micros = 5 * MS;
 /// The least delay between a phone and a gateway.
 const ONE_WAY: Micros = 5 * MS;
@@ -51,19 +51,31 @@ pub struct Scene {
     /// Of each live machine: its process's number, and that one's game server.
     processes: BTreeMap<HostId, (u64, GameServer)>,
     memory_budget: u64,
+    idle_timeout: Duration,
     journal: Journal,
 }
 
 impl Scene {
     /// The gateways have just started.
     pub fn new(seed: u64, gateways: u16, workers: usize, memory_budget: u64) -> Self {
+        Self::with_idle_timeout(seed, gateways, workers, memory_budget, IDLE_TIMEOUT)
+    }
+
+    pub(super) fn with_idle_timeout(
+        seed: u64,
+        gateways: u16,
+        workers: usize,
+        memory_budget: u64,
+        idle_timeout: Duration,
+    ) -> Self {
         let (mut site, journal) = (Site::new(seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone() };
         let balancer = Rc::new(RefCell::new(balancer));
         site.world.set_network(balancer.clone());
-        let mut scene = Self { site, gateways, balancer, processes: BTreeMap::new(), memory_budget, journal };
+        let mut scene =
+            Self { site, gateways, balancer, processes: BTreeMap::new(), memory_budget, idle_timeout, journal };
         for host in scene.gateways.clone() {
             scene.site.set_list(host, &scene.gateways);
             scene.restart(host);
@@ -95,7 +107,7 @@ impl Scene {
         self.site.restart(host, |setup| {
             setup.server.as_mut().expect("it is a server").1 = Arc::new(Gateway { journal, host, process });
             setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip()];
-            setup.config.transport.idle_timeout = IDLE_TIMEOUT;
+            setup.config.transport.idle_timeout = self.idle_timeout;
             setup.config.memory_budget = self.memory_budget;
         });
         self.processes.insert(host, (process, GameServer::default()));
@@ -105,7 +117,7 @@ impl Scene {
     pub fn dial(&mut self) -> HostId {
         let mut setup = EndpointSetup::new(1);
         (setup.config.transport.idle_timeout, setup.config.transport.keep_alive) =
-            (IDLE_TIMEOUT, Some(IDLE_TIMEOUT / 6));
+            (self.idle_timeout, Some(IDLE_TIMEOUT / 6));
         let host = self.site.world.add_host(setup);
         self.record().phone(host);
         let dial = Dial::new(Site::credentials().client().build().expect("it is sound"), FLEET, Credentials::NAME);
@@ -148,6 +160,18 @@ impl Scene {
             self.homes()?;
         }
         Ok(is_done(self))
+    }
+
+    /// Links all gateways, and has every link fall that far behind, slowly enough that none ends.
+    pub fn back_up_links(&mut self, backlog: Micros) -> Verdict {
+        for step in (0..=backlog).step_by(100 * MS as usize) {
+            self.site.wires.borrow_mut().backlog = step;
+            for &from in &self.gateways {
+                self.gateways.iter().for_each(|&to| _ = self.site.send(from, to, 0, 10));
+            }
+            self.run_for(300 * MS)?;
+        }
+        Ok(())
     }
 
     /// Those of machines that the balancer has dropped publish no more.

@@ -2,6 +2,7 @@
 //! publish until that has come back.
 
 mod attaching;
+mod movers;
 mod publishing;
 mod reading;
 mod shard;
@@ -21,7 +22,7 @@ use std::task::Waker;
 /// A replica acknowledges after so many bytes, or so many visits.
 pub(super) const ACK_EVERY: u64 = 16 << 10;
 const ACK_VISITS: u16 = 5;
-/// Members wait this long for a home. A lost one is out within 2 s, and a gateway that starts is in within 2.6 s.
+/// Members wait this long for a home during a fault. A lost one is out within 2 s, and a gateway that starts is in within 2.6 s.
 const MEMBER_VISITS: u16 = 30;
 /// Unconfirmed messages wait this long.
 const MESSAGE_VISITS: u16 = 600;
@@ -76,7 +77,10 @@ pub(super) struct Replica {
     /// Since it was last attached, or while it is, since its last ack.
     visits: u16,
     hops: u8,
-    is_put_off: bool,
+    /// The gateway that it has asked knows of a fault, and one that it has asked since the last visit did.
+    is_blocked: bool,
+    has_met_fault: bool,
+    movers: Option<Box<movers::Movers>>,
     is_due: bool,
     held: Held,
 }
@@ -98,7 +102,9 @@ impl Replica {
             publisher: None,
             visits: 0,
             hops: 0,
-            is_put_off: false,
+            is_blocked: false,
+            has_met_fault: false,
+            movers: None,
             is_due: false,
             held: Held::new(group.endpoint()),
         }
@@ -152,7 +158,6 @@ impl Replica {
             Tie::Loose(next) => self.attach(cx.scope, next.or(home)),
             Tie::Attached(way, _) if self.needed() != needed => self.attach_by(cx.scope, way.clone()),
             Tie::Attached(..) => self.send_unconfirmed(index, 0),
-            // The home's history would not last for another round trip.
             Tie::Asked(way, _) if self.needed().is_some_and(|needed| needed.offset < self.acked) => {
                 self.attach_by(cx.scope, way.clone());
             }
@@ -207,9 +212,13 @@ impl Replica {
     /// Returns whether it needs another visit.
     fn visit(&mut self, cx: &mut Cx<'_>) -> bool {
         let is_in = cx.scope.ring.view.is_some();
-        // A link that is cut ends by itself, so an answer that is merely late costs no member its group.
-        let awaits_answer = is_in && matches!(self.tie, Tie::Asked(..)) && !self.is_put_off;
-        let counts = std::mem::take(&mut self.hops) > 0 || !awaits_answer;
+        let (has_hopped, has_met_fault) = (std::mem::take(&mut self.hops) > 0, std::mem::take(&mut self.has_met_fault));
+        let counts = match self.tie {
+            Tie::Attached(..) => true,
+            // A link that is cut ends by itself, so the answer will come whatever else has failed.
+            Tie::Asked(..) if is_in && !has_hopped => self.is_blocked,
+            Tie::Asked(..) | Tie::Loose(_) => has_met_fault || !cx.scope.ring.is_sound,
+        };
         if counts {
             self.visits = self.visits % MESSAGE_VISITS + 1;
         }
@@ -237,10 +246,16 @@ impl Replica {
         self.held.set(self.unconfirmed + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.waiting.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
-        let is_busy = !is_in || !is_settled || self.unconfirmed > 0 || self.publisher.is_some() || has_waiters;
+        let is_busy = !is_in
+            || !is_settled
+            || self.unconfirmed > 0
+            || self.publisher.is_some()
+            || has_waiters
+            || self.keeps_places();
         if !is_busy {
             // Each keeps a node when it is empty.
             (self.awaiting, self.newcomers, self.unseated, self.waiting) = Default::default();
+            self.movers = None;
         }
         is_busy
     }

@@ -76,7 +76,7 @@ impl Replica {
 
     /// A full local group withholds it, and so slows the publishers on every gateway.
     pub(super) fn acknowledge(&mut self) {
-        if let (Tie::Attached(way, _), Some(Mark { offset, .. })) = (&self.tie, self.needed())
+        if let (Tie::Attached(way, _), Some(Mark { offset, .. })) = (&self.tie, self.kept())
             && offset > self.acked
             && !self.group.is_full()
         {

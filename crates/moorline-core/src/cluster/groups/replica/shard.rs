@@ -29,6 +29,10 @@ impl Replicas {
         self.due.iter().map(|name| self.all[name].unconfirmed).sum()
     }
 
+    pub fn keep_places(&self) -> bool {
+        self.due.iter().any(|name| self.all[name].keeps_places())
+    }
+
     pub fn open(&mut self, group: &Group) {
         if !self.is_stopped {
             self.all.entry(group.name()).or_insert_with(|| Box::new(Replica::new(group)));
@@ -73,10 +77,12 @@ impl Replicas {
         let cx = &mut Cx { scope, outcomes: &mut self.outcomes };
         self.due.retain(|name| {
             let Some(replica) = self.all.get_mut(name) else { return false };
+            replica.give_up_places(|place| !scope.ring.is_open(&place.way));
             replica.is_due = replica.visit(cx);
-            if !replica.seats.is_empty() {
+            if !replica.seats.is_empty() || replica.keeps_places() {
                 return replica.is_due;
             }
+            replica.relieve_sources();
             replica.detach();
             self.all.remove(name);
             false

@@ -1,0 +1,63 @@
+//! Members between gateways. The source acknowledges nothing past such a member's place until the target says that the
+//! home keeps it, so a move may take any time.
+
+use super::{Replica, Tie};
+use crate::cluster::groups::frame::{Frame, Mark};
+use crate::cluster::groups::way::Way;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(super) struct Kept {
+    pub offset: u64,
+    /// To the target.
+    pub way: Arc<Way>,
+}
+
+/// Each is known by a ticket.
+#[derive(Default)]
+pub(super) struct Movers {
+    gone: BTreeMap<u64, Kept>,
+    /// With the way to the source.
+    come: Vec<(u64, Arc<Way>)>,
+}
+
+impl Replica {
+    /// The first entry that any seat needs, or any member that has left.
+    pub(super) fn kept(&self) -> Option<Mark> {
+        let gone = self.movers.iter().flat_map(|movers| movers.gone.values()).map(|place| place.offset);
+        self.needed().map(|needed| Mark { offset: gone.fold(needed.offset, u64::min), ..needed })
+    }
+
+    pub(super) fn keeps_places(&self) -> bool {
+        self.movers.as_ref().is_some_and(|movers| !movers.gone.is_empty())
+    }
+
+    pub fn keep_place(&mut self, ticket: u64, at: Mark, way: Arc<Way>) {
+        if self.head.is_some_and(|head| head.epoch == at.epoch) {
+            self.movers.get_or_insert_default().gone.insert(ticket, Kept { offset: at.offset, way });
+        }
+    }
+
+    pub fn on_seated(&mut self, ticket: u64) {
+        self.movers.iter_mut().for_each(|movers| _ = movers.gone.remove(&ticket));
+        self.acknowledge();
+    }
+
+    pub(super) fn give_up_places(&mut self, is_hopeless: impl Fn(&Kept) -> bool) {
+        self.movers.iter_mut().for_each(|movers| movers.gone.retain(|_, place| !is_hopeless(place)));
+    }
+
+    /// For a member that has been added.
+    pub fn take_over_place(&mut self, ticket: u64, way: Arc<Way>) {
+        self.movers.get_or_insert_default().come.push((ticket, way));
+        if matches!(self.tie, Tie::Attached(..)) {
+            self.relieve_sources();
+        }
+    }
+
+    pub(super) fn relieve_sources(&mut self) {
+        for (ticket, way) in self.movers.iter_mut().flat_map(|movers| movers.come.drain(..)) {
+            way.send(&Frame::Seated { name: self.group.name(), ticket });
+        }
+    }
+}
