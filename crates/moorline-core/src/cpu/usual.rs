@@ -21,3 +21,12 @@ pub(crate) fn in_general<R>(code: impl FnOnce() -> R) -> R {
 #[cold]
 #[inline(always)]
 pub(crate) fn cold_path() {}
+
+/// `condition`, which is seldom true. What it guards is laid out apart from the usual code.
+#[inline(always)]
+pub(crate) fn is_rare(condition: bool) -> bool {
+    if condition {
+        cold_path();
+    }
+    condition
+}
