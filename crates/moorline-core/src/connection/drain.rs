@@ -74,7 +74,7 @@ impl Connection {
 
     pub(super) fn advance_wind_down(&mut self, cx: &Context) {
         self.hold_drain_for_page();
-        let Some(winding) = self.lifecycle.winding_down_mut() else { return };
+        let Some(winding) = self.cold.lifecycle.winding_down_mut() else { return };
         winding.awaited = self.streams.find_awaited();
         let limit = match winding.awaited {
             Some(_) if !winding.is_due(cx.now) => return,

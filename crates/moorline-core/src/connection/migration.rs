@@ -26,7 +26,8 @@ impl Connection {
         work: impl FnOnce(&mut PathManager, &mut PathContext<'_>) -> R,
     ) -> R {
         let (terms, tokens) = (self.path_view().terms, self.ids.peer.tokens());
-        let Self { path, ids, recovery, space, .. } = self;
+        let Self { cold, recovery, space, .. } = self;
+        let super::cold::Parts { path, ids, .. } = &mut **cold;
         let context = &mut PathContext {
             now: cx.now,
             own_delay: cx.own_delay,
@@ -116,7 +117,7 @@ impl Connection {
     /// `out` is the new socket's, if there is one.
     pub(super) fn on_migration_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
         if let Some((route, destination)) = self.with_path(cx, PathManager::on_migration_deadline) {
-            let source = self.ids.local.unlisted(cx.minter(self.key)).id;
+            let source = self.cold.ids.local.unlisted(cx.minter(self.key)).id;
             out.space(DATAGRAM_SIZE_MIN).copy_from_slice(&wire::reachability_probe(&destination, &source));
             out.commit(route, Ecn::NotEct, DATAGRAM_SIZE_MIN);
         }

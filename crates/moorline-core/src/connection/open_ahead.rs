@@ -79,7 +79,7 @@ impl Connection {
             keys_updated: keys_updated != 0,
         };
         let size = u32::from_ne_bytes([a, b, c, d]) as usize;
-        let arrival = Arrival { route: &kept.route, ecn: kept.ecn, size, id: Some(id.into()) };
+        let arrival = Arrival { route: &kept.route, ecn: kept.ecn, size, id: Some(id.into()), is_usual: false };
         self.on_arrival_of(cx, arrival);
         if let Err(error) = self.on_opened(cx, Level::OneRtt, (packet, arrival.size), opened, arrival) {
             self.fail(cx, error);

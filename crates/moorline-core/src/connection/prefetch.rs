@@ -1,7 +1,8 @@
 //! The memory that a connection will probably need next. Each step reads pointers that the one before has brought.
 
 use super::Connection;
-use crate::cpu::prefetch::prefetch;
+use crate::Side;
+use crate::cpu::prefetch::{prefetch, prefetch_within};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.
@@ -12,6 +13,11 @@ pub(crate) enum Use {
 }
 
 impl Connection {
+    #[inline(always)]
+    pub fn prefetch_record(&self) {
+        prefetch_within(self, Self::RECORD);
+    }
+
     /// What [`Self::is_moving`] reads.
     #[inline]
     pub fn prefetch_path(&self) {
@@ -23,6 +29,9 @@ impl Connection {
         match next_use {
             Use::Packet => self.space.sent.prefetch_oldest(),
             Use::Turn => self.space.sent.prefetch_next(),
+        }
+        if self.cold.is_pending() || self.side == Side::Client {
+            prefetch(&self.cold);
         }
         self.recovery.prefetch();
         self.space.received.prefetch();

@@ -3,6 +3,7 @@
 use super::idle::IdleContext;
 use super::next::Plan;
 use super::{Connection, Context, Event, SilentServer};
+use crate::cpu::usual::is_rare;
 use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig};
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,7 +71,7 @@ impl Connection {
             let periods_until = |time: Instant| (time - since.min(time)) / period;
             let is_due =
                 now - since.min(now) >= period && periods_until(now) > periods_until(self.space.sent.last_eliciting);
-            if is_due && matches!(self.plan(now), Plan::Frames { window: true }) {
+            if is_due && matches!(self.plan(now), Plan::Streams | Plan::Frames { window: true }) {
                 self.space.sent.probes = self.space.sent.probes.max(1);
             }
         }
@@ -81,7 +82,8 @@ impl Connection {
     #[inline]
     pub(super) fn end_if_path_is_unfit(&mut self, cx: &mut Context) {
         let heard = self.idle.last_received();
-        let doubts = [self.streams.stuck_since(heard), self.path.unproved_since()];
+        let doubts =
+            [self.streams.stuck_since(heard), if self.cold.is_pending() { self.path.unproved_since() } else { None }];
         if let [None, None] = doubts {
             return;
         }
@@ -113,9 +115,9 @@ impl Connection {
     /// Follows each packet's frames.
     #[inline(always)]
     pub(super) fn tell_heard(&mut self, cx: &mut Context) {
-        let is_deaf =
-            self.side == Side::Client && cx.now >= self.idle_context().deafness_deadline(self.unacknowledged_since());
-        if !is_deaf && self.idle.set_silence_told(false) {
+        let is_deaf = is_rare(self.side == Side::Client)
+            && cx.now >= self.idle_context().deafness_deadline(self.unacknowledged_since());
+        if !is_deaf && is_rare(self.idle.set_silence_told(false)) {
             self.notify(cx, Event::Heard);
         }
     }

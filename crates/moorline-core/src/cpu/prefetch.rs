@@ -22,6 +22,15 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     load(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// Starts to load these `bytes` of a value that begins a cache line.
+#[inline(always)]
+pub(crate) fn prefetch_within<T>(value: &T, bytes: std::ops::Range<usize>) {
+    const { assert!(align_of::<T>() >= CACHE_LINE) };
+    for line in bytes.start / CACHE_LINE..bytes.end.div_ceil(CACHE_LINE) {
+        load(std::ptr::from_ref(value).cast::<u8>().wrapping_add(line * CACHE_LINE), 1);
+    }
+}
+
 /// Starts to load an aligned value that another core may have written, so that a write need not ask that core again.
 #[inline]
 pub(crate) fn prefetch_to_write<T>(value: &T) {

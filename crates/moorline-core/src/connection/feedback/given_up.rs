@@ -29,7 +29,10 @@ impl GivenUp {
 impl Connection {
     #[inline]
     pub(super) fn forget_given_up_if_delivered(&mut self) {
-        if self.client_state().is_some_and(|client| client.given_up.is_some()) && self.streams.is_delivered() {
+        if self.side == crate::Side::Client
+            && self.client_state().is_some_and(|client| client.given_up.is_some())
+            && self.streams.is_delivered()
+        {
             self.take_given_up();
         }
     }

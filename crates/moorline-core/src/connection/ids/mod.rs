@@ -34,22 +34,26 @@ impl From<IdContents> for IdInUse {
 }
 
 /// All of it is protocol state.
+#[repr(C)]
 pub(super) struct ConnectionIds {
-    pub local: LocalIds,
-    pub peer: PeerIds,
     pub in_use: IdInUse,
+    pub peer: PeerIds,
+    pub local: LocalIds,
 }
 
 impl ConnectionIds {
+    /// Both IDs in use lie within so many bytes.
+    pub const HOT_LEN: usize = size_of::<IdInUse>() + size_of::<ConnectionId>();
+
     /// Our IDs are counted from `counter`, which is random. `peer` is the destination of the first packets.
     pub fn new(stamp: Stamp, counter: u32, peer: ConnectionId) -> Self {
         let in_use = IdInUse { config_id: stamp.config_id, epoch: stamp.epoch, counter: 0 };
         Self { local: LocalIds::new(stamp, counter), peer: PeerIds::new(peer), in_use }
     }
 
-    #[inline(always)]
-    pub fn has_unacknowledged(&self) -> bool {
-        self.local.has_unacknowledged() || self.peer.has_unacknowledged()
+    pub fn is_at_rest(&self) -> bool {
+        let Self { local, peer, in_use: _ } = self;
+        !(local.has_unacknowledged() || local.wants_minting() || peer.has_unacknowledged() || peer.is_current_unused())
     }
 
     pub fn has_frames(&self) -> bool {

@@ -1,0 +1,100 @@
+//! The cold part of a connection: what only a handshake, a close, a move, or a change of path or IDs needs.
+//!
+//! A packet asks one flag whether any of that is pending, and otherwise neither loads this part nor runs its code. No caller
+//! has to keep the flag in step: every mutable access raises it, and the guard lowers it when it finds nothing pending.
+
+use super::Connection;
+use super::handshake::{Handshake, PostHandshake};
+use super::ids::ConnectionIds;
+use super::lifecycle::Lifecycle;
+use super::path::PathManager;
+use super::peer::Peer;
+use crate::cpu::usual::is_rare;
+use std::mem::offset_of;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+/// The route and the IDs in use come first, where they end the record.
+#[repr(C)]
+pub(crate) struct Parts {
+    pub(super) path: PathManager,
+    pub(super) ids: ConnectionIds,
+    pub(super) lifecycle: Lifecycle,
+    /// `None` once the handshake is confirmed.
+    pub(super) handshake: Option<Box<Handshake>>,
+    pub(super) post_handshake: Option<Box<PostHandshake>>,
+    /// The partition that it should move to.
+    pub(super) destination: Option<u16>,
+    pub peer: Option<Arc<Peer>>,
+}
+
+impl Parts {
+    /// Confirmed, open, on a validated path that is not changing, and with nothing of its own to send or to hear of.
+    fn is_at_rest(&self) -> bool {
+        let Self { path, ids, lifecycle, handshake, post_handshake, destination, peer: _ } = self;
+        handshake.is_none()
+            && lifecycle.is_undisturbed()
+            && destination.is_none()
+            && path.is_at_rest()
+            && ids.is_at_rest()
+            && !matches!(post_handshake.as_deref(), Some(PostHandshake::Server(_)))
+    }
+}
+
+#[repr(C)]
+pub(super) struct Cold {
+    is_pending: bool,
+    parts: Parts,
+}
+
+impl Cold {
+    /// Every packet reads so many of its bytes.
+    pub const HOT_LEN: usize = offset_of!(Self, parts.ids) + ConnectionIds::HOT_LEN;
+
+    pub fn new(parts: Parts) -> Self {
+        Self { is_pending: true, parts }
+    }
+
+    /// If not, all its parts are at rest.
+    #[inline(always)]
+    pub fn is_pending(&self) -> bool {
+        is_rare(self.is_pending)
+    }
+
+    pub fn settle(&mut self) {
+        self.is_pending = !self.parts.is_at_rest();
+    }
+}
+
+impl Deref for Cold {
+    type Target = Parts;
+
+    #[inline(always)]
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
+}
+
+impl DerefMut for Cold {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Parts {
+        self.is_pending = true;
+        &mut self.parts
+    }
+}
+
+impl Deref for Connection {
+    type Target = Parts;
+
+    #[inline(always)]
+    fn deref(&self) -> &Parts {
+        &self.cold
+    }
+}
+
+impl DerefMut for Connection {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Parts {
+        &mut self.cold
+    }
+}
