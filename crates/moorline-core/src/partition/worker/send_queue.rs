@@ -73,7 +73,10 @@ impl SendQueue {
         }
         self.offloads.segments &= io.can_segment();
         let mut queue = Transmits::new();
-        outbox.transmits().for_each(|transmit| queue.extend(self.offloads.apply(transmit)));
+        match self.offloads {
+            Offloads { segments: true, ecn: true } => queue.extend(outbox.transmits()),
+            offloads => queue.extend(outbox.transmits().flat_map(|transmit| offloads.apply(transmit))),
+        }
         let (mut next, mut loss) = (0, None);
         while next < queue.len() {
             let offloads = self.offloads;
