@@ -94,7 +94,7 @@ fn key(address: IpAddr) -> u128 {
 }
 
 impl Routes {
-    #[inline]
+    #[inline(always)]
     pub fn hop(&self, source: IpAddr, remote: SocketAddr) -> Option<&Hop> {
         let is_scoped = matches!(remote, SocketAddr::V6(v6) if v6.scope_id() != 0);
         let (_, ranges) = self.sources.iter().find(|(ours, _)| *ours == source)?;
