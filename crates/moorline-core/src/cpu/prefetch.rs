@@ -10,10 +10,6 @@ const FIRST_LEVEL: i32 = 0;
 #[inline(always)]
 fn load(start: *const u8, len: usize) {
     let Some(last) = len.checked_sub(1) else { return };
-    if crate::x::on(0) {
-        for line in 0..last.div_ceil(CACHE_LINE) { branches::prefetch_read_data::<u8, 3>(start.wrapping_add(line * CACHE_LINE)); }
-        return branches::prefetch_read_data::<u8, 3>(start.wrapping_add(last));
-    }
     for line in 0..last.div_ceil(CACHE_LINE) {
         branches::prefetch_read_data::<u8, FIRST_LEVEL>(start.wrapping_add(line * CACHE_LINE));
     }
