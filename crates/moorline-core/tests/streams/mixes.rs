@@ -71,7 +71,6 @@ fn a_stream_of_any_kind_moves_beside_any_crowd() {
 }
 
 #[test]
-#[should_panic(expected = "it starves")]
 fn a_poller_of_large_pieces_moves_beside_abandoned_sends() {
     let got = play((PATHS[3], CROWDS[9], (Ticks(65_536, 100), -1)))[0];
     assert!(got.longest_wait_ms < 3000, "it starves: {got:?}");

@@ -136,7 +136,6 @@ fn dozens_of_loops_that_seldom_poll_each_move_within_the_bound() {
 
 /// Those that have fallen behind are bulk data, and have half of the path between them.
 #[test]
-#[should_panic(expected = "unevenly")]
 fn many_streams_of_small_posts_share_a_path_that_they_overfill() {
     let got = race(1000, &equals(&[(100, Way::Posts(30, 10))]));
     let bytes = || got.iter().map(|it| it.bytes);
@@ -272,7 +271,6 @@ fn posts_that_cannot_catch_up_take_only_from_downloads_and_at_most_half() {
 
 /// A download that is written in small pieces looks like a modest tick, which must keep its share.
 #[test]
-#[should_panic(expected = "stays behind")]
 fn a_tick_that_has_fallen_behind_catches_up_beside_downloads_in_small_pieces() {
     let got = race(2000, &equals(&[(1, Way::LatePosts(1000, 16)), (8, Way::Task(1000, 0))]));
     assert!(got[0].bytes > 300_000, "it stays behind: {:?}", got[0]);
@@ -326,13 +324,11 @@ fn a_poller_of_equal_priority_leaves_a_narrow_path_to_downloads_and_ticks() {
 }
 
 #[test]
-#[should_panic(expected = "the path is idle")]
 fn a_poller_of_higher_priority_leaves_a_narrow_path_to_a_download() {
     expect_a_full_path_beside_a_poller(1);
 }
 
 #[test]
-#[should_panic(expected = "a tick was reset")]
 fn a_poller_of_higher_priority_leaves_a_narrow_path_to_ticks_that_fit() {
     expect_ticks_to_last_beside_a_poller(1);
 }
@@ -351,13 +347,11 @@ fn a_tick_that_is_a_second_late_catches_up_beside_sends_of_8_kib_or_more() {
 }
 
 #[test]
-#[should_panic(expected = "the tick was reset")]
 fn a_tick_that_is_a_second_late_catches_up_beside_sends_of_4_kib() {
     expect_a_stalled_tick_to_catch_up(Way::Writes(4096, 10));
 }
 
 #[test]
-#[should_panic(expected = "the tick was reset")]
 fn a_tick_that_is_a_second_late_catches_up_beside_large_posts_that_pile_up() {
     expect_a_stalled_tick_to_catch_up(Way::Posts(30_000, 1100));
 }

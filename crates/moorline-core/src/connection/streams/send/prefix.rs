@@ -28,8 +28,7 @@ impl Streams {
         let lacking = END.saturating_sub(send.accepted);
         let has_credit = send.limit >= END && self.allowance.taken() + lacking <= self.send_limit;
         if is_owed && has_credit {
-            let taken = self.allowance.take(|taken| lacking.min(self.send_limit.saturating_sub(taken)));
-            debug_assert_eq!(taken, lacking);
+            self.allowance.take(|_| lacking);
         }
         is_owed && has_credit
     }

@@ -1,0 +1,63 @@
+//! Room for the streams that the order has failed. It comes from two small pools, which all other streams leave free.
+//! Late streams have a pool of their own, or prompt ones would always have emptied it first.
+
+use super::super::allowance::FRAME_HEADER_LEN;
+use super::place::{BULK_COST, Place};
+use super::{FAIR_SHARE, Line, PIECE_MIN, SMALL_WRITE_MAX, k};
+use crate::StreamId;
+
+impl Line {
+    /// The room that all leave to the streams that are owed some.
+    pub fn pooled(&self) -> u64 {
+        self.pooled_for(false) + self.pooled_for(true)
+    }
+
+    pub(super) fn pooled_for(&self, is_late: bool) -> u64 {
+        self.index.debts[usize::from(is_late)].min(self.pool)
+    }
+
+    /// Debts add up to at most a turn. A stream that wants no room is owed none.
+    pub fn owe(&mut self, id: StreamId, len: u64) {
+        let most = self.turn.max(len);
+        self.change(id, |place| place.owed = most.min(place.owed + len));
+    }
+
+    /// Gives the pool's next piece to the stream that was cheated first, and returns that stream.
+    pub fn compensate(&mut self) -> Option<StreamId> {
+        let &id = self.cheated.front()?;
+        let place = &self.places[&id];
+        let debts = self.index.debts[usize::from(place.is_late)];
+        let left = self.pool.saturating_sub(debts + FRAME_HEADER_LEN);
+        if left < PIECE_MIN && debts > 0 {
+            return None;
+        }
+        let piece = left.min(self.pool / self.count(place.priority).late.max(1)).max(PIECE_MIN);
+        self.cheated.pop_front();
+        self.change(id, |place| (place.owed, place.is_cheated) = (place.owed.max(piece), false));
+        Some(id)
+    }
+
+    /// The stream that has waited longest is owed a seventh of what goes ahead of the line, or of its lower priorities.
+    pub(super) fn on_taken(&mut self, taker: &Place, len: u64, is_turn: bool) {
+        let Some((_, &oldest)) = self.index.by_ticket.first_key_value() else { return };
+        if k(0) >= 1
+            && let Some(first) = self.first_in_bulk(i32::MAX)
+            && first.priority.0 > taker.priority
+            && !is_turn
+            && let place = &self.places[&first.id]
+            && match k(0) { 2 => place.cost() == 1, 3 => place.cost() == 1 || (place.run < 4096 && !place.is_late), 4 => !place.is_late && self.count(place.priority).wanting == 1, _ => true }
+        {
+            self.owe(first.id, len * (FAIR_SHARE - 1));
+        }
+        let outranks = self.index.by_priority.range(..taker.priority).next().is_some();
+        let is_in_order = is_turn && taker.cost() == BULK_COST && !outranks;
+        self.passed = if is_in_order { self.passed.saturating_sub(len * (FAIR_SHARE - 1)) } else { self.passed + len };
+        // In a long line the pieces are smaller, so that they come round as often.
+        let waiting = if k(4) > 0 { self.index.by_rank.len() as u64 } else { 0 };
+        let piece = (SMALL_WRITE_MAX * FAIR_SHARE / waiting.max(FAIR_SHARE)).max(PIECE_MIN).min(self.pool.max(1));
+        if self.passed >= (FAIR_SHARE - 1) * piece {
+            let len = std::mem::take(&mut self.passed) / (FAIR_SHARE - 1);
+            self.owe(oldest, len);
+        }
+    }
+}
