@@ -40,7 +40,7 @@ them.
 With only that, 154 of 180 frames of 5,000 bytes passed, and 174 of 1,201. Our guess was that the rest came just after
 the window had shrunk. Letting a claimant share the room that is kept for messages gave 172 and 176.
 
-Among equals a claim did nothing, and writers starved. [Turns](turns.md) now keep room for them too, and have a timer after all.
+Among equals a claim did nothing, and writers starved. [Turns](turns-in-0.1.0.md) now keep room for them too, and have a timer after all.
 
 ## Repairs
 

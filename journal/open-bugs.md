@@ -28,11 +28,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 | Issue | Tests | Cases |
 |---|---|---|
-| Dozens of streams of small posts | `many_streams_of_small_posts_share_a_path_that_they_overfill` | |
-| Regular posts that never catch up | `a_tick_that_has_fallen_behind_catches_up_beside_downloads_in_small_pieces`, `a_tick_that_is_a_second_late_catches_up_beside_sends_of_4_kib`, `a_tick_that_is_a_second_late_catches_up_beside_large_posts_that_pile_up` | |
-| A poller of large pieces waits | `a_poller_of_large_pieces_moves_beside_abandoned_sends` | |
-| A poller of higher priority idles the path | `a_poller_of_higher_priority_leaves_a_narrow_path_to_a_download`, `a_poller_of_higher_priority_leaves_a_narrow_path_to_ticks_that_fit` | |
-| 1,500 streams and one other priority | `a_turn_reads_few_streams_although_one_has_another_priority` | |
 | A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
 | Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer`, `so_it_does_however_soon_one_change_of_address_follows_another` | |
 | NO_VIABLE_PATH in place of a timeout | **None** that fails. It is [by design](scarce-ids.md), and the fleet lab's `loss` counts these with the timeouts. | |

@@ -1,6 +1,6 @@
 # Room that was kept for absent writers idled the path (core-3, core-4)
 
-**Found by** a model that tested the core's fixes. [Turns](../turns.md) had caused both. Two more came from seeds that failed `P5 stall`.
+**Found by** a model that tested the core's fixes. [Turns](../turns-in-0.1.0.md) had caused both. Two more came from seeds that failed `P5 stall`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

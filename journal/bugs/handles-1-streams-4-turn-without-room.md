@@ -7,7 +7,7 @@ downloads, up to three got no byte in 25 s.
 
 **Cause.** A writer's turn only woke it, and a sibling took the room first.
 
-**Fix.** [A turn is room](../turns.md), which has the options, the wrong guesses and the cost.
+**Fix.** [A turn is room](../turns-in-0.1.0.md), which has the options, the wrong guesses and the cost.
 
 **Tests.** In `moorline-core/tests/streams/shares.rs`: `two_equal_downloads_share_evenly_whichever_way_each_is_written`, `many_equal_downloads_share_evenly`,
 `downloads_of_lower_priority_get_some_of_the_path_and_share_it` and `a_sender_that_comes_late_for_its_turn_still_gets_room`. In each, some stream got 0 bytes before.

@@ -7,7 +7,7 @@
 **Cause.** A send from `on_data` took whatever room the same packet's ACK had freed, whoever waited. The finder also suspected the order in `dispatch`, but
 bytes that arrive in order are offered before that.
 
-**Fix.** A bulk send joins the line if a stream waits that it does not outrank, and a higher priority leaves the line an eighth. See [turns](../turns.md).
+**Fix.** A bulk send joins the line if a stream waits that it does not outrank, and a higher priority leaves the line an eighth. See [turns](../turns-in-0.1.0.md).
 
 **Test.** `answers_that_are_sent_as_requests_arrive_do_not_pass_a_sibling_that_waits`, in `moorline-core/tests/streams/shares.rs`, failed before.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each small piece counted as a message. A few such streams kept the accepted bytes above the ceiling for bulk data for good.
 
-**Fix.** A stream that comes straight back from its turn waits as bulk. Real messages that fill the path leave the line an eighth. See [turns](../turns.md).
+**Fix.** A stream that comes straight back from its turn waits as bulk. Real messages that fill the path leave the line an eighth. See [turns](../turns-in-0.1.0.md).
 
 **Rejected.** Letting every eighth turn use the messages' ceiling, and nothing else: one large writer among 33 would get four times its share, and 32 beside eight small ones far too little.
 

@@ -1,6 +1,6 @@
 # What a tester found in the new turns (turns-2, turns-3, turns-4, turns-6, turns-7)
 
-**Found by** a model that tested the fixes to admission and handshakes, on real processes. [Turns](../turns.md) had caused or worsened the first three.
+**Found by** a model that tested the fixes to admission and handshakes, on real processes. [Turns](../turns-in-0.1.0.md) had caused or worsened the first three.
 
 | Bug | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -138,9 +138,10 @@ fn least_of_first_turns(late_ms: u64) -> usize {
 }
 
 #[test]
-fn writers_that_are_late_for_the_first_time_keep_their_turns_for_100_ms_beside_cancelled_sends() {
-    for late_ms in [0, 3, 10, 30, 60, 95] {
+fn writers_that_are_late_for_the_first_time_keep_their_turns_beside_cancelled_sends() {
+    // Among 900, a turn is 16 initial windows divided by that.
+    for late_ms in [0, 3, 10, 30, 60, 95, 500] {
         let sent = least_of_first_turns(late_ms);
-        assert!(sent >= 1800, "one that was {late_ms} ms late had {sent} bytes of its turn");
+        assert!(sent >= 200, "one that was {late_ms} ms late had {sent} bytes of its turn");
     }
 }

@@ -58,12 +58,10 @@ fn play(((window, one_way, kbit), crowd, probe): Mix) -> Vec<Got> {
 /// Eleven is prime to the tables' lengths, so the sample has every path, crowd, kind and priority.
 #[test]
 fn a_stream_of_any_kind_moves_beside_any_crowd() {
-    for mix @ (_, crowd, (way, priority)) in mixes().step_by(11) {
+    for mix @ (_, _, (way, priority)) in mixes().step_by(11) {
         let got = play(mix)[0];
-        // Parked turns are few, and abandoned sends take them.
-        let lacks_parking = matches!((way, crowd), (Ticks(65_536, _), [_, (_, Impatient(..))])) && priority < 1;
         let wait_max = if priority > 0 { 600 } else { 3000 };
-        assert!(got.longest_wait_ms < wait_max || got.is_reset || lacks_parking, "{mix:?}: {got:?}");
+        assert!(got.longest_wait_ms < wait_max || got.is_reset, "{mix:?}: {got:?}");
         if let (Posts(200, _) | LatePosts(200, _) | Writes(200, _) | Publishes(200, _), 1) = (way, priority) {
             assert!(got.bytes > 45_000, "a tick of 62,500 bytes was outranked in {mix:?}: {got:?}");
         }

@@ -156,7 +156,7 @@ fn priorities_that_need_more_than_a_byte_keep_their_order() {
 }
 
 #[test]
-fn a_download_that_a_claim_holds_back_never_waits_for_a_thinned_ack() {
+fn a_download_that_an_absent_poller_holds_back_never_waits_for_a_thinned_ack() {
     for first in (100..1500).step_by(100) {
         let (mut world, client, server) = World::connected(|config| config.transport.connection_window = 16 << 10);
         // A long clean run thins the client's ACKs.
@@ -167,7 +167,7 @@ fn a_download_that_a_claim_holds_back_never_waits_for_a_thinned_ack() {
         let mut poller = writer(&mut world, &server, urgent);
         poller.try_send(&vec![0; 1 << 20]).unwrap();
         world.run_for(500 * MS);
-        // The sizes decide whether the last packet that the claim lets through asks for an ACK.
+        // The sizes decide whether the last packet that is let through asks for an ACK.
         world.turn(&server, move |turn| turn.post(download, &vec![0; first])).unwrap();
         world.run_for(MS);
         world.turn(&server, move |turn| turn.post(download, &vec![0; 20_000])).unwrap();

@@ -127,14 +127,12 @@ fn loops_that_seldom_poll_leave_a_download_most_of_a_small_connection_window() {
     assert!(beside * 4 > alone * 3, "the path is idle: {beside} bytes of {alone}");
 }
 
-/// They share a third of a small window for each poll.
 #[test]
 fn dozens_of_loops_that_seldom_poll_each_move_within_the_bound() {
     let got = race_under(32 << 20, 2 * MS, 2000, &equals(&[(2, BULK), (60, Way::Ticks(1000, 250))]));
     assert!(got.iter().all(|it| it.longest_wait_ms < 3000), "one waited too long");
 }
 
-/// Those that have fallen behind are bulk data, and have half of the path between them.
 #[test]
 fn many_streams_of_small_posts_share_a_path_that_they_overfill() {
     let got = race(1000, &equals(&[(100, Way::Posts(30, 10))]));
@@ -256,7 +254,8 @@ fn a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_t
 #[test]
 fn small_posts_that_are_behind_leave_a_modest_tick_its_share() {
     let got = race(2000, &equals(&[(4, Way::Posts(1000, 16)), (1, Way::Posts(2000, 100)), (4, BULK)]));
-    assert!(got[4].bytes > 100_000, "{got:?}");
+    // That is all that it offers.
+    assert!(got[4].bytes >= 100_000, "{got:?}");
 }
 
 #[test]
@@ -269,7 +268,6 @@ fn posts_that_cannot_catch_up_take_only_from_downloads_and_at_most_half() {
     }
 }
 
-/// A download that is written in small pieces looks like a modest tick, which must keep its share.
 #[test]
 fn a_tick_that_has_fallen_behind_catches_up_beside_downloads_in_small_pieces() {
     let got = race(2000, &equals(&[(1, Way::LatePosts(1000, 16)), (8, Way::Task(1000, 0))]));

@@ -70,9 +70,9 @@ impl Streams {
         self.get(id).is_some_and(|stream| stream.is_without_credit(for_ms, (now.0 / MILLISECOND) as u32))
     }
 
-    /// The window that the peer first gave the stream if that is out of credit, and otherwise 0.
+    /// The window that the peer first gave the stream if that has accepted all that its credit allows, and otherwise 0.
     pub fn exhausted_window(&self, id: StreamId) -> u64 {
-        let is_exhausted = self.get(id).is_some_and(|stream| stream.send.is_out_of_credit());
+        let is_exhausted = self.get(id).is_some_and(|it| it.send.wants_admission() && it.send.credit() == 0);
         let kind = if id.initiator() == self.side { id.direction() as usize } else { 2 };
         if is_exhausted { self.peer_terms.window(kind) } else { 0 }
     }

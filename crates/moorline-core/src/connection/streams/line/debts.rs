@@ -3,7 +3,7 @@
 
 use super::super::allowance::FRAME_HEADER_LEN;
 use super::place::{BULK_COST, Place};
-use super::{FAIR_SHARE, Line, PIECE_MIN, SMALL_WRITE_MAX, k};
+use super::{FAIR_SHARE, Line, PIECE_MIN, SMALL_WRITE_MAX};
 use crate::StreamId;
 
 impl Line {
@@ -39,25 +39,35 @@ impl Line {
 
     /// The stream that has waited longest is owed a seventh of what goes ahead of the line, or of its lower priorities.
     pub(super) fn on_taken(&mut self, taker: &Place, len: u64, is_turn: bool) {
-        let Some((_, &oldest)) = self.index.by_ticket.first_key_value() else { return };
-        if k(0) >= 1
-            && let Some(first) = self.first_in_bulk(i32::MAX)
-            && first.priority.0 > taker.priority
-            && !is_turn
-            && let place = &self.places[&first.id]
-            && match k(0) { 2 => place.cost() == 1, 3 => place.cost() == 1 || (place.run < 4096 && !place.is_late), 4 => !place.is_late && self.count(place.priority).wanting == 1, _ => true }
-        {
-            self.owe(first.id, len * (FAIR_SHARE - 1));
+        let Some((&ticket, &oldest)) = self.index.by_ticket.first_key_value() else { return };
+        if !is_turn {
+            self.repay_higher_priority(taker.priority, len);
         }
         let outranks = self.index.by_priority.range(..taker.priority).next().is_some();
-        let is_in_order = is_turn && taker.cost() == BULK_COST && !outranks;
+        let waiting = self.index.by_rank.len() as u64;
+        // A tag can be many rounds ahead if the line has grown or the window has shrunk.
+        let is_overdue = self.tickets - ticket > 2 * waiting.max(FAIR_SHARE);
+        let is_in_order = is_turn && taker.cost() == BULK_COST && !outranks && !is_overdue;
         self.passed = if is_in_order { self.passed.saturating_sub(len * (FAIR_SHARE - 1)) } else { self.passed + len };
         // In a long line the pieces are smaller, so that they come round as often.
-        let waiting = if k(4) > 0 { self.index.by_rank.len() as u64 } else { 0 };
         let piece = (SMALL_WRITE_MAX * FAIR_SHARE / waiting.max(FAIR_SHARE)).max(PIECE_MIN).min(self.pool.max(1));
         if self.passed >= (FAIR_SHARE - 1) * piece {
-            let len = std::mem::take(&mut self.passed) / (FAIR_SHARE - 1);
-            self.owe(oldest, len);
+            // What is over goes by the tags, or the same streams could have the large debts each time.
+            let rest = std::mem::take(&mut self.passed) / (FAIR_SHARE - 1) - piece;
+            let priority = self.places[&oldest].priority;
+            let next = self.first_in_bulk(priority).filter(|first| first.priority.0 == priority);
+            self.owe(next.map_or(oldest, |next| next.id), rest);
+            self.owe(oldest, piece);
+        }
+    }
+
+    /// Messages on ever new streams could fill the path. So a higher priority that they pass is owed seven times as much,
+    /// unless it is a crowd of downloads, which would then leave a lower tick nothing.
+    fn repay_higher_priority(&mut self, priority: i32, len: u64) {
+        let Some(first) = self.first_in_bulk(i32::MAX).filter(|first| first.priority.0 > priority) else { return };
+        let place = &self.places[&first.id];
+        if !place.is_late && (place.cost() < BULK_COST || self.count(place.priority).wanting == 1) {
+            self.owe(first.id, len * (FAIR_SHARE - 1));
         }
     }
 }
