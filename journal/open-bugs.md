@@ -50,7 +50,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Matches take over 3 s to meet again | | `parted-matches` |
 | An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |
 | A dial keeps its port | `dials_leave_a_port_whose_flow_has_gone_astray` | |
-| A tunnel ends in the handshake | `an_answered_dial_outlasts_its_tunnel` | |
 | `moorline connect` tries only IPv4 | **None** | |
 | A large client chain | `a_client_with_a_large_chain_resumes` | |
 | CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |

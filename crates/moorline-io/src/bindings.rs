@@ -1,6 +1,7 @@
 //! A client's address, and the new sockets that wait for its workers. Any thread may ask for a change.
 
 use crate::socket::{SocketOptions, any_port, bind, local_addr, prepare};
+use moorline_core::Network;
 use socket2::Socket;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -107,8 +108,11 @@ impl Bindings {
         Ok(())
     }
 
-    pub(crate) fn bind_another(&self) -> io::Result<Socket> {
-        bind(self.another_port()?, self.options)
+    /// One more socket at the client's address, on that network.
+    pub fn bind_another(&self, network: Network) -> io::Result<Socket> {
+        let address = self.another_port()?;
+        let socket = bind(address, self.options)?;
+        crate::bind_to_network(&socket, address, network).map(|()| socket)
     }
 
     fn another_port(&self) -> io::Result<SocketAddr> {

@@ -9,7 +9,7 @@ use crate::worker_pool::WorkerPool;
 use moorline_core::driver::Worker;
 use moorline_core::tls::ClientTls;
 use moorline_core::{
-    ConfigError, ConnectionRef, Dial, DialError, Endpoint, FailoverConfig, FailoverRef, Handler, Service,
+    ConfigError, ConnectionRef, Dial, DialError, Endpoint, FailoverConfig, FailoverRef, Handler, Network, Service,
 };
 use moorline_io::{Bindings, Local};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -202,6 +202,21 @@ impl Client {
     /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.
     pub fn endpoint(&self) -> &Endpoint {
         self.pool.endpoint()
+    }
+
+    /// Gives all connections these networks, best first. Call it again whenever the system's list changes. With none, as at
+    /// first, they use the system's default. On an error the last list stays.
+    ///
+    /// A connection leaves a network that falls silent or is no longer listed, and returns to a better one that works. See
+    /// [`set_watch`](crate::Turn::set_watch) and [`allow_metered`](crate::Turn::allow_metered). It takes up to 8 networks,
+    /// and needs a client that is bound to a wildcard address.
+    pub fn set_networks(&self, networks: &[Network]) -> io::Result<()> {
+        let invalid = |error| io::Error::new(io::ErrorKind::InvalidInput, error);
+        if !networks.is_empty() && !self.local_addr().ip().is_unspecified() {
+            return Err(invalid(ConfigError("networks need a client that is bound to a wildcard address".into())));
+        }
+        networks.iter().try_for_each(|&network| self.bindings.bind_another(network).map(drop))?;
+        self.endpoint().set_networks(networks).map_err(invalid)
     }
 
     /// Goes over to new sockets, as after a change of network, and migrates every connection to

@@ -146,8 +146,8 @@ impl Datapath for Linked {
         self.inner.stats(socket)
     }
 
-    fn open(&mut self) -> io::Result<SocketId> {
-        self.inner.open()
+    fn open(&mut self, network: moorline_core::Network) -> io::Result<SocketId> {
+        self.inner.open(network)
     }
 
     fn close(&mut self, socket: SocketId) {

@@ -241,11 +241,10 @@ impl Idle {
         self.suspicion_time.max(self.end_of_patience(context, unacknowledged_since()))
     }
 
-    /// Returns whether the client has already asked again in this silence.
-    pub fn on_silence(&mut self, now: Instant, context: IdleContext<'_>, unacknowledged_since: Instant) -> bool {
-        let has_asked_again = self.suspicion_time > self.end_of_patience(context, unacknowledged_since);
+    /// Returns when the client's patience with this silence ended.
+    pub fn on_silence(&mut self, now: Instant, context: IdleContext<'_>, unacknowledged_since: Instant) -> Instant {
         self.suspicion_time = now + context.answer_wait();
-        has_asked_again
+        self.end_of_patience(context, unacknowledged_since)
     }
 }
 

@@ -3,8 +3,8 @@
 use super::path::{FormerSocket, PathContext, PathManager, PathPacket, PathTerms, PathView, Validated};
 use super::recovery::{FrameSink, Rtt};
 use super::{Connection, Context, Event};
-use crate::wire::{self, DATAGRAM_SIZE_MIN, Level};
-use crate::{Code, ConnectionError, Ecn, Metric, Outbox, Route, Side};
+use crate::wire::Level;
+use crate::{Code, ConnectionError, Metric, Outbox, Route, Side};
 use std::net::{IpAddr, SocketAddr};
 
 impl Connection {
@@ -63,18 +63,23 @@ impl Connection {
             let error = Code::NO_VIABLE_PATH.because("the network changed again, and no connection ID is left");
             self.end_silently(cx, ConnectionError::Failed(error));
         } else {
-            self.with_path(cx, |path, cx| path.migrate(cx, local));
+            self.with_path(cx, |path, cx| path.migrate(cx, path.route.with_source(local).local));
+            self.review_routes(cx);
         }
     }
 
     /// If the change has brought a new socket, the connection stays on the `former` socket until it may migrate: for
     /// ever, if the server has disabled migration.
     pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
-        if former.is_some() && self.is_unanswered() && !self.has_ended() {
-            (self.path.route.local, self.path.former_socket) = (None, None);
-            return self.dial_again(cx);
+        if self.path.route.network().is_some() {
+            return;
         }
-        self.path.former_socket = self.path.former_socket.or(former);
+        if former.is_some() && self.is_unanswered() && !self.has_ended() {
+            (self.path.route, self.path.former_socket) = (self.path.route.with_source(None), None);
+            self.dial_again(cx);
+            return self.review_routes(cx);
+        }
+        self.path.former_socket = self.path.former_socket.or(former.filter(|_| !self.path.route.has_via()));
         let asks = self.handshake.is_some() || self.may_migrate();
         if asks {
             self.migrate(cx, None);
@@ -102,7 +107,9 @@ impl Connection {
     /// Whether a client may listen to `route` (RFC 9000 9).
     pub(super) fn knows_server(&self, route: Route) -> bool {
         let addresses = || self.client_state()?.server_addresses.as_deref();
-        route.remote == self.path.route.remote || addresses().is_some_and(|both| both.contains(&route.remote))
+        route.remote == self.path.route.remote
+            || addresses().is_some_and(|both| both.contains(&route.remote))
+            || self.has_route_to(route.remote)
     }
 
     pub(super) fn try_preferred_address(&mut self, cx: &mut Context, remote: SocketAddr) {
@@ -117,9 +124,7 @@ impl Connection {
     /// `out` is the new socket's, if there is one.
     pub(super) fn on_migration_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
         if let Some((route, destination)) = self.with_path(cx, PathManager::on_migration_deadline) {
-            let source = self.cold.ids.local.unlisted(cx.minter(self.key)).id;
-            out.space(DATAGRAM_SIZE_MIN).copy_from_slice(&wire::reachability_probe(&destination, &source));
-            out.commit(route, Ecn::NotEct, DATAGRAM_SIZE_MIN);
+            self.send_reachability_probe(cx, route, destination, out);
         }
     }
 
@@ -136,6 +141,7 @@ impl Connection {
     }
 
     pub(super) fn on_path_response(&mut self, cx: &mut Context, token: u64) {
+        self.on_route_answered(cx.now, token);
         let validated = self.with_path(cx, |path, cx| path.on_response(cx, token));
         let Some(Validated { route, previous, in_use_from, new_rtt }) = validated else { return };
         // Only now is it certain that nobody listens at the old address. If a mere copy from another

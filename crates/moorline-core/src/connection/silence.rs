@@ -2,9 +2,9 @@
 
 use super::idle::IdleContext;
 use super::next::Plan;
-use super::{Connection, Context, Event, SilentServer};
+use super::{Connection, Context, Event};
 use crate::cpu::usual::is_rare;
-use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig};
+use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, Outbox, SECOND, Side, TransportConfig};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use std::time::Duration;
 const NARROWED_PROBE_PERIOD_MAX: Micros = 750 * MILLISECOND;
 /// A short idle timeout is for a silent peer. It must not end a connection over a spell of heavy loss.
 const UNFIT_MIN: Micros = 30 * SECOND;
+/// A socket is suspected only if nothing at all has come to it for this long, or no ACK if the silent server is heard.
+const SOCKET_SILENCE: Micros = SECOND;
 
 impl Connection {
     #[inline]
@@ -135,15 +137,18 @@ impl Connection {
 
     /// Most silences are outages, which end by themselves. A migration then only costs: a balancer may send the
     /// client to another server, and some servers stall on what they had in flight to the old address. So
-    /// the client waits, asks once more on the old path, and only then suspects its socket. Each time, the
-    /// worker is given the server's address, so that it can test whether another socket would get an answer.
-    pub(super) fn on_silence(&mut self, cx: &mut Context) {
+    /// the client waits, asks once more on the old path, and only then suspects its socket.
+    pub(super) fn on_silence(&mut self, cx: &mut Context, out: &mut Outbox) {
         let (config, pto, probe_pto) = (&*self.config, self.recovery.pto(), self.recovery.probe_pto());
         let context = IdleContext { config, side: self.side, is_established: self.established, pto, probe_pto };
-        let has_asked_again = self.idle.on_silence(cx.now, context, self.unacknowledged_since());
+        let suspected_since = self.idle.on_silence(cx.now, context, self.unacknowledged_since());
         if self.may_migrate() {
             let is_heard = cx.now < self.idle.unheard_deadline(context);
-            cx.silent_servers.push(SilentServer { address: self.path.route.remote, has_asked_again, is_heard });
+            let worked_at = if is_heard { cx.acknowledged_at } else { cx.heard_at };
+            let worked_at = if self.path.route.has_via() { Instant::default() } else { worked_at };
+            if cx.now - worked_at >= SOCKET_SILENCE {
+                self.try_new_port(cx, worked_at.max(suspected_since), out);
+            }
             // What has only just left must not be sent again, or count as lost.
             if self.recovery.is_overdue(cx.now, &self.space.sent) {
                 self.retransmission().probe_within_window(cx.now, 2);

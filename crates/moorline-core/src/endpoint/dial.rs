@@ -3,7 +3,7 @@
 use super::{Endpoint, Key, Mail, lock};
 use crate::connection::Application;
 use crate::driver::canonical;
-use crate::{Code, ConnectionRef, Dial, DialError, Handler, Route, TransportConfig};
+use crate::{Code, ConfigError, ConnectionRef, Dial, DialError, Handler, Network, Route, TransportConfig};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use rustls::pki_types::ServerName;
@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Acquire;
 
 /// Servers for which a client keeps an address token.
 const ADDRESS_TOKENS_MAX: usize = 1024;
+const NETWORKS_MAX: usize = 8;
 
 impl Dial {
     pub(super) fn check(&self) -> Result<(), DialError> {
@@ -32,11 +33,12 @@ pub(super) struct Dialling {
     /// The last connection that was dialled in each slot, and its server.
     servers: HashMap<u32, (Key, SocketAddr)>,
     address_tokens: HashMap<Box<str>, Vec<u8>>,
+    networks: Vec<Network>,
 }
 
 impl Dialling {
     pub fn new(rng: StdRng) -> Self {
-        Self { rng, next_partition: 0, servers: HashMap::new(), address_tokens: HashMap::new() }
+        Self { rng, next_partition: 0, servers: HashMap::new(), address_tokens: HashMap::new(), networks: Vec::new() }
     }
 }
 
@@ -45,6 +47,24 @@ impl Endpoint {
     pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
         let server = dial.route.remote;
         self.dial_application(dial, handler, |connection| self.note_server(connection.key, server))
+    }
+
+    /// Gives a client's connections these networks, best first. With none they use the system's default.
+    pub fn set_networks(&self, networks: &[Network]) -> Result<(), ConfigError> {
+        let is_repeated = |(at, network): (usize, &Network)| networks[..at].iter().any(|it| it.id() == network.id());
+        if networks.len() > NETWORKS_MAX || networks.iter().enumerate().any(is_repeated) {
+            return Err(ConfigError(
+                format!("a client takes up to {NETWORKS_MAX} networks, and each only once").into(),
+            ));
+        }
+        lock(&self.0.dialling).networks = networks.into();
+        self.tell_all(|| Mail::NetworksListed);
+        Ok(())
+    }
+
+    /// What [`Self::set_networks`] was last given.
+    pub fn networks(&self) -> Vec<Network> {
+        lock(&self.0.dialling).networks.clone()
     }
 
     pub(super) fn note_server(&self, key: Key, server: SocketAddr) {
@@ -64,6 +84,7 @@ impl Endpoint {
         }
         dial.route =
             Route { remote: as_it_will_answer(dial.route.remote), local: dial.route.local.map(|ip| ip.to_canonical()) };
+        dial.other_addresses.iter_mut().for_each(|address| *address = as_it_will_answer(*address));
         let mut dialling = lock(&self.0.dialling);
         dialling.next_partition = dialling.next_partition.wrapping_add(1);
         let partition = dial.partition.unwrap_or(dialling.next_partition) % self.partitions();

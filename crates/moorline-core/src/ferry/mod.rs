@@ -1,14 +1,14 @@
 //! QUIC's datagrams over TCP, for networks that block UDP (journal/ferry.md).
 //!
-//! A client's [`Carrier`] sends them through a tunnel to a ferry, which passes them on to a gateway by UDP. A ferry that has
+//! A client sends them through a tunnel to a ferry, which passes them on to a gateway by UDP. A ferry that has
 //! a [`FerryKey`] stamps each with its player's address.
 
 mod carrier;
 mod route;
 mod stamp;
 
-pub(crate) use carrier::Notice;
-pub use carrier::{Carrier, TunnelEvent, TunnelId, Tunnels};
+pub(crate) use carrier::{Carrier, Notice};
+pub use carrier::{TunnelEvent, TunnelId, Tunnels};
 pub(crate) use route::own_address;
 pub(crate) use stamp::unstamp;
 pub use stamp::{FerryKey, STAMP_LEN};

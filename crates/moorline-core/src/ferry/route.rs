@@ -24,11 +24,11 @@ pub(crate) fn own_address(local: IpAddr) -> IpAddr {
 
 impl Route {
     /// The two ends of the UDP datagrams. They are the route's own, unless a ferry has vouched for the peer's address:
-    /// `remote` is then the ferry's.
+    /// `remote` is then the ferry's. On a client it leaves out the network and TCP.
     #[inline]
     #[must_use]
     pub fn last_hop(self) -> Self {
-        self.local.and_then(split).map_or(self, |(ferry, own)| Self {
+        self.local.and_then(split).map_or(Self { local: self.source(), ..self }, |(ferry, own)| Self {
             remote: ferry.into(),
             local: (!own.is_unspecified()).then_some(own.into()),
         })

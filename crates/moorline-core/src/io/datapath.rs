@@ -1,6 +1,6 @@
 //! What a worker's loop runs against: sockets and a clock. The kernel's UDP, AF_XDP and the simulator each supply them.
 
-use crate::{Incoming, Instant, Route, Transmit};
+use crate::{Incoming, Instant, Network, Route, Transmit};
 use std::io;
 use std::net::SocketAddr;
 
@@ -88,8 +88,8 @@ pub trait Datapath {
         SocketStats::default()
     }
 
-    /// Gives a client another socket on its present address, with any port.
-    fn open(&mut self) -> io::Result<SocketId> {
+    /// Gives a client another socket on a network, at its present address with any port.
+    fn open(&mut self, _network: Network) -> io::Result<SocketId> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

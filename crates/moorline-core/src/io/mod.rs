@@ -5,5 +5,8 @@ pub mod bottleneck;
 mod datagrams;
 pub(crate) mod datapath;
 pub(crate) mod hooks;
+mod network;
 
 pub use datagrams::*;
+pub use network::Network;
+pub(crate) use network::Via;

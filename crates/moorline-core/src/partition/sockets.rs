@@ -1,31 +1,27 @@
 //! What a client's worker asks and tells its partition about its socket.
 
 use super::Partition;
-use crate::Outbox;
-use crate::connection::{Connection, FormerSocket, SilentServer};
+use crate::connection::{Connection, FormerSocket};
 use crate::endpoint::Key;
 use crate::wire::ConnectionId;
+use crate::{Outbox, Route};
 use std::io;
 use std::num::NonZeroU16;
 
 impl Partition {
-    /// Those since the last call.
-    pub(super) fn take_silent_servers(&mut self) -> Vec<SilentServer> {
-        std::mem::take(&mut self.cx.silent_servers)
-    }
-
     /// The system refused an Initial from the connection that has this ID.
-    pub(super) fn on_initial_refused(&mut self, source: &ConnectionId, error: &io::Error) {
+    pub(super) fn on_initial_refused(&mut self, source: &ConnectionId, route: Route, error: &io::Error) {
         let key = self.cx.keys.decode(source).map(|id| Key { slot: id.slot, tag: id.tag });
         if let Some(key) = key.filter(|&key| self.connections.holds(key)) {
-            self.connections
-                .with(&mut self.cx, key.slot, |connection, cx| connection.on_initial_refused(cx, error.to_string()));
+            self.connections.with(&mut self.cx, key.slot, |connection, cx| {
+                connection.on_initial_refused(cx, route, error.to_string())
+            });
         }
     }
 
     /// Whether a socket that is only a guess would be of use: not if all that are open lack an ID to spare for it.
     pub(super) fn can_try_new_socket(&self) -> bool {
-        let open = || self.connections.iter().filter(|it| !it.has_ended());
+        let open = || self.connections.iter().filter(|it| !it.has_ended() && !it.route().has_via());
         open().next().is_none() || open().any(Connection::can_try_new_socket)
     }
 
@@ -37,6 +33,7 @@ impl Partition {
         let former = names.find(|&name| !self.is_using(name));
         self.cx.former_outboxes.retain(|(socket, _)| Some(*socket) != former);
         self.for_all(|connection, cx| match former {
+            _ if is_guess && connection.route().has_via() => {}
             Some(former) if is_guess && !connection.can_try_new_socket() => connection.stay_on(former),
             _ => connection.on_network_changed(cx, former),
         });

@@ -47,6 +47,7 @@ mod rehash;
 mod reordering;
 mod resets;
 mod resumed_reading;
+mod routes;
 mod stats;
 mod strangers;
 mod sudden_queue;

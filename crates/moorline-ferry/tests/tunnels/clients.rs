@@ -140,7 +140,6 @@ fn an_unanswered_dial_outlasts_its_tunnel() {
 }
 
 #[test]
-#[should_panic = "no handshake"]
 fn an_answered_dial_outlasts_its_tunnel() {
     dial_across_two_ferries(true);
 }

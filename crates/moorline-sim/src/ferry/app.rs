@@ -1,5 +1,6 @@
 //! Phones that check every byte of an echo, and gateways that check those bytes and each player's address.
 
+use super::networks::place_of;
 use crate::Violation;
 use crate::check::{End, is_stream_content, stream_bytes};
 use crate::world::{HostId, MS};
@@ -17,6 +18,7 @@ const UNECHOED_MAX: u64 = 300_000;
 #[derive(Default)]
 pub(super) struct PhoneRecord {
     pub established_at: Option<Instant>,
+    pub route: Option<Route>,
     pub sent: u64,
     pub echoed: u64,
     /// When the gateway's last tick came.
@@ -89,7 +91,20 @@ impl Handler for Phone {
             .and_then(|it| turn.post(it, &[self.1.0]).ok())
             .expect("it is the first");
         self.0.open().phones.entry(self.1).or_default().established_at = Some(turn.now());
+        self.0.open().phones.entry(self.1).or_default().route = Some(turn.route());
         self.0.on_timer(turn);
+    }
+
+    fn on_path_changed(&mut self, _: &mut Turn<'_>, route: Route) {
+        let mut record = self.0.open();
+        let old = record.phones.entry(self.1).or_default().route.replace(route).expect("it is established");
+        let changes = [
+            (old.network() != route.network(), "another network"),
+            (old.remote != route.remote, "another IP version"),
+            (!old.is_tcp() && route.is_tcp(), "from UDP to TCP"),
+            (old.is_tcp() && !route.is_tcp(), "from TCP to UDP"),
+        ];
+        changes.into_iter().filter(|it| it.0).for_each(|it| record.reach(it.1));
     }
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
@@ -142,8 +157,7 @@ impl Service for Gateway {
 
     fn admit(&self, remote: SocketAddr, _: bool) -> Admission {
         let mut record = self.0.open();
-        let is_right =
-            !record.is_proved || HostId::owning(remote.ip()).is_some_and(|it| record.phones.contains_key(&it));
+        let is_right = !record.is_proved || place_of(remote).is_some_and(|it| record.phones.contains_key(&it.0));
         record.demand(is_right, "player's address", ("admitted", remote));
         if record.retries { Admission::Retry } else { Admission::Accept }
     }
@@ -169,8 +183,11 @@ impl Served {
     fn check(&self, route: Route) {
         let (Some(phone), mut record) = (self.phone, self.journal.open()) else { return };
         record.phones.entry(phone).or_default().holder = Some(self.host);
-        let is_right =
-            if record.is_proved { HostId::owning(route.remote.ip()) == Some(phone) } else { route == route.last_hop() };
+        let is_right = if record.is_proved {
+            place_of(route.remote).is_some_and(|it| it.0 == phone)
+        } else {
+            route == route.last_hop()
+        };
         record.demand(is_right, "player's address", (phone, route));
     }
 }

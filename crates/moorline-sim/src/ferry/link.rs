@@ -2,6 +2,7 @@
 //!
 //! A link loses nothing. A lost segment holds up all that is behind it, as in TCP.
 
+use super::networks::{Condition, place_of, to_ipv4, to_ipv6};
 use crate::cluster::Wires;
 use crate::world::{Datagram, HostId, MS, Network};
 use moorline_core::ferry::{self, FerryKey, TunnelEvent, TunnelId, Tunnels};
@@ -10,12 +11,13 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub(super) const FLEET: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), HostId::PORT);
+pub(super) const FLEET_V6: SocketAddr = to_ipv6(FLEET);
 pub(super) const ONE_WAY: Micros = 20 * MS;
 /// Those of TCP, TLS and the WebSocket.
 const HANDSHAKES: Micros = 3 * 2 * ONE_WAY;
@@ -56,8 +58,10 @@ pub(super) struct Links {
     pub pool: Vec<HostId>,
     /// Where the balancer sends UDP.
     pub udp_to: HostId,
-    /// The phones whose UDP gets through.
-    pub have_udp: Vec<HostId>,
+    /// Of each network of each phone.
+    pub conditions: BTreeMap<(HostId, u64), Condition>,
+    /// The phones' networks that anything has been sent on.
+    pub used: BTreeSet<(HostId, u64)>,
     pub key: Option<FerryKey>,
     /// The share of TCP's segments that are lost.
     pub loss: f64,
@@ -71,10 +75,6 @@ pub(super) struct Links {
 impl Links {
     pub fn count(&self) -> usize {
         self.open.len()
-    }
-
-    pub fn carries(&self, phone: HostId) -> bool {
-        self.open.keys().any(|name| name.0 == phone)
     }
 
     fn enter(&mut self, name: (HostId, TunnelId), way: usize, bytes: Vec<u8>) {
@@ -102,6 +102,10 @@ impl Links {
         let (mut sent, has_come) = (Vec::new(), |it: &mut (Instant, Vec<u8>)| it.0 <= now);
         self.now = now;
         for (&(phone, tunnel), link) in self.open.iter_mut().filter(|(_, link)| link.stalled_until <= now) {
+            if place_of(link.player).is_some_and(|it| !self.conditions[&it].passes_tcp(link.player.is_ipv6())) {
+                link.stalled_until = now + RTO;
+                continue;
+            }
             let events = self.events.entry(phone).or_default();
             events.extend(link.opens_at.take_if(|at| *at <= now).map(|_| (tunnel, TunnelEvent::Opened)));
             while let Some((_, mut bytes)) = link.ways[0].queue.pop_front_if(has_come) {
@@ -125,13 +129,14 @@ pub(super) struct SharedLinks(Arc<Mutex<Links>>);
 
 impl SharedLinks {
     pub fn new(rng: StdRng, pool: Vec<HostId>) -> Self {
-        let ((now, have_udp, key, loss, open, events), udp_to) = (Default::default(), pool[0]);
+        let ((now, conditions, used, key, loss, open, events), udp_to) = (Default::default(), pool[0]);
         let (bytes_per_ms, last_port) = (10_000, 10_000);
         Self(Arc::new(Mutex::new(Links {
             now,
             pool,
             udp_to,
-            have_udp,
+            conditions,
+            used,
             key,
             loss,
             bytes_per_ms,
@@ -151,13 +156,17 @@ impl SharedLinks {
 pub(super) struct PhoneTunnels(pub SharedLinks, pub HostId);
 
 impl Tunnels for PhoneTunnels {
-    fn dial(&mut self, tunnel: TunnelId, _: Route, _: &Dial) {
+    fn dial(&mut self, tunnel: TunnelId, route: Route, _: &Dial) {
         let links = &mut *self.0.lock();
         let Some(host) = links.pool.choose(&mut links.rng) else {
             return links.events.entry(self.1).or_default().push_back((tunnel, TunnelEvent::Ended("refused".into())));
         };
         links.last_port += 1;
-        let [player, socket] = [self.1, *host].map(|host| SocketAddr::new(host.ip(0, 1), links.last_port));
+        let network = route.network().unwrap_or_default().id();
+        links.used.insert((self.1, network));
+        let [player, socket] =
+            [self.1.ip(network as u16, 1), host.ip(0, 1)].map(|ip| SocketAddr::new(ip, links.last_port));
+        let player = if route.remote.is_ipv6() { to_ipv6(player) } else { player };
         let ((ways, stalled_until, is_hung_up), opens_at) = (Default::default(), Some(links.now + HANDSHAKES));
         links.open.insert((self.1, tunnel), Link { player, socket, opens_at, ways, stalled_until, is_hung_up });
     }
@@ -182,19 +191,23 @@ impl Tunnels for PhoneTunnels {
     }
 }
 
-/// The UDP side: the fleet's wires, its balancer, and the phones' firewalls.
+/// The UDP side: the fleet's wires, its balancer, and the phones' networks.
 pub(super) struct Udp(pub SharedLinks, pub Rc<RefCell<Wires>>);
 
 impl Network for Udp {
     fn carry(&mut self, now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
         let mut links = self.0.lock();
-        let (peer, via) = match (datagram.from, datagram.to) {
-            (peer, FLEET) => (peer, Some(links.udp_to)),
-            (FLEET, peer) => (peer, None),
+        let (peer, from, to, via) = match (datagram.from, datagram.to) {
+            (peer, FLEET) => (peer, peer, FLEET, Some(links.udp_to)),
+            (peer, FLEET_V6) => (peer, to_ipv6(peer), FLEET_V6, Some(links.udp_to)),
+            (from @ (FLEET | FLEET_V6), peer) => (peer, from, to_ipv4(peer), None),
             _ => return self.1.carry(now, datagram, deliver),
         };
-        if HostId::owning(peer.ip()).is_some_and(|host| links.have_udp.contains(&host)) {
-            deliver(ONE_WAY, Datagram { via, ..datagram });
+        if let Some((&place, &condition)) = place_of(peer).and_then(|place| links.conditions.get_key_value(&place)) {
+            links.used.insert(place);
+            if condition.passes_udp(from.is_ipv6(), via.is_some()) {
+                deliver(ONE_WAY, Datagram { from, to, via, ..datagram });
+            }
         } else if let Some((&name, link)) = links.open.iter().find(|(_, link)| link.socket == peer)
             && link.ways[1].waiting(now) < FERRY_HOLDS
             && datagram.bytes.len() <= ferry::DATAGRAM_SIZE_MAX

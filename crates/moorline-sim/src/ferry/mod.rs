@@ -1,10 +1,11 @@
-//! Phones that reach a cluster through ferries, while ferries stop, tunnels stall, and connections move.
+//! Phones that reach a cluster by UDP and through ferries, while networks fail, ferries stop, tunnels stall, and connections move.
 //!
 //! A seed is judged on each byte (P1, P3), on ends (P2), on handshakes beside a bad one (P4), on stalls (P5), on the
-//! addresses that gateways see, and on the choice between UDP and TCP.
+//! addresses that gateways see, and on the choice of routes.
 
 mod app;
 mod link;
+mod networks;
 
 use crate::Report;
 use crate::check::{Verdict, demand};
@@ -13,26 +14,42 @@ use crate::cluster::Site;
 use crate::run::panics;
 use crate::world::{Credentials, HostId, MS, SECOND};
 use app::{Gateway, Journal, Phone, PhoneRecord};
-use link::{FLEET, PhoneTunnels, SharedLinks, Udp};
+use link::{FLEET, FLEET_V6, PhoneTunnels, SharedLinks, Udp};
 use moorline_core::driver::EndpointSetup;
-use moorline_core::ferry::{Carrier, FerryKey};
-use moorline_core::{ConnectionError, ConnectionRef, Dial, Instant, Micros};
+use moorline_core::ferry::FerryKey;
+use moorline_core::{ConnectionError, ConnectionRef, Dial, Instant, Micros, Watch};
+use networks::{CELLULAR, Condition, WIFI};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::fmt::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 const TICK: Micros = 2 * MS;
-const FAULTS: usize = 8;
+const FAULTS: usize = 11;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Network {
+enum Kind {
     /// The phone is set to use only TCP.
     TcpOnly,
-    BlocksUdp,
-    Open,
-    /// It is open, but loses the first flight.
-    Lossy,
+    OneNetwork,
+    /// It has Wi-Fi and a metered cellular network, and may move to either.
+    Roams,
+    /// The same, with a watch.
+    InMatch,
+    /// It has those networks too, but may not move to the metered one.
+    Downloads,
+}
+
+impl Kind {
+    /// The IDs of the networks that it may move between, best first.
+    fn networks(self) -> &'static [u64] {
+        match self {
+            Self::TcpOnly | Self::OneNetwork => &[0],
+            Self::Roams | Self::InMatch => const { &[WIFI.id(), CELLULAR.id()] },
+            Self::Downloads => const { &[WIFI.id()] },
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +61,10 @@ enum Fault {
     Stall,
     Weather,
     NetworkChange,
+    /// All networks break, and after a while one of each phone's is usable in some way.
+    NetworksFail,
+    /// All networks work again, and in the end block UDP.
+    NetworksHeal,
     Moves,
     /// Every connection passes through its record, as in a take-over.
     Reload,
@@ -64,7 +85,7 @@ struct Run {
     site: Site,
     gateways: Vec<HostId>,
     /// Those that must stay connected.
-    phones: Vec<(HostId, ConnectionRef)>,
+    phones: Vec<(HostId, Kind, ConnectionRef)>,
     links: SharedLinks,
     journal: Journal,
     rng: StdRng,
@@ -91,23 +112,41 @@ impl Run {
     fn restart(&mut self, host: HostId) {
         self.site.restart(host, |setup| {
             setup.server.as_mut().expect("it is a server").1 = Arc::new(Gateway(self.journal.clone(), host));
-            setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip()];
+            setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip(), FLEET_V6.ip()];
             setup.config.ferry_keys = vec![FerryKey::new(&[1; 32])];
         });
+        self.site.world[host].has_ipv6 = true;
     }
 
-    fn dial(&mut self, network: Network, alpn: &str) -> (HostId, ConnectionRef) {
+    /// Its best network is in that `condition`.
+    fn dial(&mut self, kind: Kind, condition: Condition, alpn: &str) -> (HostId, Kind, ConnectionRef) {
         let (host, now) = (self.site.world.add_host(EndpointSetup::new(1)), self.site.world.now());
-        let mut carriers =
-            Carrier::among(vec![Box::new(PhoneTunnels(self.links.clone(), host))], network != Network::TcpOnly);
-        self.site.world[host].configure_workers(now, |worker| {
-            worker.with_auto_rebind(true).with_carrier(carriers.next().expect("it has one worker"))
+        let machine = &mut self.site.world[host];
+        (machine.has_ipv6, machine.sees_local_address) = (true, self.rng.random());
+        machine.configure_workers(now, |worker| {
+            let tunnels = Box::new(PhoneTunnels(self.links.clone(), host));
+            worker.with_auto_rebind(true).with_tunnels(tunnels, kind != Kind::TcpOnly)
         });
-        self.links.lock().have_udp.extend((network == Network::Open).then_some(host));
+        if kind.networks() != [0] {
+            machine.endpoint.set_networks(&[WIFI, CELLULAR]).expect("they differ");
+        }
+        let conditions = [((host, kind.networks()[0]), condition), ((host, CELLULAR.id()), Condition::Good)];
+        self.links.lock().conditions.extend(conditions);
         self.journal.open().phones.entry(host).or_default();
         let tls = Site::credentials().client().alpn([alpn]).build().expect("it is sound");
-        let (dial, phone) = (Dial::new(tls, FLEET, Credentials::NAME), Phone(self.journal.clone(), host));
-        (host, self.site.world[host].endpoint.dial(dial, Box::new(phone)).expect("it is the first"))
+        let mut dial = Dial::new(tls, pick(&mut self.rng, &[FLEET, FLEET_V6]), Credentials::NAME);
+        dial.other_addresses = vec![FLEET_V6, FLEET];
+        let connection =
+            machine.endpoint.dial(dial, Box::new(Phone(self.journal.clone(), host))).expect("it is the first");
+        let watch = Watch {
+            silence: Duration::from_millis(pick(&mut self.rng, &[65, 215])),
+            keeps_radio_awake: self.rng.random(),
+        };
+        _ = connection.run(move |turn| {
+            turn.allow_metered(kind != Kind::Downloads);
+            turn.set_watch(matches!(kind, Kind::InMatch | Kind::Downloads).then_some(watch));
+        });
+        (host, kind, connection)
     }
 
     fn run_for(&mut self, span: Micros) -> Verdict {
@@ -126,14 +165,14 @@ impl Run {
         let end = self.site.world.now() + limit;
         loop {
             let record = self.journal.open();
-            let Some((host, _)) = self.phones.iter().find(|(host, _)| !holds(*host, &record.phones[host])) else {
+            let Some((host, ..)) = self.phones.iter().find(|(host, ..)| !holds(*host, &record.phones[host])) else {
                 return Ok(());
             };
-            let PhoneRecord { sent, echoed, end: error, .. } = &record.phones[host];
+            let PhoneRecord { sent, echoed, end: error, route, holder, .. } = &record.phones[host];
             demand!(
                 self.site.world.now() < end,
                 rule,
-                "{host:?} has had {echoed} of {sent} bytes, and its end is {error:?}"
+                "{host:?} has had {echoed} of {sent} bytes from {holder:?} by {route:?}, and its end is {error:?}"
             );
             drop(record);
             self.run_for(10 * MS)?;
@@ -161,6 +200,10 @@ impl Run {
                 Stall,
                 Weather,
                 NetworkChange,
+                NetworksFail,
+                NetworksFail,
+                NetworksFail,
+                NetworksHeal,
                 Moves,
                 Reload,
                 Evacuation,
@@ -173,24 +216,65 @@ impl Run {
             self.run_for(span)?;
             _ = writeln!(self.trace, "{:?} {fault:?} {host:?}", self.site.world.now());
             self.cause(fault, host)?;
-            self.expect_service(if matches!(fault, FerryVanishes) { 25 * SECOND } else { 6 * SECOND })?;
+            let is_quiet = self.journal.open().is_quiet;
+            self.expect_service(match fault {
+                FerryVanishes => 25 * SECOND,
+                // A phone that has no watch and awaits nothing learns of that only by its keep-alive.
+                NetworksFail | NetworksHeal if is_quiet => 16 * SECOND,
+                _ => 6 * SECOND,
+            })?;
         }
         self.finish()
     }
 
     fn connect(&mut self) -> Verdict {
-        let networks = [Network::TcpOnly, Network::BlocksUdp, Network::BlocksUdp, Network::Open, Network::Lossy];
-        self.phones = networks.map(|network| self.dial(network, "moorline/1")).into();
-        self.dial(Network::BlocksUdp, "another");
+        use {Condition::*, Kind::*};
+        let usable = pick(&mut self.rng, &Condition::USABLE);
+        let phones = [
+            (TcpOnly, usable),
+            (OneNetwork, BlocksUdp),
+            (OneNetwork, usable),
+            (Roams, pick(&mut self.rng, &Condition::USABLE)),
+            (InMatch, usable),
+            (Downloads, usable),
+            // It loses only the first flight.
+            (OneNetwork, Dead),
+        ];
+        self.phones = phones.map(|(kind, condition)| self.dial(kind, condition, "moorline/1")).into();
+        self.dial(OneNetwork, BlocksUdp, "another");
         self.run_for(10 * MS)?;
-        self.links.lock().have_udp.extend(self.phones.last().map(|lossy| lossy.0));
-        self.expect(SECOND - 10 * MS, "P4 handshake", |_, it| it.established_at.is_some() && it.holder.is_some())?;
-        for (network, (host, _)) in networks.iter().zip(&self.phones) {
-            let (needs_tcp, has_tcp) =
-                (matches!(network, Network::TcpOnly | Network::BlocksUdp), self.links.lock().carries(*host));
-            demand!(needs_tcp == has_tcp, "choice of route", "{host:?} is wrong about a network that is {network:?}");
+        self.links.lock().conditions.values_mut().filter(|it| **it == Dead).for_each(|it| *it = Good);
+        let is_connected = |_, it: &PhoneRecord| it.established_at.is_some() && it.holder.is_some();
+        self.expect(SECOND - 10 * MS, "P4 handshake", is_connected)?;
+        for ((kind, condition), (host, ..)) in phones.into_iter().zip(&self.phones) {
+            let is_tcp = self.journal.open().phones[host].route.is_some_and(|route| route.is_tcp());
+            let needs_tcp = kind == TcpOnly || condition == BlocksUdp;
+            demand!(needs_tcp == is_tcp, "choice of route", "{host:?} is wrong about a network that is {condition:?}");
         }
-        Ok(())
+        let broken = pick(&mut self.rng, &Condition::BROKEN);
+        let latecomer = self.dial(Roams, broken, "moorline/1");
+        self.phones.push(latecomer);
+        self.expect(2 * SECOND, "P4 handshake", is_connected)
+    }
+
+    /// Sets each network that a phone may use, or one of them, to one of these conditions.
+    fn set_networks(&mut self, conditions: &[Condition], is_only_one: bool) {
+        for &(host, kind, _) in &self.phones {
+            let one = [pick(&mut self.rng, kind.networks())];
+            for &network in if is_only_one { &one } else { kind.networks() } {
+                let condition = pick(&mut self.rng, conditions);
+                self.links.lock().conditions.insert((host, network), condition);
+                _ = writeln!(self.trace, "  network {network} of {host:?} is {condition:?}");
+            }
+        }
+    }
+
+    fn expect_best_routes(&mut self) -> Verdict {
+        let kinds = std::collections::BTreeMap::from_iter(self.phones.iter().map(|it| (it.0, it.1)));
+        self.expect(60 * SECOND, "return to the best route", |host, phone| {
+            let best = (kinds[&host].networks()[0], kinds[&host] == Kind::TcpOnly);
+            phone.route.is_some_and(|route| (route.network().unwrap_or_default().id(), route.is_tcp()) == best)
+        })
     }
 
     fn cause(&mut self, fault: Fault, host: HostId) -> Verdict {
@@ -214,7 +298,20 @@ impl Run {
                 (links.loss, links.bytes_per_ms) =
                     (pick(&mut self.rng, &[0.0, 0.02, 0.1]), pick(&mut self.rng, &[125, 10_000]));
             }
-            Fault::NetworkChange => self.phones.iter().for_each(|(phone, _)| self.site.world[*phone].rebind(now)),
+            Fault::NetworkChange => self.phones.iter().for_each(|(phone, ..)| self.site.world[*phone].rebind(now)),
+            Fault::NetworksFail => {
+                self.set_networks(&Condition::BROKEN, false);
+                self.run_for(span)?;
+                self.set_networks(&Condition::USABLE, true);
+                // Until what was on its way has come.
+                self.run_for(2 * link::ONE_WAY)?;
+            }
+            Fault::NetworksHeal => {
+                self.set_networks(&[Condition::Good], false);
+                self.expect_best_routes()?;
+                self.set_networks(&[Condition::BlocksUdp], false);
+                self.run_for(2 * link::ONE_WAY)?;
+            }
             Fault::Moves => self.journal.open().targets = if span > 0 { self.gateways.clone() } else { Vec::new() },
             Fault::Reload => {
                 let own_now = Instant(now.0 - self.site.world[host].clock_lag);
@@ -224,7 +321,7 @@ impl Run {
                 });
             }
             Fault::Evacuation => self.evacuate(host)?,
-            Fault::BadHandshake => _ = self.dial(Network::TcpOnly, "another"),
+            Fault::BadHandshake => _ = self.dial(Kind::TcpOnly, Condition::Good, "another"),
         }
         self.links.lock().pool = self.gateways.clone();
         Ok(())
@@ -249,18 +346,25 @@ impl Run {
 
     /// A gateway loses its connections, and the other phones close theirs. No tunnel may outlive that.
     fn finish(&mut self) -> Verdict {
+        for &(host, kind, _) in &self.phones {
+            let has_strayed = self.links.lock().used.iter().any(|it| it.0 == host && !kind.networks().contains(&it.1));
+            demand!(!has_strayed, "metered network", "{host:?} has used a network that it may not");
+        }
         self.journal.open().is_quiet = false;
         self.journal.open().targets.clear();
         self.run_for(3 * SECOND)?;
         let lost = pick(&mut self.rng, &self.gateways);
+        // Its next process may be given others, whose packets it would have to forward.
+        let held =
+            Vec::from_iter(self.journal.open().phones.iter().filter(|it| it.1.holder == Some(lost)).map(|it| *it.0));
         self.restart(lost);
         self.run_for(SECOND)?;
-        self.expect(25 * SECOND, "P2 reset", |_, it| {
-            it.end == (it.holder == Some(lost)).then_some(ConnectionError::Reset)
+        self.expect(25 * SECOND, "P2 reset", |host, it| {
+            it.end == held.contains(&host).then_some(ConnectionError::Reset)
         })?;
-        self.phones.retain(|(host, _)| self.journal.open().phones[host].end.is_none());
+        self.phones.retain(|(host, ..)| self.journal.open().phones[host].end.is_none());
         self.expect_service(6 * SECOND)?;
-        self.phones.iter().for_each(|(_, connection)| _ = connection.close(0, ""));
+        self.phones.iter().for_each(|(.., connection)| _ = connection.close(0, ""));
         self.expect(6 * SECOND, "P1 close", |_, it| it.end == Some(ConnectionError::Closed { delivered: true }))?;
         self.run_for(8 * SECOND)?;
         let left = self.links.lock().count();

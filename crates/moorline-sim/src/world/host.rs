@@ -60,6 +60,8 @@ pub struct Host {
     pub owns_subnets: bool,
     /// Whether it learns which of its addresses a datagram came to.
     pub sees_local_address: bool,
+    /// Whether it may send to an IPv6 address. The network must then translate its own, which is IPv4.
+    pub has_ipv6: bool,
     /// Its latest process.
     pub endpoint: Endpoint,
     /// While this is set its threads stand still, and datagrams wait in its sockets.
@@ -126,6 +128,7 @@ impl Host {
             other_address: None,
             owns_subnets: true,
             sees_local_address: true,
+            has_ipv6: false,
             endpoint,
             paused: false,
             costs: Costs::FREE,
@@ -247,6 +250,7 @@ impl Host {
             costs: self.costs,
             address: self.address,
             sees_local_address: self.sees_local_address,
+            has_ipv6: self.has_ipv6,
             send_interval: self.send_interval,
             dead_neighbours: &self.dead_neighbours,
             transmit_size_max: self.transmit_size_max,

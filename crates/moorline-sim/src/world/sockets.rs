@@ -1,8 +1,8 @@
 //! A worker's sockets: the simulator's datapath.
 
-use super::{Costs, Datagram, SECOND, Threads};
+use super::{Costs, Datagram, HostId, SECOND, Threads};
 use moorline_core::driver::{Datapath, SocketId, SocketStats};
-use moorline_core::{Incoming, Instant, Micros, Route, Transmit};
+use moorline_core::{Incoming, Instant, Micros, Network, Route, Transmit};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -124,6 +124,7 @@ pub(super) struct StepIo<'a> {
     pub costs: Costs,
     pub address: SocketAddr,
     pub sees_local_address: bool,
+    pub has_ipv6: bool,
     pub send_interval: Micros,
     pub dead_neighbours: &'a [IpAddr],
     pub transmit_size_max: usize,
@@ -137,12 +138,12 @@ impl StepIo<'_> {
         self.threads.spend(fixed_ns + self.costs.kilobyte_ns * bytes as u64 / 1000);
     }
 
-    /// The world has only IPv4. A datagram for a machine that is off takes room in its socket until ARP gives up.
+    /// A datagram for a machine that is off takes room in its socket until ARP gives up.
     fn check_route(&mut self, by: SocketId, transmit: &Transmit<'_>) -> io::Result<()> {
         let (now, remote) = (self.threads.now(), transmit.route.remote);
         let unsent = &mut self.sockets.unsent;
         unsent.retain(|&(_, until)| until > now);
-        if remote.is_ipv6() {
+        if remote.is_ipv6() && !self.has_ipv6 {
             return Err(io::ErrorKind::NetworkUnreachable.into());
         } else if transmit.segment_size > self.datagram_size_max {
             return Err(io::Error::other("message too long"));
@@ -209,8 +210,12 @@ impl Datapath for StepIo<'_> {
         self.sockets.open.iter().find(|socket| socket.id == id).map(|socket| socket.stats).unwrap_or_default()
     }
 
-    fn open(&mut self) -> io::Result<SocketId> {
-        self.sockets.bind_any_port()
+    /// A network's ID is a subnet of the host's.
+    fn open(&mut self, network: Network) -> io::Result<SocketId> {
+        let id = self.sockets.bind_any_port()?;
+        let host = HostId::owning(self.address.ip()).filter(|_| network.id() != 0);
+        self.sockets.get(id).expect("it is new").ip = host.map(|host| host.ip(network.id() as u16, 1));
+        Ok(id)
     }
 
     fn close(&mut self, id: SocketId) {

@@ -9,7 +9,9 @@ fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "replay with `moorline-sim --ferry --seed {seed}`");
     }
-    for event in ["restored with a player's address", "a new path", "reload", "an evacuation"] {
+    let moves = ["another network", "another IP version", "from UDP to TCP", "from TCP to UDP"];
+    for event in moves.into_iter().chain(["restored with a player's address", "a new path", "reload", "an evacuation"])
+    {
         assert!(reports.iter().any(|report| report.reached.contains_key(event)), "no seed reached {event:?}");
     }
     assert_eq!(run_ferry(3), reports[3]);

@@ -7,11 +7,11 @@ mod tunnel;
 use crate::ClientBuilder;
 use crate::driver::Signals;
 use moorline_core::driver::Worker;
-use moorline_core::ferry::{Carrier, TunnelEvent, TunnelId, Tunnels};
+use moorline_core::ferry::{TunnelEvent, TunnelId, Tunnels};
 use moorline_core::{ConfigError, Dial, Route};
 use moorline_io::Bindings;
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
@@ -25,8 +25,8 @@ pub(crate) struct Settings {
 }
 
 impl ClientBuilder {
-    /// The TCP port on which a ferry listens at each server's address. A dial that UDP has not answered after 250 ms tries
-    /// that too, and keeps to whichever answers first. The ferry must have a certificate that is good for the server. None.
+    /// The TCP port on which a ferry listens at each server's address. A connection goes by it while UDP does not get
+    /// through, and a dial tries it after 250 ms. The ferry must have a certificate that is good for the server. None.
     pub fn tcp_port(mut self, port: Option<u16>) -> Self {
         self.tcp.port = port;
         self
@@ -40,7 +40,7 @@ impl ClientBuilder {
 }
 
 impl Settings {
-    /// Gives each worker in turn its carrier, if there is a port.
+    /// Gives each worker in turn its tunnels, if there is a port.
     pub fn equip(
         &self,
         bindings: &Arc<Bindings>,
@@ -49,11 +49,13 @@ impl Settings {
         if self.port == Some(0) || self.lacks_udp && self.port.is_none() {
             return Err(ConfigError("a client on TCP needs a tcp_port from 1 to 65535".into()));
         }
-        let tunnels = workers
-            .iter()
-            .filter_map(|it| Some(Box::new(WebSockets::new(self.port?, bindings.clone(), it.clone().into())) as _));
-        let mut carriers = Carrier::among(tunnels.collect(), !self.lacks_udp);
-        Ok(move |worker| carriers.next().into_iter().fold(worker, Worker::with_carrier))
+        let tunnels =
+            workers.iter().filter_map(|it| Some(WebSockets::new(self.port?, bindings.clone(), it.clone().into())));
+        let (mut tunnels, has_udp) = (Vec::from_iter(tunnels).into_iter(), !self.lacks_udp);
+        Ok(move |worker: Worker| match tunnels.next() {
+            Some(tunnels) => worker.with_tunnels(Box::new(tunnels), has_udp),
+            None => worker,
+        })
     }
 }
 
@@ -90,7 +92,8 @@ impl Tunnels for WebSockets {
         let bound = Some(self.bindings.local_addr().ip().to_canonical()).filter(|ip| !ip.is_unspecified());
         let plan = Plan {
             ferry: with_port(route.remote, self.port),
-            source: route.local.or(bound),
+            source: route.last_hop().local.or(server.route.last_hop().local.filter(IpAddr::is_ipv6)).or(bound),
+            network: route.network().unwrap_or_default(),
             server: server.clone(),
             unsent: self.unsent.entry(tunnel).or_default().clone(),
         };

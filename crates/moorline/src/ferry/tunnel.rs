@@ -2,9 +2,9 @@
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use moorline_core::Dial;
 use moorline_core::driver::BATCH;
 use moorline_core::ferry::{self, TunnelEvent};
+use moorline_core::{Dial, Network};
 use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
 use std::error::Error;
@@ -23,6 +23,7 @@ type Outcome<T> = Result<T, Box<dyn Error>>;
 pub(super) struct Plan {
     pub ferry: SocketAddr,
     pub source: Option<IpAddr>,
+    pub network: Network,
     pub server: Dial,
     /// The bytes that the worker has queued, and TCP has not taken.
     pub unsent: Arc<AtomicUsize>,
@@ -133,6 +134,7 @@ fn connect(plan: &Plan) -> io::Result<TcpStream> {
     socket.set_tcp_nodelay(true)?;
     #[cfg(any(target_os = "linux", target_os = "android"))]
     socket.set_tcp_notsent_lowat(ferry::TCP_UNSENT_MAX).ok();
+    moorline_io::bind_to_network(&socket, plan.ferry, plan.network)?;
     plan.source.map_or(Ok(()), |source| socket.bind(&SocketAddr::new(source, 0).into()))?;
     match socket.connect(&plan.ferry.into()) {
         #[cfg(unix)]

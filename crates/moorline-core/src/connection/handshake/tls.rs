@@ -58,6 +58,10 @@ impl Tls {
         matches!(&self.place, Place::Here(session) if session.is_negotiating())
     }
 
+    pub fn is_at_pool(&self) -> bool {
+        matches!(self.place, Place::AtPool(_))
+    }
+
     pub fn is_verifying_at_pool(&self) -> bool {
         matches!(self.place, Place::AtPool(Some(_)))
     }

@@ -93,7 +93,7 @@ impl PathManager {
     }
 
     /// IDs are scarce while a client keeps migrating, so one that nothing was or will be sent to is not retired.
-    fn release_id(&self, peer: &mut PeerIds, sequence: u64) {
+    pub fn release_id(&self, peer: &mut PeerIds, sequence: u64) {
         let mut frames = self.change.iter().flat_map(|change| &change.frames);
         if frames.any(|frame| Some(&frame.id) == peer.spare(sequence)) {
             peer.retire_spare(sequence);

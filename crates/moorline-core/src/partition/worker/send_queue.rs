@@ -2,7 +2,7 @@
 
 use crate::driver::{BATCH, Datapath, SocketId};
 use crate::wire::{ConnectionId, DATAGRAM_SIZE_MIN, Header, LongType};
-use crate::{Ecn, Metric, Metrics, Outbox, Transmit};
+use crate::{Ecn, Metric, Metrics, Outbox, Route, Transmit};
 use smallvec::SmallVec;
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -42,7 +42,7 @@ pub(super) struct SendQueue {
     held: Outbox,
     held_bytes: usize,
     /// The source IDs of Initials whose destination the system refused. Only a client takes them.
-    pub refused_initials: Vec<(ConnectionId, io::Error)>,
+    pub refused_initials: Vec<(ConnectionId, Route, io::Error)>,
 }
 
 impl SendQueue {
@@ -102,7 +102,7 @@ impl SendQueue {
         self.send(io, &held, metrics)
     }
 
-    /// Returns the error unless it is about a dial's destination or a datagram's size, which say nothing against the socket.
+    /// Returns the error unless it is about a dial's or a probe's destination, or a datagram's size, which say nothing against the socket.
     fn blame(&mut self, transmit: Transmit<'_>, error: io::Error) -> Option<io::Error> {
         use ErrorKind::{
             AddrNotAvailable, HostUnreachable, InvalidInput, NetworkDown, NetworkUnreachable, PermissionDenied,
@@ -117,10 +117,11 @@ impl SendQueue {
             Some(Header::Long { kind: LongType::Initial, source, .. }) if is_about_destination => {
                 // Any more are refused again at their probe timeout.
                 if self.refused_initials.len() < 4 * BATCH {
-                    self.refused_initials.push((source, error));
+                    self.refused_initials.push((source, transmit.route, error));
                 }
                 None
             }
+            Some(Header::UnknownVersion { .. }) if is_about_destination => None,
             _ if transmit.segment_size > DATAGRAM_SIZE_MIN && may_be_about_size => None,
             _ => Some(error),
         }

@@ -1,0 +1,135 @@
+//! The two ways to ask whether a route works that is not in use.
+//!
+//! A reachability probe is a packet of a version that nobody speaks, which draws Version Negotiation from any server (RFC
+//! 9000 6.1). It costs no connection ID. Only a PATH_CHALLENGE shows that the connection is there, but its answer can cost
+//! the server one of our IDs, and in an outage it gets no more. So a route must answer a probe before it is challenged,
+//! apart from one route in each silence.
+
+use super::{Found, Routes};
+use crate::connection::{Connection, Context};
+use crate::{Ecn, Instant, Micros, Outbox, Route, wire};
+use rand::Rng;
+
+const CHALLENGES_MAX: usize = 8;
+
+/// A route that is not in use.
+pub(super) struct Other {
+    pub route: Route,
+    /// The sequence number of the server's ID that is set aside for it.
+    pub id: Option<u64>,
+    /// The DCID of its probes, until one is answered.
+    probe: Option<[u8; 8]>,
+    pub probed_at: Instant,
+    /// How many probes in a row it has answered.
+    pub answers: u8,
+    /// The round trip of the last of those, or 0.
+    rtt: Micros,
+}
+
+impl Other {
+    pub fn new(route: Route) -> Self {
+        Self { route, id: None, probe: None, probed_at: Instant::default(), answers: 0, rtt: 0 }
+    }
+}
+
+pub(super) struct Challenge {
+    route: Route,
+    token: u64,
+    sent: Instant,
+    is_return: bool,
+}
+
+impl Routes {
+    pub(super) fn is_returning(&self) -> bool {
+        self.challenges.iter().any(|challenge| challenge.is_return)
+    }
+
+    pub(super) fn other_mut(&mut self, route: Route) -> Option<&mut Other> {
+        self.others.iter_mut().find(|other| other.route == route)
+    }
+}
+
+impl Connection {
+    pub(super) fn probe_route(&mut self, cx: &mut Context, other: &mut Other, out: &mut Outbox) {
+        if other.probe.is_some() {
+            (other.answers, other.rtt) = (0, 0);
+        }
+        other.probed_at = cx.now;
+        let destination = *other.probe.get_or_insert_with(|| cx.rng.random());
+        self.send_reachability_probe(cx, other.route, destination, out);
+    }
+
+    pub(in crate::connection) fn send_reachability_probe(
+        &mut self,
+        cx: &Context,
+        route: Route,
+        destination: [u8; 8],
+        out: &mut Outbox,
+    ) {
+        let source = self.cold.ids.local.unlisted(cx.minter(self.key)).id;
+        // A batch can stay whole on its way, and this must go to the server's socket for long headers.
+        out.space(wire::DATAGRAM_SIZE_MIN).copy_from_slice(&wire::reachability_probe(&destination, &source));
+        out.commit_alone(route, Ecn::NotEct, wire::DATAGRAM_SIZE_MIN);
+    }
+
+    /// Version Negotiation has come with this source ID.
+    pub(in crate::connection) fn on_route_reachable(&mut self, cx: &mut Context, source: &[u8]) {
+        self.with_routes(|connection, routes| {
+            let mut all = routes.others.iter_mut().chain(routes.new_port.as_deref_mut()).enumerate();
+            let Some((at, other)) = all.find(|(_, other)| other.probe.is_some_and(|id| id == source)) else { return };
+            (other.probe, other.answers, other.rtt) = (None, other.answers.saturating_add(1), cx.now - other.probed_at);
+            if at == routes.others.len() || routes.found.is_some() {
+            } else if routes.search.as_mut().is_some_and(|search| std::mem::take(&mut search.may_challenge)) {
+                // Earlier challenges may have cost the server its last ID. New ones go with this.
+                connection.ids.local.rescue();
+                connection.challenge_route(cx, routes, at, false);
+            } else if routes.take_trust(at) {
+                connection.challenge_route(cx, routes, at, true);
+            }
+        });
+    }
+
+    pub(super) fn challenge_route(&mut self, cx: &mut Context, routes: &mut Routes, at: usize, is_return: bool) {
+        let Other { route, id, .. } = &mut routes.others[at];
+        if let Some(token) = self.with_path(cx, |path, cx| path.challenge_once(cx, *route, id)) {
+            routes.challenges.truncate(CHALLENGES_MAX - 1);
+            routes.challenges.insert(0, Challenge { route: *route, token, sent: cx.now, is_return });
+        }
+    }
+
+    /// A PATH_RESPONSE has come.
+    pub(in crate::connection) fn on_route_answered(&mut self, now: Instant, token: u64) {
+        let pto = self.recovery.rtt.pto();
+        let Some(routes) = self.routes_mut().filter(|routes| routes.found.is_none()) else { return };
+        let Some(&Challenge { route, sent, is_return, .. }) = routes.challenges.iter().find(|it| it.token == token)
+        else {
+            return;
+        };
+        // A server that has stalled answers on every route at once, and the route in use may be the slower.
+        let lateness = (now - sent).saturating_sub(routes.other_mut(route).map_or(0, |other| other.rtt));
+        let move_at = routes
+            .search
+            .as_ref()
+            .filter(|_| !is_return)
+            .map_or(now, |search| search.may_move_at.max(now + lateness.min(pto)));
+        routes.found = Some(Found { route, rtt: now - sent, move_at, is_return });
+    }
+
+    /// Forgets the challenges of a return, or of a search. The next network keeps its ID, since none comes in an outage.
+    pub(super) fn stop_asking(&mut self, cx: &mut Context, routes: &mut Routes, is_return: bool) {
+        routes.challenges.retain(|challenge| challenge.is_return != is_return);
+        routes.found.take_if(|found| found.is_return == is_return);
+        let next = routes.next_network(self.path.route);
+        for (at, other) in routes.others.iter_mut().enumerate() {
+            if Some(at) != next && routes.challenges.iter().all(|challenge| challenge.route != other.route) {
+                self.release_id_of(cx, other);
+            }
+        }
+    }
+
+    pub(super) fn release_id_of(&mut self, cx: &mut Context, other: &mut Other) {
+        if let Some(sequence) = other.id.take() {
+            self.with_path(cx, |path, cx| path.release_id(&mut cx.ids.peer, sequence));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! A dial's race (RFC 8305). One ClientHello goes by each route of a network in turn, and the first answer decides.
+//!
+//! The next network gets a ClientHello of its own, since a shared one would link the two (RFC 9000 9.5).
+
+use super::{Routes, STAGGER};
+use crate::connection::path::covers;
+use crate::connection::{Connection, Context};
+use crate::wire::Level;
+use crate::{ConnectionError, Instant, Micros, Network, Route, SECOND};
+
+/// What a network's last route gets: time for a tunnel's three round trips and the answer's one.
+const LAST_WAIT: Micros = 3 * STAGGER;
+/// A handshake that has been answered is given up after this long with nothing more, or after three round trips.
+const STALL: Micros = SECOND;
+/// Those two waits double with each round, so that a slow path gets through in the end.
+const DOUBLINGS_MAX: u32 = 3;
+
+struct Entrant {
+    route: Route,
+    /// Why the system or the ferry refused its last try.
+    refusal: Option<String>,
+}
+
+#[derive(Default)]
+pub(super) struct Race {
+    winners: Vec<Route>,
+    entrants: Vec<Entrant>,
+    /// The one that was tried last, or that has answered, and when.
+    at: usize,
+    tried_at: Instant,
+    doublings: u32,
+    is_decided: bool,
+    /// The most that the answer can have taken.
+    rtt: Micros,
+}
+
+impl Race {
+    pub fn new(winners: Vec<Route>) -> Box<Self> {
+        Box::new(Self { winners, ..Self::default() })
+    }
+
+    fn position(&self, route: Route) -> Option<usize> {
+        self.entrants.iter().position(|entrant| covers(entrant.route, route))
+    }
+
+    fn wait(&self) -> Micros {
+        let latest = &self.entrants[self.at];
+        let shares_network = |other: &Entrant| other.route.network() == latest.route.network();
+        if self.entrants.get(self.at + 1).is_some_and(shares_network) {
+            if latest.refusal.is_some() { 0 } else { STAGGER }
+        } else if self.entrants.iter().any(|it| shares_network(it) && it.refusal.is_none()) {
+            LAST_WAIT << self.doublings
+        } else {
+            0
+        }
+    }
+}
+
+impl Connection {
+    /// An undecided race starts again if its routes have changed.
+    pub(super) fn list_entrants(&mut self, cx: &mut Context, routes: &mut Routes, networks: &[Network]) {
+        let Some(race) = &mut routes.race else { return };
+        let kind = |route: &Route| (route.remote, route.network(), route.is_tcp());
+        let mut listed = Vec::new();
+        for &network in networks {
+            // In pairs, so that TCP does not wait for a long list of addresses.
+            let (first, pairs) = (listed.len(), routes.addresses.chunks(2));
+            listed.extend(pairs.flat_map(|pair| self.routes_on(cx, network, routes.port, pair)));
+            listed[first..].sort_by_key(|route| race.winners.iter().all(|winner| kind(winner) != kind(route)));
+        }
+        if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
+            race.entrants = listed.into_iter().map(|route| Entrant { route, refusal: None }).collect();
+            match race.is_decided {
+                true => race.at = race.position(self.path.route).unwrap_or(race.entrants.len() - 1),
+                false => self.try_entrant(cx, race, 0),
+            }
+        }
+    }
+
+    pub(super) fn race_deadline(&self, race: &Race) -> Instant {
+        let has_choice = race.entrants.iter().any(|entrant| entrant.route != self.path.route);
+        match &self.handshake {
+            Some(handshake) if has_choice && !self.established && !handshake.tls.is_at_pool() => {
+                match race.is_decided {
+                    true => self.last_heard().max(race.tried_at) + (STALL << race.doublings).max(3 * race.rtt),
+                    false => race.tried_at + race.wait(),
+                }
+            }
+            _ => Instant::NEVER,
+        }
+    }
+
+    pub(super) fn try_next_entrant(&mut self, cx: &mut Context, race: &mut Race) {
+        let next = (race.at + 1) % race.entrants.len();
+        race.doublings = (race.doublings + u32::from(next == 0)).min(DOUBLINGS_MAX);
+        self.try_entrant(cx, race, next);
+    }
+
+    fn try_entrant(&mut self, cx: &mut Context, race: &mut Race, at: usize) {
+        let start = self.handshake.as_ref().map_or(cx.now, |handshake| handshake.start);
+        (race.at, race.tried_at, race.entrants[at].refusal) = (at, cx.now.max(start), None);
+        let left = std::mem::replace(&mut self.path.route, race.entrants[at].route);
+        self.path.former_socket = None;
+        if std::mem::take(&mut race.is_decided) || left.network() != self.path.route.network() {
+            self.dial_again(cx);
+        } else {
+            self.retransmission().abandon_in_flight(cx.now, Level::Initial);
+        }
+    }
+
+    /// The server's Initial or Retry has come by this route.
+    pub(in crate::connection) fn on_dial_answered(&mut self, now: Instant, route: Route) {
+        let start = self.handshake.as_ref().map_or(now, |handshake| handshake.start);
+        let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
+        let Some(race) = race.filter(|race| !race.is_decided) else { return };
+        (race.is_decided, race.tried_at, race.rtt) = (true, now, now - start);
+        if let Some(at) = race.position(route).filter(|&at| at != race.at) {
+            race.at = at;
+            self.path.route = race.entrants[at].route;
+        }
+    }
+
+    /// The system or a ferry has refused an Initial. A dial whose routes are all refused fails at once, as TCP's would.
+    pub fn on_initial_refused(&mut self, cx: &mut Context, route: Route, reason: String) {
+        let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
+        let Some(race) = race.filter(|race| !race.is_decided) else { return };
+        let Some(at) = race.position(route) else { return };
+        race.entrants[at].refusal = Some(reason);
+        if let Some(mut reasons) = race.entrants.iter().map(|it| it.refusal.as_deref()).collect::<Option<Vec<_>>>() {
+            reasons.dedup();
+            let reason = reasons.join("; ");
+            self.end_silently(cx, ConnectionError::Unreachable { reason });
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Leaving a route that has fallen silent, in either direction.
+//!
+//! The client asks the route in use and the others, and moves only if another answers and that one does not. A server
+//! that has stalled so causes no move.
+
+use super::asking::Other;
+use super::{Found, Routes, STAGGER};
+use crate::connection::path::covers;
+use crate::connection::receive::has_frame;
+use crate::connection::recovery::PROBE_INTERVAL_MAX;
+use crate::connection::{Connection, Context};
+use crate::wire::Frame;
+use crate::{Instant, MILLISECOND, Micros, Outbox, Route, Via, micros};
+use std::time::Duration;
+
+const SILENCE_MIN: Micros = 10 * MILLISECOND;
+/// What the server may take over a packet.
+const TURNAROUND: Micros = 5 * MILLISECOND;
+/// Two seconds of a match. Without such a flow a silence is usual, and no reason to use another radio yet.
+const STEADY_FLOW: u8 = 40;
+/// A route that is heard again after less than this had only paused, as Wi-Fi does for a scan.
+const PAUSE_MAX: Micros = 400 * MILLISECOND;
+
+/// Has a client leave a dead route quickly, as a match needs. See [`set_watch`](crate::Turn::set_watch).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Watch {
+    /// How long the server may be unheard, or its ACK late, before the client asks: the tick period plus 15 ms. Less than
+    /// 10 ms counts as 10 ms.
+    pub silence: Duration,
+    /// Whether to send a packet by the next network every 5 s. That costs battery, and saves a move the quarter of a
+    /// second in which a cellular radio wakes.
+    pub keeps_radio_awake: bool,
+}
+
+/// What has come by the route in use, while there is a watch.
+#[derive(Default)]
+pub(super) struct Hearing {
+    heard_at: Instant,
+    /// No silence counts from before this.
+    settled_at: Instant,
+    /// The packets that have come since the last search.
+    unasked: u8,
+    /// The route that was left last, and when that was heard.
+    left: Option<(Route, Instant)>,
+    /// What carries a route that has come back from a silence, and how long the next may so last.
+    pause: Option<(Via, Micros)>,
+}
+
+impl Hearing {
+    /// The server may validate the new route before it sends there, so that is given two round trips.
+    pub fn on_move(&mut self, now: Instant, left: Route, rtt: Micros) {
+        self.pause.take_if(|(via, _)| *via == left.via());
+        (self.left, self.heard_at) = (Some((left, self.heard_at)), now);
+        self.settled_at = now + 2 * rtt.min(STAGGER);
+    }
+}
+
+pub(super) struct Search {
+    /// Since when something has been missing.
+    since: Instant,
+    began: Instant,
+    /// Since when an ACK has been missing. Recovery forgets that at the ACK of a challenge, which went another way.
+    unacknowledged_since: Instant,
+    /// The route in use has had its chance by then.
+    pub may_move_at: Instant,
+    /// When the next network is challenged, and when all routes are probed.
+    challenge_at: Instant,
+    probe_at: Instant,
+    /// Each round of probes earns one more challenge.
+    pub may_challenge: bool,
+}
+
+impl Routes {
+    /// The best route by UDP on another network. Of two IP versions it is one that has answered.
+    pub(super) fn next_network(&self, in_use: Route) -> Option<usize> {
+        let others = || self.others.iter();
+        let first = others().position(|other| !other.route.is_tcp() && other.route.network() != in_use.network())?;
+        others()
+            .position(|other| other.route.via() == self.others[first].route.via() && other.answers > 0)
+            .or(Some(first))
+    }
+}
+
+impl Connection {
+    pub fn set_watch(&mut self, now: Instant, watch: Option<Watch>) {
+        if let Some(routes) = self.routes_mut().filter(|routes| routes.watch != watch) {
+            (routes.watch, routes.hearing.settled_at) = (watch, routes.hearing.settled_at.max(now));
+        }
+    }
+
+    /// A client has opened a packet that came by this route.
+    #[inline(never)]
+    pub(in crate::connection) fn on_heard_by(&mut self, now: Instant, route: Route, frames: &[u8]) {
+        if !self.established {
+            self.on_dial_answered(now, route);
+        }
+        let is_in_use = self.path.is_on(route) || covers(route, self.path.route);
+        let Some(Routes { hearing, search, watch: Some(_), .. }) = self.routes_mut() else { return };
+        if is_in_use {
+            // A lone ACK between two ticks must not put off the question after the second.
+            if search.is_some() || has_frame(frames, |frame| !matches!(frame, Frame::Ack(_))) {
+                (hearing.heard_at, hearing.unasked) = (now, hearing.unasked.saturating_add(1));
+            }
+        } else if let Some((left, heard_at)) = hearing.left.take_if(|(left, _)| covers(*left, route))
+            && now - heard_at < PAUSE_MAX
+        {
+            hearing.pause.get_or_insert((left.via(), (now - heard_at) * 5 / 4));
+        }
+    }
+
+    /// A client has had an ACK with news. Only packets by the route in use are ever in flight.
+    #[inline(never)]
+    pub(in crate::connection) fn on_server_acknowledged(&mut self, cx: &mut Context, was_in_flight: bool) {
+        if self.path.former_socket.is_none() && !self.path.route.has_via() {
+            cx.acknowledged_at = cx.now;
+        }
+        if let Some(search) = self.routes_mut().and_then(|routes| routes.search.as_mut()).filter(|_| was_in_flight) {
+            search.unacknowledged_since = Instant::NEVER;
+        }
+    }
+
+    /// Since when something has been missing on the route in use.
+    fn missing_since(&self, routes: &Routes) -> Instant {
+        let remembered = routes.search.as_ref().map_or(Instant::NEVER, |search| search.unacknowledged_since);
+        let unacknowledged = self.unacknowledged_since().min(remembered);
+        routes.unlisted_since.unwrap_or_else(|| match routes.watch {
+            Some(_) => routes.hearing.heard_at.min(unacknowledged + self.recovery.rtt.smoothed()),
+            None => unacknowledged,
+        })
+    }
+
+    /// A lossy path has a short PTO, since its ACKs are not thinned, and two of those in a row prove little.
+    fn route_patience(&self, routes: &Routes) -> Micros {
+        routes.watch.map_or(self.recovery.pto().max(STAGGER), |watch| micros(watch.silence).max(SILENCE_MIN))
+    }
+
+    pub(super) fn search_deadline(&self, routes: &Routes) -> Instant {
+        let since = self.missing_since(routes);
+        match &routes.search {
+            Some(search) if since > search.since => Instant::default(),
+            Some(search) => search.challenge_at.min(search.probe_at),
+            None => routes.unlisted_since.unwrap_or(since.max(routes.hearing.settled_at) + self.route_patience(routes)),
+        }
+    }
+
+    pub(super) fn search(&mut self, cx: &mut Context, routes: &mut Routes, out: &mut Outbox) {
+        let (now, next) = (cx.now, routes.next_network(self.path.route));
+        let since = self.missing_since(routes);
+        if routes.search.take_if(|search| since > search.since).is_some() {
+            self.stop_asking(cx, routes, false);
+        }
+        if routes.search.is_none() && self.search_deadline(routes) <= now {
+            routes.search = Some(self.begin_search(now, routes));
+        }
+        let Some(search) = &mut routes.search else { return };
+        if search.probe_at <= now {
+            (search.probe_at, search.may_challenge) =
+                (now + ((now - search.began) / 4).clamp(STAGGER, PROBE_INTERVAL_MAX), true);
+            routes.others.iter_mut().for_each(|other| self.probe_route(cx, other, out));
+            self.owes_ping |= self.space.sent.is_empty();
+        }
+        if search.challenge_at <= now {
+            search.challenge_at = Instant::NEVER;
+            if search.began < now {
+                self.retransmission().probe_within_window(now, 1);
+            }
+            // The last ID is for a route that is known to work.
+            let next = next.filter(|&next| routes.others[next].id.is_some() || self.ids.peer.unused() > 1);
+            next.into_iter().for_each(|next| self.challenge_route(cx, routes, next, false));
+        }
+    }
+
+    fn begin_search(&mut self, now: Instant, routes: &mut Routes) -> Search {
+        let since = self.missing_since(routes);
+        // That packet asks for its ACK at once.
+        self.retransmission().probe_within_window(now, 1);
+        let answer_due = match routes.watch {
+            _ if routes.unlisted_since.is_some() => now,
+            Some(_) => now + self.recovery.rtt.pto() + TURNAROUND,
+            None => now + self.route_patience(routes),
+        };
+        let had_flow = std::mem::take(&mut routes.hearing.unasked) >= STEADY_FLOW && routes.watch.is_some();
+        let pause = routes.hearing.pause.filter(|(via, _)| *via == self.path.route.via()).map_or(0, |(_, pause)| pause);
+        Search {
+            since,
+            began: now,
+            unacknowledged_since: self.unacknowledged_since(),
+            may_move_at: answer_due.max(since + pause),
+            challenge_at: if had_flow { now } else { answer_due },
+            probe_at: answer_due.max(now + STAGGER),
+            may_challenge: false,
+        }
+    }
+
+    /// The last route is the same one from a new port, for a flow that a NAT or a firewall has given up. It is probed
+    /// together with the route in use, and judged at the next call in the silence that has lasted `since` then.
+    pub(in crate::connection) fn try_new_port(&mut self, cx: &mut Context, since: Instant, out: &mut Outbox) {
+        let in_use = self.path.route;
+        if !cx.route_kinds.new_port || in_use.is_tcp() {
+            return;
+        }
+        self.with_routes(|connection, routes| match routes.new_port.take() {
+            Some(other) if other.answers > 0 && other.probed_at >= since => {
+                if !in_use.has_via() {
+                    cx.wants_new_socket = true;
+                } else if connection.ids.peer.unused() > 1 {
+                    connection.move_to_route(
+                        cx,
+                        routes,
+                        Found { route: other.route, rtt: STAGGER, move_at: cx.now, is_return: false },
+                    );
+                }
+            }
+            _ => {
+                // Connections that ask at about the same time share a socket.
+                let port = Via::PORTS - 1 - (cx.now.0 / STAGGER) as u32 % (Via::PORTS / 2);
+                let other = routes.new_port.insert(Box::new(Other::new(in_use.by(Via { port, ..in_use.via() }))));
+                connection.probe_route(cx, other, out);
+            }
+        });
+    }
+}
