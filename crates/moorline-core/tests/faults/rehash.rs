@@ -16,7 +16,7 @@ fn a_handshake_that_a_rehash_splits_is_finished_through_the_sibling() {
     let phone = world.dial_with(client, fleet, world.client_tls());
     world.run_for(RTT * 3 / 4);
     world[sibling].other_address = world[owner].other_address.take();
-    world.expect(SECOND, |world| !world[owner].accepted().is_empty());
+    world.expect(RTT * 3 / 2, |world| !world[owner].accepted().is_empty());
     let gateway = world[owner].accepted().remove(0);
     world.expect_working(&phone, &gateway);
     assert_eq!(world[owner].count(Metric::EnvelopesLooping), 0);
