@@ -124,6 +124,8 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
     transport.datagram_size_max =
         (players.transport.datagram_size_max - LINK_OVERHEAD as u16).max(DATAGRAM_SIZE_MIN as u16);
     transport.accept_datagrams = false;
+    // A link is probed while it is in use, and when its sibling goes out. An idle one need not wake both ends.
+    (transport.idle_timeout, transport.keep_alive) = (Duration::from_secs(3600), Some(Duration::from_secs(1200)));
     // Keel would take a busy sibling's delay for a queue of the link's own (journal/bugs/overload-loses-rooms.md).
     transport.congestion_control = crate::CongestionControl::Cubic;
     config
