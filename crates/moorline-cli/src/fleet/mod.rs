@@ -190,6 +190,7 @@ impl Fleet {
             words.extend(["--state-dir".into(), supervisor.path("state").into()]);
             words.extend(self.tuning.cluster.then(|| "--cluster".into()));
             words.extend(self.tuning.balances().then(|| format!("--shared-address={}", metrics.ip()).into()));
+            words.extend(self.tuning.balances().then(|| format!("--shared-port={}", addresses[0].port()).into()));
             words.extend(self.flags.iter().cloned());
             supervisor.launch(id, &words, self.workers)?;
         }

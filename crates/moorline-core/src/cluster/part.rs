@@ -43,6 +43,8 @@ pub struct ClusterSetup {
     /// Addresses that all the gateways receive at and send from. Only a connection to one of them can
     /// [move](Turn::move_to_gateway).
     pub shared_addresses: Vec<IpAddr>,
+    /// The port that phones dial at those addresses. Connections move only between gateways that have the same.
+    pub shared_port: u16,
     /// Only `default` names this function, so a program that is only a client links no cluster and no TLS server.
     start: Start,
 }
@@ -51,7 +53,7 @@ type Start = fn(&Endpoint, ClusterSetup, Vec<Waker>, &mut StdRng) -> Result<Vec<
 
 impl Default for ClusterSetup {
     fn default() -> Self {
-        Self { users: Vec::new(), shared_addresses: Vec::new(), start: Share::for_all }
+        Self { users: Vec::new(), shared_addresses: Vec::new(), shared_port: 0, start: Share::for_all }
     }
 }
 
@@ -134,7 +136,7 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
 impl Share {
     fn for_all(
         endpoint: &Endpoint,
-        ClusterSetup { mut users, shared_addresses, .. }: ClusterSetup,
+        ClusterSetup { mut users, shared_addresses, shared_port, .. }: ClusterSetup,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
@@ -160,7 +162,7 @@ impl Share {
             users: users.iter().map(Arc::downgrade).collect(),
             view: Mutex::default(),
             inbox: Mutex::default(),
-            moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses)),
+            moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses, shared_port)),
             evacuation: OnceLock::new(),
             keys: Mutex::new(settings.keys),
             links: Mutex::default(),

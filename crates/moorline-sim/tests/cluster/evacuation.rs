@@ -148,3 +148,17 @@ fn packets_that_are_forwarded_together_share_datagrams() {
     assert_eq!([Metric::EnvelopesForged, Metric::FerriedUnproved].map(|metric| scene.count(metric)), [0, 0]);
     assert_eq!(scene.count(Metric::EnvelopesOpened), scene.count(Metric::Forwarded));
 }
+
+#[test]
+fn no_connection_moves_to_a_gateway_on_another_port() {
+    let (mut scene, [leaving, odd, last], phone) = scene();
+    scene.restart(odd, |setup| setup.cluster.as_mut().unwrap().shared_port += 1);
+    run(&mut scene, 4 * SECOND);
+    assert!(scene.site.are_the_cluster(&scene.gateways));
+    ask_for(&mut scene, odd);
+    scene.balancer.borrow_mut().pool = vec![odd];
+    evacuate(&scene, leaving, 25);
+    run(&mut scene, 8 * SECOND);
+    assert_served(&mut scene, phone, last);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 1);
+}

@@ -52,7 +52,7 @@ pub(super) fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> 
 
 fn serve(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>, wanted: &Arc<AtomicU16>) -> Server {
     let builder = builder.workers(2).keyring(Keyring::single([1; 32])).restart_hints(false).gateway_id(id);
-    let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]);
+    let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]).shared_port(443);
     builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
 }
 

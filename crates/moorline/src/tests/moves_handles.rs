@@ -32,7 +32,11 @@ impl Scene {
         let list: HashMap<u16, _> = (0..).zip(sockets.map(|socket| socket.local_addr().unwrap())).collect();
         let listeners = [0, 1, 2].map(|id| {
             let builder = server().own_threads(true).keyring(Keyring::single([1; 32])).restart_hints(false);
-            let builder = builder.gateway_id(id).cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]);
+            let builder = builder
+                .gateway_id(id)
+                .cluster(list.clone())
+                .shared_addresses([Ipv4Addr::LOCALHOST.into()])
+                .shared_port(443);
             Arc::new(builder.listen_with((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), options(id)).unwrap())
         });
         until(async || listeners.iter().all(|it| it.cluster_members() == Some(vec![0, 1, 2]))).await;

@@ -8,8 +8,11 @@ use bytes::BufMut;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 pub(crate) enum Message<'a> {
-    /// The pass that records must bear from now on. `None` while the sender is out or leaving.
-    Open(Option<u64>),
+    /// The pass that records must bear from now on. `None` while the sender is out or leaving. Phones dial it at that port.
+    Open {
+        pass: Option<u64>,
+        port: u16,
+    },
     /// The sender's process numbers its records, and will not recall those below `oldest_awaited`.
     Record {
         number: u64,
@@ -95,7 +98,7 @@ impl<'a> Message<'a> {
     pub(super) fn encode(&self) -> Vec<u8> {
         let numbered = |kind: u8, number: u64| [&[kind][..], &number.to_be_bytes()].concat();
         match *self {
-            Self::Open(pass) => numbered(OPEN, pass.unwrap_or(0)),
+            Self::Open { pass, port } => [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into()].concat(),
             Self::Record { number, oldest_awaited, ref record } => record.encode(number, oldest_awaited),
             Self::Answer { number, is_adopted } => [numbered(ANSWER, number), vec![is_adopted.into()]].concat(),
             Self::Recall(number) => numbered(RECALL, number),
@@ -129,7 +132,7 @@ impl<'a> Message<'a> {
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let from = &mut Reader::new(bytes);
         Some(match from.u8()? {
-            OPEN => Self::Open(Some(from.u64()?).filter(|&pass| pass != 0)),
+            OPEN => Self::Open { pass: Some(from.u64()?).filter(|&pass| pass != 0), port: from.u16()? },
             RECORD => Self::Record {
                 number: from.u64()?,
                 oldest_awaited: from.u64()?,

@@ -101,6 +101,8 @@ struct Channel {
     synced_at: Instant,
     /// Whether it had time to spare then.
     has_time: bool,
+    /// A phone would not take its packets for this gateway's.
+    has_other_port: bool,
 }
 
 impl Channel {
@@ -134,8 +136,8 @@ pub(crate) struct Moves {
 }
 
 impl Moves {
-    pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>) -> Self {
-        let ledger = Ledger { gateway, inquiry: Some(Inquiry::default()), ..Ledger::default() };
+    pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>, port: u16) -> Self {
+        let ledger = Ledger { gateway, port, inquiry: Some(Inquiry::default()), ..Ledger::default() };
         Self { addresses: addresses.iter().map(IpAddr::to_canonical).collect(), ledger: Mutex::new(ledger) }
     }
 
@@ -153,6 +155,7 @@ impl Moves {
 #[derive(Default)]
 pub(crate) struct Ledger {
     gateway: u16,
+    port: u16,
     pub places: Places,
     /// By their present names.
     pub arrivals: BTreeMap<Name, Arrival>,
@@ -203,7 +206,7 @@ impl Ledger {
     /// Asks for a sibling's connection, if the lot `is_drawn` or that sibling is leaving. Returns whether it has.
     pub fn invite(&mut self, cluster: &Cluster, name: Name, is_drawn: bool) -> bool {
         let link = (self.term.is_some() && !self.is_leaving).then(|| cluster.link(name.gateway).ok()).flatten();
-        link.filter(|link| is_drawn || self.channel(link).is_some_and(|it| it.pass.is_none()))
+        link.filter(|link| self.channel(link).is_some_and(|it| !it.has_other_port && (is_drawn || it.pass.is_none())))
             .is_some_and(|link| link.send(PURPOSE, &Message::Invitation(name.key()).encode()).is_ok())
     }
 
@@ -223,7 +226,7 @@ impl Ledger {
     }
 
     fn open(&self) -> Message<'static> {
-        Message::Open(self.term.filter(|_| !self.is_leaving).map(|_| self.pass))
+        Message::Open { pass: self.term.filter(|_| !self.is_leaving).map(|_| self.pass), port: self.port }
     }
 
     fn repeat_pass(&mut self, link: &Link) {
@@ -292,6 +295,7 @@ impl Ledger {
                     pass: None,
                     synced_at: now,
                     has_time: false,
+                    has_other_port: false,
                     backlog: VecDeque::new(),
                     syncs: 0,
                 };
@@ -310,7 +314,14 @@ impl Ledger {
     /// Takes the messages that concern no connection here.
     pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant, has_time: bool) {
         match message {
-            Message::Open(pass) => self.channel(link).into_iter().for_each(|channel| channel.pass = pass),
+            Message::Open { pass, port } => {
+                let (own, gateway) = (self.port, link.gateway());
+                let Some(channel) = self.channel(link) else { return };
+                if !std::mem::replace(&mut channel.has_other_port, port != own) && port != own {
+                    tracing::warn!(gateway, port, own, "no connection can move to a gateway that has another port");
+                }
+                channel.pass = pass.filter(|_| port == own);
+            }
             Message::Claims(claims) => {
                 claims.into_iter().for_each(|claim| self.places.note_claim(claim, self.gateway, now))
             }

@@ -104,7 +104,7 @@ impl Partition {
 
     fn on_moves_message(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, bytes: &[u8]) {
         let Some(message) = Message::decode(bytes) else { return };
-        let may_open_way = matches!(message, Message::Open(_) | Message::Answer { .. } | Message::Synced(_));
+        let may_open_way = matches!(message, Message::Open { .. } | Message::Answer { .. } | Message::Synced(_));
         match message {
             Message::Record { number, oldest_awaited, record } => {
                 if moves.ledger().is_undecided(link, number, oldest_awaited) {
