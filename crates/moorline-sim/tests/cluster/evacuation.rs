@@ -4,7 +4,7 @@ use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene};
 use moorline_core::driver::Load;
 use moorline_core::{ConnectionError, Metric};
 use moorline_sim::cluster::moves::{FLEET, Scene};
-use moorline_sim::world::{Datagram, HostId, MS, SECOND};
+use moorline_sim::world::{Datagram, HostId, MS, SECOND, World};
 use std::time::Duration;
 
 fn evacuate(scene: &Scene, gateway: HostId, deadline_s: u64) {
@@ -161,4 +161,20 @@ fn no_connection_moves_to_a_gateway_on_another_port() {
     run(&mut scene, 8 * SECOND);
     assert_served(&mut scene, phone, last);
     assert_eq!(scene.count(Metric::ClusterMovesSent), 1);
+}
+
+#[test]
+fn connections_of_many_megabytes_move_only_in_an_evacuation_even_if_a_link_ends_amid_one() {
+    let (mut scene, [leaving, one, last], first) = scene();
+    let phones = [first, scene.dial(), scene.dial()];
+    scene.record().plan.ballast = 5 << 20;
+    ask_for(&mut scene, last);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 0);
+    [one, leaving].into_iter().for_each(|gateway| evacuate(&scene, gateway, 25));
+    let is_under_way = |world: &World| world[leaving].count(Metric::ClusterLinkBytesSent) > 1 << 20;
+    assert!(scene.site.world.run_until(2 * SECOND, is_under_way));
+    scene.site.cluster(leaving).link(last.0.into()).unwrap().abort();
+    run(&mut scene, 3 * SECOND);
+    assert!(scene.count(Metric::ClusterMovesRefused) > 0);
+    phones.into_iter().for_each(|phone| assert_served(&mut scene, phone, last));
 }

@@ -19,6 +19,11 @@ pub(crate) enum Message<'a> {
         oldest_awaited: u64,
         record: Record<'a>,
     },
+    /// A piece of a message that is too long for a link. The last has `left` 0.
+    Piece {
+        left: u64,
+        bytes: &'a [u8],
+    },
     /// After a refusal nothing was sent with the record's keys, and nothing will be.
     Answer {
         number: u64,
@@ -76,6 +81,7 @@ const SYNC: u8 = 7;
 const SYNCED: u8 = 8;
 const RECALL: u8 = 9;
 const INVITATION: u8 = 10;
+const PIECE: u8 = 11;
 
 impl Record<'_> {
     pub(super) fn encode(&self, number: u64, oldest_awaited: u64) -> Vec<u8> {
@@ -101,6 +107,7 @@ impl<'a> Message<'a> {
             Self::Open { pass, port } => [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into()].concat(),
             Self::Record { number, oldest_awaited, ref record } => record.encode(number, oldest_awaited),
             Self::Answer { number, is_adopted } => [numbered(ANSWER, number), vec![is_adopted.into()]].concat(),
+            Self::Piece { left, bytes } => [&numbered(PIECE, left), bytes].concat(),
             Self::Recall(number) => numbered(RECALL, number),
             Self::Packet { moves, route, ecn, bytes } => {
                 let mut out = numbered(PACKET, moves);
@@ -148,6 +155,7 @@ impl<'a> Message<'a> {
                     places: take_bytes(from)?,
                 },
             },
+            PIECE => Self::Piece { left: from.u64()?, bytes: from.rest() },
             RECALL => Self::Recall(from.u64()?),
             ANSWER => Self::Answer { number: from.u64()?, is_adopted: from.u8()? != 0 },
             PACKET => {

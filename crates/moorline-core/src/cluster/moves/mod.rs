@@ -35,6 +35,7 @@ use std::sync::{Mutex, MutexGuard};
 const PURPOSE: Purpose = Purpose(16);
 /// How many records may await one target's answer, and so be lost with it.
 const AWAITED_MAX: usize = 64;
+const PIECE_LEN: usize = 64 << 10;
 /// Far below a link's longest message.
 const CLAIMS_IN_A_MESSAGE: usize = 1024;
 
@@ -95,6 +96,8 @@ struct Channel {
     pass: Option<u64>,
     /// Messages that may not be dropped, while the link is full.
     backlog: VecDeque<Vec<u8>>,
+    /// The pieces that have come of a long message.
+    pieces: Vec<u8>,
     /// How many [`Message::Sync`]s have had no answer.
     syncs: usize,
     /// When the sibling last showed that it runs.
@@ -109,6 +112,18 @@ impl Channel {
     fn tell(&mut self, message: &Message<'_>) {
         self.backlog.push_back(message.encode());
         self.flush();
+    }
+
+    /// Returns false if the link is full. Records must stay in order, so none passes the backlog.
+    fn offer(&mut self, message: &[u8]) -> bool {
+        if !self.backlog.is_empty() || message.len() <= PIECE_LEN {
+            return self.backlog.is_empty() && self.link.send(PURPOSE, message).is_ok();
+        }
+        let numbered = message.chunks(PIECE_LEN).zip((0..message.len().div_ceil(PIECE_LEN) as u64).rev());
+        let mut pieces = numbered.map(|(bytes, left)| Message::Piece { left, bytes });
+        let is_taken = pieces.next().is_some_and(|first| self.link.send(PURPOSE, &first.encode()).is_ok());
+        pieces.filter(|_| is_taken).for_each(|piece| self.tell(&piece));
+        is_taken
     }
 
     fn sync(&mut self) {
@@ -297,6 +312,7 @@ impl Ledger {
                     has_time: false,
                     has_other_port: false,
                     backlog: VecDeque::new(),
+                    pieces: Vec::new(),
                     syncs: 0,
                 };
                 channel.tell(&self.open());
@@ -309,6 +325,13 @@ impl Ledger {
             Event::Writable(link) => self.channel(link).into_iter().for_each(Channel::flush),
             _ => {}
         }
+    }
+
+    /// Returns the message, once it is whole.
+    pub fn on_piece(&mut self, link: &Link, left: u64, bytes: &[u8]) -> Option<Vec<u8>> {
+        let channel = self.channel(link)?;
+        channel.pieces.extend_from_slice(bytes);
+        (left == 0).then(|| std::mem::take(&mut channel.pieces))
     }
 
     /// Takes the messages that concern no connection here.
@@ -345,7 +368,8 @@ impl Ledger {
                 }
             }
             Message::Recall(number) => self.answer(link, number, false),
-            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } | Message::Invitation(_) => {}
+            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } => {}
+            Message::Piece { .. } | Message::Invitation(_) => {}
         }
     }
 
@@ -354,7 +378,8 @@ impl Ledger {
     pub fn way_to(&mut self, cluster: &Cluster, gateway: u16, since: Instant) -> Option<(Link, u64)> {
         let (link, has_room) = (cluster.link(gateway).ok()?, self.has_room_at(gateway));
         let channel = self.channel(&link)?;
-        let (pass, is_heard) = (channel.pass.filter(|_| has_room)?, channel.synced_at >= since);
+        let (pass, is_heard) =
+            (channel.pass.filter(|_| has_room && channel.backlog.is_empty())?, channel.synced_at >= since);
         if !is_heard && channel.syncs == 0 {
             channel.sync();
         }
@@ -373,7 +398,7 @@ impl Ledger {
             return false;
         }
         let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
-        if link.send(PURPOSE, &message).is_err() {
+        if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
             return false;
         }
         let (key, link) = (name.key(), link.clone());

@@ -9,6 +9,12 @@ use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECON
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+/// A long record holds up the link, and the packets that follow it. So an evacuation leaves such a one until the others
+/// have gone.
+const RECORD_LEN_MAX: usize = 256 << 10;
+/// Its parts' lengths have 32 bits.
+const LATE_RECORD_LEN_MAX: usize = u32::MAX as usize;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Cause {
     Handler,
@@ -25,11 +31,6 @@ impl Cause {
             Self::Packets => SECOND / 10,
             Self::Evacuation => SECOND,
         }
-    }
-
-    /// A long record holds up the link, and the packets that follow it. That is still better than to end its connection.
-    fn record_len_max(self) -> usize {
-        if self == Self::Evacuation { Link::MESSAGE_LEN_MAX } else { 256 << 10 }
     }
 }
 
@@ -131,7 +132,9 @@ impl Partition {
         let (position, cx) = (self.connections.find(key)?, &self.cx);
         let connection = self.connections.get(key.slot).filter(|it| it.may_change_gateway(cx, is_sealed))?;
         let (mut application, mut saved) = (Vec::new(), Vec::new());
-        let may_fit = connection.streams.bytes_held() <= cause.record_len_max() as u64;
+        let is_late = self.moving.sweep.as_ref().is_some_and(|sweep| sweep.has_gone_round);
+        let len_max = if is_late { LATE_RECORD_LEN_MAX } else { RECORD_LEN_MAX };
+        let may_fit = connection.streams.bytes_held() <= len_max as u64;
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
             .then_some(())?;
         let mut places = Vec::new();
@@ -139,7 +142,7 @@ impl Partition {
         connection
             .save(cx, VERSION, None, &mut saved)
             .ok()
-            .filter(|()| application.len() + saved.len() + places.len() <= cause.record_len_max())?;
+            .filter(|()| application.len() + saved.len() + places.len() <= len_max)?;
 
         let (mut names, count) = match moves.ledger().arrivals.get(&name) {
             Some(arrival) => (self.names_kept(arrival, connection, Some(term))?, arrival.moves),

@@ -43,6 +43,7 @@ pub(super) struct Sweep {
     /// What the deadline allows.
     interval_max: Micros,
     cursor: u32,
+    pub has_gone_round: bool,
     pub next_step: Instant,
 }
 
@@ -80,7 +81,13 @@ impl Partition {
     pub(super) fn continue_evacuation(&mut self) {
         let (Some(evacuation), now) = (self.endpoint.evacuation(), self.cx.now) else { return };
         let interval_max = (evacuation.period / 3 / self.connections.len().max(1) as u64).max(1);
-        let sweep = self.moving.sweep.get_or_insert(Sweep { pace: Pace(now), interval_max, cursor: 0, next_step: now });
+        let sweep = self.moving.sweep.get_or_insert(Sweep {
+            pace: Pace(now),
+            interval_max,
+            cursor: 0,
+            has_gone_round: false,
+            next_step: now,
+        });
         if now < sweep.next_step {
             return;
         }
@@ -97,7 +104,9 @@ impl Partition {
         let Some(view) = cluster.view(self.cx.now) else { return };
         for _ in 0..self.connections.len() {
             let Some(sweep) = self.moving.sweep.as_mut().filter(|it| it.pace.is_due(self.cx.now)) else { return };
-            let next = self.connections.advance(&mut sweep.cursor).and_then(|slot| self.connections.get(slot));
+            let slot = self.connections.advance(&mut sweep.cursor);
+            sweep.has_gone_round |= slot.is_none();
+            let next = slot.and_then(|slot| self.connections.get(slot));
             let mut has_time = self.cx.has_time_to_spare;
             if let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) {
                 let mut drawn = view.members().choose_multiple(&mut self.cx.rng, 4).map(|peer| peer.gateway);

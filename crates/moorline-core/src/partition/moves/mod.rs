@@ -113,6 +113,10 @@ impl Partition {
                     moves.ledger().answer(link, number, false);
                 }
             }
+            Message::Piece { left, bytes } => {
+                let whole = moves.ledger().on_piece(link, left, bytes);
+                whole.into_iter().for_each(|whole| self.on_moves_message(cluster, moves, link, &whole));
+            }
             Message::Answer { number, is_adopted } => self.on_answer(cluster, moves, link, number, is_adopted),
             Message::Packet { moves, route, ecn, bytes } => {
                 let datagram = &mut Incoming { bytes: &mut bytes.to_vec(), route, ecn };

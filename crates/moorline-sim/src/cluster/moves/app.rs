@@ -23,6 +23,10 @@ fn index_of(stream: StreamId) -> usize {
     stream.0 as usize / 4
 }
 
+fn ballast(len: usize) -> impl Iterator<Item = u8> {
+    (0..len).map(|at| (at % 251) as u8)
+}
+
 fn set_timer(turn: &mut Turn<'_>, journal: &Journal) {
     let wait = journal.open().rng.random_range(MS..200 * MS);
     turn.set_timer(Some(turn.now() + wait));
@@ -123,6 +127,10 @@ impl Service for Gateway {
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
         let (&source, saved) = saved.split_first()?;
         let mut record = self.journal.open();
+        let rest = &saved[8 * (STREAMS + 1)..];
+        if !ballast(rest.len()).eq(rest.iter().copied()) {
+            record.violate("P1 content", format!("{:?} was given a damaged record", self.host));
+        }
         let share = record.plan.refusals;
         if source != self.host.0 && record.rng.random_bool(share) {
             return None;
@@ -203,6 +211,7 @@ impl Handler for Served {
         out.push(self.host.0);
         out.extend([self.messages].iter().chain(&self.read).flat_map(|number| number.to_be_bytes()));
         let mut record = self.journal.open();
+        out.extend(ballast(record.plan.ballast));
         let share = record.plan.not_yet;
         !record.rng.random_bool(share)
     }

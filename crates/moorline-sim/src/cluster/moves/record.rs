@@ -22,6 +22,8 @@ pub struct Plan {
     pub unread: f64,
     /// Handlers let unread bytes move.
     pub moves_unread: bool,
+    /// Handlers save so many bytes more.
+    pub ballast: usize,
     /// Each handler joins a group.
     pub joins: bool,
     /// Gateways answer with Retry.
