@@ -19,8 +19,8 @@ pub(super) struct Summary {
 pub(super) struct Bench {
     /// In order.
     pub judges: Vec<u16>,
-    /// No gateway has fewer judges, as far as this one knows. The list may have just grown, even if this process has
-    /// never had another.
+    /// No gateway has fewer judges, and those are the lowest of these. It is 0 while that is not known: the list may have
+    /// just gained any numbers, even if this process has never had another.
     shortest: u8,
 }
 
@@ -30,11 +30,14 @@ impl Bench {
         let mut judges = Vec::from_iter(numbers);
         judges.sort_unstable();
         judges.truncate(JUDGES_MAX);
-        Self { shortest: self.shortest.min(judges.len() as u8).max(SHORTEST_MIN), judges }
+        let new = || judges.iter().filter(|judge| !self.judges.contains(judge));
+        let last_kept = judges.iter().rfind(|judge| self.judges.contains(judge));
+        let is_reshuffled = new().count() > 1 && (last_kept.is_none() || new().next() < last_kept);
+        Self { shortest: if is_reshuffled { 0 } else { self.shortest.min(judges.len() as u8) }, judges }
     }
 
     /// The time that enough judges reach: more than half of all, and at least half of each shorter bench that may be in
-    /// use. So they include one of any majority that another gateway has.
+    /// use, or all but one if any may be. So they include one of any majority that another gateway has.
     pub fn quorum_until(&self, until: impl Fn(u16) -> Instant) -> Instant {
         let reached_by = |count: usize, of_lowest: usize| {
             let mut times = [Instant::default(); JUDGES_MAX];
@@ -44,7 +47,8 @@ impl Bench {
         };
         let all = self.judges.len();
         let shorter = (self.shortest.max(SHORTEST_MIN).into()..all).map(|len| reached_by(len.div_ceil(2), len));
-        shorter.fold(reached_by(all / 2 + 1, all), Instant::min)
+        let all_but_one = if self.shortest == 0 { all.saturating_sub(1) } else { 0 };
+        shorter.fold(reached_by(all_but_one.max(all / 2 + 1), all), Instant::min)
     }
 
     pub fn summary(&self) -> Summary {

@@ -107,9 +107,30 @@ fn any_number_of_stopped_gateways_can_be_removed_at_once_under_faults() {
     assert!((0..20).into_par_iter().map(push).sum::<usize>() > 20);
 }
 
-/// The newcomers cannot tell this from a start with three judges down. docs/cluster.md has them take higher numbers.
+#[test]
+fn any_numbers_can_be_added_at_once_under_faults_while_all_are_judges() {
+    let push = |seed| {
+        let (mut site, count) = (Site::new(seed), 2 + seed as u16 % 5);
+        let old = start_newcomers(&mut site, &[], 10..10 + count);
+        run(&mut site, 3 * SECOND);
+        let all = start_newcomers(&mut site, &old, 0..2 + seed as u16 / 5 % (7 - count));
+        push_under_faults(seed, &mut site, all, old)
+    };
+    assert!((0..70).into_par_iter().map(push).sum::<usize>() > 200);
+}
+
+/// Their judges are all up, so the newcomers take this for a start. docs/cluster.md has them take higher numbers.
 #[test]
 #[should_panic(expected = "two homes")]
+fn newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split() {
+    let mut site = Site::new(1);
+    let old = start_newcomers(&mut site, &[], 10..13);
+    let all = start_newcomers(&mut site, &old, 0..8);
+    split_anew(&mut site, &all, 3);
+    run(&mut site, 5 * SECOND);
+}
+
+#[test]
 fn several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split() {
     let mut site = Site::new(1);
     let old = start_newcomers(&mut site, &[], 10..13);
