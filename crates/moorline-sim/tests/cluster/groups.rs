@@ -319,3 +319,19 @@ fn a_room_whose_log_was_sent_to_a_lost_machine_works_again_within_two_seconds() 
     }
     assert_eq!(lost, 1);
 }
+
+#[test]
+fn a_message_that_meets_a_hand_over_takes_four_hops() {
+    const HOP: u64 = 40 * MS;
+    let (mut scene, _, gateways, _) = room();
+    scene.record().plan.is_quiet = true;
+    let name = (1000..).find(|&name| scene.site.view(gateways[0]).unwrap().home(name) == 0).unwrap();
+    let mut publishers = gateways.map(|host| publisher(&scene, host, name));
+    scene.site.wires.borrow_mut().backlog = HOP;
+    scene.run_for(SECOND).unwrap();
+    scene.site.cluster(gateways[0]).hand_over_logs();
+    scene.run_for(5 * MS).unwrap();
+    publishers.iter_mut().for_each(|it| it.publish(b"amid").unwrap());
+    scene.run_for(4 * HOP + 5 * MS).unwrap();
+    assert_eq!(publishers.each_mut().map(outcome), [const { Poll::Ready(Ok(())) }; 4]);
+}

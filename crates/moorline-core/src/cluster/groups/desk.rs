@@ -268,6 +268,14 @@ impl Desk {
                 at.replica(name, |it, cx| it.on_elsewhere(cx.scope, attempt, gateway));
             }
             Frame::PutOff { name, attempt, is_sound } => at.replica(name, |it, _| it.on_put_off(attempt, is_sound)),
+            Frame::Rehomed { name, attempt, from, forgotten } => {
+                if cluster.with_replica(name, |it, cx| it.on_rehomed(cx, way, attempt, from, forgotten)) != Some(true) {
+                    way.send(&Frame::Declined { name, attempt });
+                }
+            }
+            Frame::Declined { name, attempt } => {
+                at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_declined(way, attempt)));
+            }
             Frame::Seated { name, ticket } => _ = cluster.with_replica(name, |it, _| it.on_seated(ticket)),
             Frame::Call { name } => cluster.with_shard_of(name, |replicas, _, _| {
                 if !replicas.all.contains_key(&name) {

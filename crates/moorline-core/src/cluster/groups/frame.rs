@@ -149,6 +149,10 @@ frames! {
     16 Call { name: u64 },
     /// The sender has no replica of that group.
     17 Absent { name: u64 },
+    /// The sender has taken the log, and goes on with that attach as after an `Attached`.
+    18 Rehomed { name: u64, attempt: u64, from: Mark, forgotten: u64 },
+    /// That attach had ended before its `Rehomed` came.
+    19 Declined { name: u64, attempt: u64 },
 }
 
 fields! {
@@ -175,6 +179,7 @@ fields! {
     struct SavedReader {
         gateway: u16,
         acked: u64,
+        attempt: Option<u64>,
     }
 }
 

@@ -132,7 +132,7 @@ impl Homes {
             return way.send(&Frame::Refused { name, gateway: home });
         }
         way.send(&Frame::Taken { name });
-        self.insert(name, Log::load(endpoint, name, log));
+        self.insert(name, Log::adopt(scope, endpoint, name, &log));
     }
 
     fn take_unanswered(&mut self, name: u64, way: &Arc<Way>) -> Option<Log> {

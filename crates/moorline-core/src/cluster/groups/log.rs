@@ -64,6 +64,14 @@ impl Reader {
         self.way.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, way))
     }
 
+    fn attempt(&self) -> Option<u64> {
+        self.way.as_ref().map(|&(_, attempt)| attempt)
+    }
+
+    fn save(&self) -> SavedReader {
+        SavedReader { gateway: self.gateway, acked: self.acked, attempt: self.attempt() }
+    }
+
     fn is_away(&self) -> bool {
         self.way.as_ref().is_none_or(|(way, _)| way.is_down())
     }
@@ -99,11 +107,11 @@ pub(super) struct Log {
 impl Log {
     pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
         let (start, senders, readers) = (Mark { epoch, offset: 0 }, Vec::new(), Vec::new());
-        Self::load(endpoint, name, SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
+        Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
     }
 
-    pub fn load(endpoint: &Endpoint, name: u64, saved: SavedLog<'_>) -> Self {
-        let SavedLog { start, forgotten, senders, readers, entries } = saved;
+    fn load(endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
+        let SavedLog { start, forgotten, ref senders, ref readers, entries } = *saved;
         let mut held = Held::new(endpoint);
         held.set(entries.len());
         Self {
@@ -123,6 +131,20 @@ impl Log {
         }
     }
 
+    /// Its group stands still until the replicas publish here, so they are told without their asking.
+    pub fn adopt(scope: Scope<'_>, endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
+        let mut log = Self::load(endpoint, name, saved);
+        for (reader, attempt) in log.readers.iter_mut().zip(saved.readers.iter().map(|it| it.attempt)) {
+            reader.way = scope.way_to(reader.gateway).filter(|way| scope.ring.is_open(way)).zip(attempt);
+            if let Some((ref way, attempt)) = reader.way {
+                let from = Mark { offset: reader.acked, ..saved.start };
+                way.send(&Frame::Rehomed { name, attempt, from, forgotten: saved.forgotten });
+            }
+        }
+        log.send();
+        log
+    }
+
     pub fn save(&self) -> SavedLog<'_> {
         SavedLog {
             start: self.start,
@@ -132,7 +154,7 @@ impl Log {
                 .iter()
                 .map(|(&sender, &(number, offset))| Latest { sender, number, offset })
                 .collect(),
-            readers: self.readers.iter().map(|it| SavedReader { gateway: it.gateway, acked: it.acked }).collect(),
+            readers: self.readers.iter().map(Reader::save).collect(),
             entries: &self.entries,
         }
     }
@@ -165,6 +187,11 @@ impl Log {
     pub fn detach(&mut self, way: &Arc<Way>) {
         self.readers.retain(|reader| !reader.is_on(way));
         self.send();
+    }
+
+    pub fn on_declined(&mut self, way: &Arc<Way>, attempt: u64) {
+        let readers = self.readers.iter_mut().filter(|it| it.is_on(way) && it.attempt() == Some(attempt));
+        readers.for_each(|reader| reader.way = None);
     }
 
     pub fn on_absent(&mut self, gateway: u16) {
