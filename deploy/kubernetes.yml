@@ -30,8 +30,8 @@ spec:
       nodeSelector: { moorline: gateway }
       hostNetwork: true
       automountServiceAccountToken: false
-      # Above --drain-timeout.
-      terminationGracePeriodSeconds: 30
+      # Above --drain-timeout, and the minute more that overloaded siblings may get to confirm messages.
+      terminationGracePeriodSeconds: 90
       securityContext: { fsGroup: 65534 }
       initContainers:
         - name: address

@@ -54,3 +54,16 @@ three lowest down it waits, until one starts or leaves the list.
 `bench.rs` checks every pair of quorums for every growth from 2 to 9. `tests/cluster/lists.rs` pushes lists under splits and restarts.
 With the shorter lists left out of the quorum, its three tests of growth fail with "two homes". Several newcomers with lower numbers still
 give two clusters in a split, and a test that is expected to fail shows it.
+
+## Lower numbers, later
+
+| option | why not |
+|---|---|
+| A cold start needs all but one of the whole list | Complete, but two dead machines of 400 would keep a cluster from starting. |
+| Running gateways refuse such a list | It is the newcomers that form the second cluster. |
+| The judges are the first eight lines | The same mistake, with another name. |
+| **Judges that have not yet all agreed can lose only one** | Built. |
+
+All but one of the new judges include one of any majority of the old ones, as long as those are still judges. A gateway that reloads after a change that was already safe keeps the
+rule above, and tells newcomers so. So up to eight gateways may have any numbers. The price is that a cluster which has never had all its judges no longer survives some pairs of losses.
+Newcomers that push several judges off the bench can still form a cluster of their own, and the test that is expected to fail now shows that.

@@ -62,10 +62,10 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 |---|---|---|
 | WebTransport's later drafts | **None.** They are not built. | |
 | A browser discards what its page has not read | **None** | |
-| Several newcomers with low numbers | `several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split` | |
+| Several newcomers with low numbers | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
 | Resumed streams wait for many turns | **None.** [Seed 990004019](checks-of-0.2.0.md) showed it. | |
-| A take-over puts its gateway out | `a_take_over_leaves_its_gateway_in_the_cluster` | |
+| A take-over is refused in a cluster | `a_take_over_is_refused_if_either_server_is_in_a_cluster` | |
 
 ## Hosts
 
