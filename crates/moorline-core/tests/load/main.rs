@@ -10,6 +10,7 @@ mod memory;
 mod neighbours;
 mod overload;
 mod pieces;
+mod restart;
 mod siblings;
 mod stalls;
 mod starved_phones;

@@ -93,6 +93,9 @@ impl Partition {
             return self.cx.metrics.count(Metric::DroppedQueueFull);
         }
         let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
+        if held == 0 && self.puts_off(&destination) {
+            return self.cx.metrics.count(Metric::InitialsPutOff);
+        }
         match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
             Admission::Refuse if !self.refuses_all() => self.turn_away(route, &initial, Refused::Other.into(), out),
@@ -160,14 +163,25 @@ impl Partition {
         self.intake.waiting.expected_wait(self.cx.now)
     }
 
-    /// Whether it refuses everybody, whatever the service's `admit` would say.
-    fn refuses_all(&self) -> bool {
+    fn is_out_of_time(&self) -> bool {
         let patience = self.patience();
         let swamped = self.expected_wait() > patience.refuse_after || self.intake.waiting.len() >= patience.waiting_max;
-        let strained =
-            self.connections.scheduler.is_full() || self.memory_is_short() || self.endpoint.directory().is_full();
+        swamped || self.connections.scheduler.is_full()
+    }
+
+    fn puts_off(&mut self, destination: &[u8]) -> bool {
+        if !self.expects_rush() {
+            self.intake.put_off.clear();
+            return false;
+        }
+        self.is_out_of_time() && self.endpoint.is_accepting() && self.intake.put_off.takes(self.cx.now, destination)
+    }
+
+    /// Whether it refuses everybody, whatever the service's `admit` would say.
+    fn refuses_all(&self) -> bool {
+        let strained = self.is_out_of_time() || self.memory_is_short() || self.endpoint.directory().is_full();
         let ask = |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.is_overloaded()));
-        swamped || strained || !self.has_room() || self.cx.service().is_some_and(|it| ask(it).unwrap_or(true))
+        strained || !self.has_room() || self.cx.service().is_some_and(|it| ask(it).unwrap_or(true))
     }
 
     /// What to tell a client that the partition itself refuses. The cause is counted.
