@@ -8,8 +8,12 @@ pub(crate) const FLOOR: u64 = 16 << 10;
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {
     Pressure = 8,
-    Evict = 10,
+    /// The memory that senders share. This is above `Pressure`, so that a lasting pressure does not switch on and off.
+    Senders = 9,
+    EvictStopped = 10,
     Refuse = 12,
+    EvictHalfMessages = 15,
+    EvictAnyone = 16,
 }
 
 impl Mark {

@@ -7,7 +7,18 @@ use std::ops::Range;
 /// Why memory is held, which selects the bytes that count against a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Held {
-    Anyhow,
+    /// Only the peer can free it, by reading and acknowledging.
+    ForReader,
+    /// It cannot be read until the peer fills a gap.
+    BehindGaps,
+    /// The application has left it unread, and may be waiting for the rest of a message.
+    InHalfMessages,
+    /// The peer has acknowledged all that was sent on a stream, and given no more credit for this long.
+    WithoutCredit { for_ms: u32 },
+    /// One gap has been open for this long.
+    BehindOldGap { for_ms: u32 },
+    /// Slower admission does not shrink it: backlogs, and all that was received.
+    BeyondAdmission,
 }
 
 impl Stream {
@@ -17,8 +28,23 @@ impl Stream {
     }
 
     /// The bytes of its sending half and of its receiving half.
-    fn held(&self, _: Held) -> (u64, u64) {
-        (self.send.footprint(), self.receive.footprint())
+    fn held(&self, why: Held, now_ms: u32) -> (u64, u64) {
+        let Self { send, receive, .. } = self;
+        let is_older = |since: u32, for_ms| now_ms.wrapping_sub(since) >= for_ms;
+        match why {
+            // An application that cannot send its answer leaves the next request unread.
+            Held::ForReader => (send.footprint(), if self.is_waiting() { receive.footprint() } else { 0 }),
+            Held::BehindGaps => (0, receive.held_behind_gap()),
+            Held::InHalfMessages => (0, receive.unfinished()),
+            Held::WithoutCredit { for_ms } if self.is_without_credit(for_ms, now_ms) => {
+                self.held(Held::ForReader, now_ms)
+            }
+            Held::WithoutCredit { .. } => (0, 0),
+            Held::BehindOldGap { for_ms } => {
+                (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
+            }
+            Held::BeyondAdmission => (send.backlog(), receive.footprint()),
+        }
     }
 }
 
@@ -32,6 +58,10 @@ impl Streams {
         let held = self.totals.unacknowledged.wrapping_add(self.totals.queued).into();
         debug_assert_eq!(held, counted());
         held
+    }
+
+    pub fn held_for(&self, why: Held, now_ms: u32) -> u64 {
+        self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
     }
 
     /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.
@@ -67,9 +97,12 @@ impl Streams {
     /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
     /// must end instead, since the application could read some of the bytes, and only that leaves them readable.
     pub fn evict_largest(&mut self, why: Held, code: u64, spared: &[StreamId]) -> bool {
-        let halves = self.table.streams().iter().flat_map(|stream| {
-            let (send, receive) = stream.held(why);
-            [(receive, false, stream.id), (send, true, stream.id)]
+        let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, self.growth.now_ms)) {
+            // The application decides what becomes of the requests that it can no longer answer.
+            (Held::ForReader | Held::WithoutCredit { .. }, (send, receive)) => {
+                [(0, false, stream.id), (send + receive, true, stream.id)]
+            }
+            (_, (send, receive)) => [(receive, false, stream.id), (send, true, stream.id)],
         });
         let halves = halves.filter(|&(_, is_sending, id)| !(is_sending && spared.contains(&id)));
         let Some((1.., is_sending, id)) = halves.max() else { return true };

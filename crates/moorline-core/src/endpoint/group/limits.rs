@@ -30,7 +30,7 @@ impl Limits {
         let (bound_if_stopped, log_max) = match () {
             _ if !endpoint.is_under_pressure() => (bound, least.max(LOG_LEN_MAX)),
             _ if endpoint.is_short_of_memory() => (bound.min(BOUND_WHILE_REFUSING), LOG_LEN_MIN),
-            _ if is_past(Mark::Evict) => (bound.min(FLOOR), least),
+            _ if is_past(Mark::EvictStopped) => (bound.min(FLOOR), least),
             _ => (bound, least),
         };
         Self { bound, bound_if_stopped, log_max }

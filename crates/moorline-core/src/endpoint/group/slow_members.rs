@@ -70,22 +70,102 @@ struct Sighting {
 /// What the reviews have seen of a member that is behind.
 struct Record {
     name: (Key, StreamId),
-    /// Once it is here, the bytes that it was owed have gone.
+    /// Where it last made progress, and how far behind it was at the last verdict.
     cursor: u64,
-    /// In reviews at which it waited for nothing here.
-    age: u64,
+    behind: u64,
+    /// The part of its lag that grew while it waited for us. It shrinks with the lag, so that the member is judged
+    /// against the best that it has done.
+    excused: u64,
+    /// Where it would be by now if it read eagerly, counted from its last turn.
+    eager_cursor: u64,
     strikes: u8,
+    reviews_excused: u8,
+    awaited_turn: Option<u16>,
+    was_blocked: bool,
+    /// It has kept a short log full, and has trailed ever since. The limit comes and goes with the memory that is held.
+    holds_up: bool,
 }
 
 impl Record {
-    /// `strikes` is its score: the log that it keeps, in bounds, times the age of the oldest byte of that.
-    fn judge(&mut self, seen: &Sighting, bound: u64) {
-        if seen.cursor >= self.cursor {
-            (self.cursor, self.age) = (seen.cursor + seen.behind, 0);
+    fn new(name: (Key, StreamId), cursor: u64) -> Self {
+        let (behind, excused, strikes, reviews_excused) = Default::default();
+        let (eager_cursor, awaited_turn, was_blocked, holds_up) = (cursor, None, false, false);
+        Self {
+            name,
+            cursor,
+            behind,
+            excused,
+            eager_cursor,
+            strikes,
+            reviews_excused,
+            awaited_turn,
+            was_blocked,
+            holds_up,
         }
-        let waits_for_us = seen.finding.is_none_or(|it| it.inspection != Inspection::Heard || it.will_wait);
-        self.age += u64::from(seen.is_blocked && !waits_for_us);
-        self.strikes = (self.age * seen.behind / bound).min(STRIKES_MAX.into()) as u8;
+    }
+
+    fn judge(&mut self, seen: &Sighting, bound: u64) {
+        let was_asked_about = std::mem::replace(&mut self.was_blocked, seen.is_blocked);
+        let Finding { inspection, eager_pace, will_wait, .. } = match seen.finding {
+            Some(finding) if seen.is_blocked || finding.inspection != Inspection::Heard => finding,
+            None if seen.is_blocked && !was_asked_about => return,
+            // Its partition has not answered, or the member waits for its turn.
+            _ => {
+                self.note_lag(seen, true);
+                let relief = if seen.is_blocked { 0 } else { self.weight(seen, bound) };
+                return self.strikes = self.strikes.saturating_sub(relief);
+            }
+        };
+        let is_within_bound = seen.behind <= bound;
+        let has_moved = seen.cursor - self.cursor >= if is_within_bound { PROGRESS_MIN } else { 1 };
+        if has_moved {
+            self.cursor = seen.cursor;
+        }
+        let (mut is_delayed_by_us, has_had_turn) = match inspection {
+            Inspection::KeptWaiting(turn) => {
+                self.reviews_excused = REVIEWS_EXCUSED;
+                (true, self.awaited_turn.replace(turn).is_some_and(|awaited| awaited != turn))
+            }
+            Inspection::Heard => {
+                let is_excused = self.reviews_excused > 0;
+                self.reviews_excused -= u8::from(is_excused);
+                (is_excused || will_wait, true)
+            }
+        };
+        // A peer cannot hide behind our overload by making itself heavy. That explains only so low a pace.
+        self.eager_cursor += u64::from(eager_pace);
+        if has_had_turn {
+            is_delayed_by_us &= std::mem::replace(&mut self.eager_cursor, seen.cursor) <= seen.cursor;
+        }
+        self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
+        let (strikes, weight) = (self.strikes, self.weight(seen, bound));
+        self.holds_up = (self.holds_up || seen.keeps_log_full) && is_within_bound && seen.trails_by > LOG_LEN_MIN / 2;
+        let is_behind = self.holds_up || if seen.keeps_log_full { seen.trails_by } else { self.own_lag(seen) } > bound;
+        self.strikes = match () {
+            _ if has_moved && is_within_bound && !is_behind => 0,
+            _ if is_delayed_by_us && has_moved => strikes.saturating_sub(STRIKES_WITHOUT_CREDIT),
+            _ if is_delayed_by_us => strikes + u8::from(has_had_turn),
+            _ if is_behind || !has_moved => strikes + weight,
+            _ => strikes.saturating_sub(weight),
+        };
+    }
+
+    fn note_lag(&mut self, seen: &Sighting, is_our_doing: bool) {
+        let growth = seen.behind.saturating_sub(std::mem::replace(&mut self.behind, seen.behind));
+        self.excused = seen.behind.min(self.excused + if is_our_doing { growth } else { 0 });
+    }
+
+    fn own_lag(&self, seen: &Sighting) -> u64 {
+        seen.trails_by.min(seen.behind - self.excused)
+    }
+
+    /// The strikes that the member's state deserves if nothing here has delayed it.
+    fn weight(&self, seen: &Sighting, bound: u64) -> u8 {
+        match () {
+            _ if self.own_lag(seen) > bound.max(URGENT_LAG) => URGENT_STRIKES,
+            _ if seen.is_blocked && seen.has_credit => 1,
+            _ => STRIKES_WITHOUT_CREDIT,
+        }
     }
 }
 
@@ -115,14 +195,14 @@ impl SlowMembers {
                 has_credit: entry.out_of_credit_at().is_none(),
                 finding,
             };
-            let mut record = last.unwrap_or_else(|| Record { name, cursor: head, age: u64::from(strikes) * limits.bound_if_stopped / own_lag.max(behind), strikes });
-            record.judge(&seen, limits.bound_if_stopped);
+            let mut record = last.unwrap_or_else(|| Record { strikes, behind: own_lag, ..Record::new(name, cursor) });
+            record.judge(&seen, limits.bound);
             if record.strikes >= STRIKES_MAX {
                 roster.cut_off(index, effects);
                 continue;
             }
             entry.strikes = record.strikes;
-            entry.note_own_lag(seen.trails_by);
+            entry.note_own_lag(seen.trails_by.min(record.behind - record.excused));
             is_blamed |= seen.keeps_log_full && record.strikes > strikes.max(STRAY_STRIKES);
             if seen.is_blocked {
                 effects.ask_to_inspect(entry.partition);
@@ -215,5 +295,47 @@ impl Leaders {
     /// On a partition that is late, all members trail those of the other partitions through no fault of their own.
     fn for_member_on(&self, partition: u16) -> u64 {
         self.by_partition.get(&partition).filter(|(_, is_late)| *is_late).map_or(self.overall, |&(leader, _)| leader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each inspection falls between its turns. An eager reader would take 8,000 bytes in a review.
+    #[test]
+    fn a_member_whose_credit_waits_for_every_turn_is_blamed_only_if_it_also_reads_slowly() {
+        for (pace, will_wait, is_reset) in [(66_000, true, false), (2_000, true, true), (66_000, false, true)] {
+            let mut record = Record::new((Key { slot: 0, tag: 0 }, StreamId(0)), 0);
+            let finding = Some(Finding { will_wait, ..Inspection::Heard.of_member(8_000, false) });
+            let has_struck_out = (1..100).any(|review| {
+                let (behind, trails_by, keeps_log_full) = (200_000, 200_000, true);
+                let (cursor, is_blocked, has_credit) = (review * pace, true, false);
+                record.judge(
+                    &Sighting { cursor, behind, trails_by, keeps_log_full, is_blocked, has_credit, finding },
+                    64 << 10,
+                );
+                record.strikes >= STRIKES_MAX
+            });
+            assert_eq!(has_struck_out, is_reset, "{pace}, {will_wait}");
+        }
+    }
+
+    /// A successor's first review can find it waiting for its turn.
+    #[test]
+    fn a_slow_member_that_comes_with_strikes_is_not_excused_its_old_lag() {
+        let seen = |review: u64| Sighting {
+            cursor: review * 5_000,
+            behind: 600_000,
+            trails_by: 600_000,
+            keeps_log_full: false,
+            is_blocked: review > 0,
+            has_credit: true,
+            finding: (review > 0).then(|| Inspection::Heard.of_member(0, false)),
+        };
+        let mut record =
+            Record { strikes: 60, behind: 600_000, ..Record::new((Key { slot: 0, tag: 0 }, StreamId(0)), 0) };
+        (0..=40).for_each(|review| record.judge(&seen(review), 256 << 10));
+        assert!(record.strikes >= STRIKES_MAX, "its strikes ran down to {}", record.strikes);
     }
 }

@@ -6,11 +6,11 @@
 //! they must go, their connection ends, and that offers them once more.
 
 use super::sharing;
-use super::slow_peers::SlowPeers;
+use super::slow_peers::{SlowPeers, patience};
 use crate::connection::{Connection, Held};
 use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition};
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU16;
 
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
@@ -23,6 +23,9 @@ const WATCH_AFTER_PRESSURE: Micros = 5 * REVIEW_EVERY;
 const SEARCHED_PER_CHECK_MIN: usize = 4096;
 /// A connection that holds less has no chunk to share.
 const SHARER_MIN: u64 = 2 << 10;
+/// Charges can cut the senders' shares to the floor, which on a long path is less than a room says. So this part of the
+/// budget is for the members that would be reset for that.
+const RESERVE_DIVISOR: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -40,17 +43,22 @@ struct Watch {
     holders: Vec<u32>,
     /// The same for those that may hold a chunk, however few bytes that is for each.
     sharers: Vec<u32>,
+    /// How many of the holders draw on the reserve.
+    on_reserve: usize,
     /// The search that is under way.
     found: Vec<u32>,
     cursor: u32,
     next_review: Instant,
     /// The sum of the connections' charges when their overlap was last measured.
     measured_at: u64,
+    /// The datagrams that this partition has dropped, and when a review last saw that number change.
+    drops: u64,
+    dropped_at: Instant,
     slow_peers: SlowPeers,
     /// What this partition and the endpoint held at the last check, and whether the one before found the same.
     held: (u64, u64),
     is_still: bool,
-    /// Whether the last check found the endpoint past [`Mark::Evict`].
+    /// Whether the last check found the endpoint past [`Mark::EvictStopped`].
     evicts_stopped: bool,
 }
 
@@ -115,14 +123,19 @@ impl Partition {
         }
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
         self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
+        self.cx.reserve_kib = self.reserve_share(watch.on_reserve);
         if is_review {
             watch.next_review = self.cx.now + REVIEW_EVERY;
             self.review(&mut watch);
         }
-        watch.evicts_stopped = self.excess_over(Mark::Evict) > 0;
+        watch.evicts_stopped = self.excess_over(Mark::EvictStopped) > 0;
         if watch.evicts_stopped {
             (0..checks).for_each(|_| self.watch_some_groups());
         }
+        if is_review || self.excess_over(Mark::EvictAnyone) > 0 {
+            self.review_half_messages(&watch);
+        }
+        self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
         let held = self.holdings();
         watch.is_still = std::mem::replace(&mut watch.held, held) == held;
         self.upkeep.budget.watch = Some(watch);
@@ -140,7 +153,7 @@ impl Partition {
     /// does one that has seen memory short, since groups' logs are in nobody's share. While nothing changes, as when the
     /// bytes are dead phones', only a review can find anything new.
     pub(super) fn budget_deadline(&self) -> Instant {
-        let is_over = self.cx.usage().held.get() > self.share(Mark::Evict).max(FLOOR);
+        let is_over = self.cx.usage().held.get() > self.share(Mark::EvictStopped).max(FLOOR);
         // An endpoint that holds no more than the floor has nothing to evict, however small its budget.
         let is_watching = self.upkeep.budget.watch.as_ref().is_some_and(|watch| watch.evicts_stopped);
         if is_over || (is_watching && self.endpoint.held() > FLOOR) {
@@ -163,7 +176,8 @@ impl Partition {
                 watch.sharers = std::mem::take(&mut watch.found);
                 let is_holder = |&slot: &u32| self.connections.get(slot).is_some_and(|it| it.held() > FLOOR);
                 watch.holders = watch.sharers.iter().copied().filter(is_holder).collect();
-                return;
+                let holders = watch.holders.iter().filter_map(|&slot| self.connections.get(slot));
+                return watch.on_reserve = holders.filter(|it| it.streams.draws_on_reserve).count();
             };
             watch.found.extend(self.connections.get(slot).filter(|it| it.held() >= SHARER_MIN).map(|_| slot));
         }
@@ -172,30 +186,82 @@ impl Partition {
     /// A buffer that several connections share is counted once, so each connection's share of the budget is larger.
     fn senders_share(&self, holders: usize) -> NonZeroU16 {
         let elsewhere = self.endpoint.held().saturating_sub(self.held_here());
-        let share = self.share(Mark::Pressure).max(self.level(Mark::Pressure).saturating_sub(elsewhere));
+        let share = self.share(Mark::Senders).max(self.level(Mark::Senders).saturating_sub(elsewhere));
         let each = share / holders.max(1) as u64 * (self.cx.usage().held.get() / self.held_here().max(1)).max(1);
         in_kib(each)
     }
 
-    /// Past [`Mark::Evict`], ends the largest streams of the connections with the highest scores.
+    /// The reserve shrinks before it could have anybody evicted who has not stopped reading.
+    fn reserve_share(&self, holders: usize) -> NonZeroU16 {
+        let left = self.level(Mark::EvictHalfMessages).saturating_sub(self.endpoint.held());
+        let reserve = left.min(self.endpoint.config().memory_budget / RESERVE_DIVISOR);
+        in_kib(reserve / self.endpoint.partitions() as u64 / holders.max(1) as u64)
+    }
+
     fn review(&mut self, watch: &mut Watch) {
-        let connections = watch.holders.iter().filter_map(|&slot| self.connections.get(slot));
-        watch.slow_peers.review(connections.map(|it| (it, self.connections.inspect(it.key))));
-        let (excess, share) = (self.excess_over(Mark::Evict), self.share(Mark::Evict));
+        let drops = self.connections.dropped;
+        let is_dropping = std::mem::replace(&mut watch.drops, drops) != drops;
+        let slots: BTreeSet<_> = watch.slow_peers.slots().chain(watch.holders.iter().copied()).collect();
+        let connections = slots.iter().filter_map(|&slot| self.connections.get(slot));
+        watch.slow_peers.review(connections.map(|it| (it, self.connections.inspect(it.key))), is_dropping);
+        if is_dropping {
+            watch.dropped_at = self.cx.now;
+        }
+        let calm = self.cx.now - watch.dropped_at;
+        let stopped = |connection: &Connection, why| watch.slow_peers.has_stopped(connection, why).then_some(why);
+        let since_stall = self.cx.now - self.cx.resumed_at;
+        self.evict_above(Mark::EvictStopped, &watch.holders, |connection| {
+            let for_ms = (patience(connection) / MILLISECOND) as u32;
+            // A stream's age says nothing while what would end its wait lies here, or was lost in a stall.
+            let has_aged = since_stall >= patience(connection) && watch.slow_peers.was_heard(connection);
+            [
+                has_aged.then_some(Held::WithoutCredit { for_ms }),
+                (has_aged && calm >= patience(connection)).then_some(Held::BehindOldGap { for_ms }),
+                stopped(connection, Held::ForReader),
+                stopped(connection, Held::BehindGaps),
+            ]
+        });
+    }
+
+    fn review_half_messages(&mut self, watch: &Watch) {
+        let (endpoint, why) = (self.endpoint.clone(), Held::InHalfMessages);
+        // What a relay has left unread for want of room is whole.
+        let has_stopped = |it: &Connection| watch.slow_peers.has_stopped(it, why) && !endpoint.is_held_by_group(it.key);
+        self.evict_above(Mark::EvictHalfMessages, &watch.holders, |it| [has_stopped(it).then_some(why)]);
+        let left = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).filter(|it| has_stopped(it));
+        self.cx.usage().in_half_messages.set(left.map(|it| it.streams.held_for(why, 0)).sum());
+    }
+
+    /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of
+    /// their `reasons`.
+    fn evict_above<const N: usize>(
+        &mut self,
+        mark: Mark,
+        holders: &[u32],
+        reasons: impl Fn(&Connection) -> [Option<Held>; N],
+    ) {
+        let (excess, share) = (self.excess_over(mark), self.share(mark));
+        // Only a partition that holds more than its share gives any up, and enough to last a while.
         if excess == 0 || self.held_here() <= share {
             return;
         }
         let target = self.held_here().saturating_sub(excess).max(share) / 16 * 15;
-        let score = |partition: &Self, slot| {
-            Some((watch.slow_peers.score(partition.connections.get(slot).filter(|it| it.held() > FLOOR)?)?, slot))
+        let now_ms = (self.cx.now.0 / MILLISECOND) as u32;
+        let holding = |partition: &Self, slot| {
+            let connection = partition.connections.get(slot)?;
+            let held = reasons(connection)
+                .into_iter()
+                .flatten()
+                .map(|why| (connection.streams.held_for(why, now_ms), slot, why));
+            held.max().filter(|&(bytes, ..)| bytes > FLOOR)
         };
-        let mut worst: BinaryHeap<_> = watch.holders.iter().filter_map(|&slot| score(self, slot)).collect();
-        while let Some((before, slot)) = worst.pop().filter(|_| self.held_here() > target) {
+        let mut largest: BinaryHeap<_> = holders.iter().filter_map(|&slot| holding(self, slot)).collect();
+        while let Some((before, slot, why)) = largest.pop().filter(|_| self.held_here() > target) {
             self.connections.with(&mut self.cx, slot, |connection, cx| {
-                connection.evict(cx, Held::Anyhow);
+                connection.evict(cx, why);
                 connection.tell_end(cx);
             });
-            worst.extend(score(self, slot).filter(|&(left, _)| left < before));
+            largest.extend(holding(self, slot).filter(|&(left, ..)| left < before));
         }
     }
 }
