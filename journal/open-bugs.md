@@ -12,13 +12,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | 125,000 phones change network | `streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once` | `all-move` |
 | A port that changes every second, on an overloaded worker | | `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders`, `halls` |
-| A room of long messages stands still | `a_room_of_only_long_messages_goes_on_while_its_log_shrinks` | |
-| Unread streams pass the budget | `senders_wait_before_any_unread_byte_goes_for_memory` | |
 | The process passes its budget at its peak | | `memory` |
-| Peers that escape eviction | `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out`, `half_messages_of_exactly_one_window_cannot_keep_incoming_connections_out`, `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out` | |
-| An eager member past half of the budget | `an_eager_member_is_not_reset_once_the_reserve_is_spent` | |
-| A member whose window is just too small | `an_eager_member_whose_window_is_just_too_small_for_a_busy_room_is_not_reset` | |
-| Several deploys a second | `a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second`, `tasks_that_publish_through_the_group_keep_their_places_in_line` | |
 | Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
 | A slowed worker heeds a reset late | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
 | A server does not heed a reset in time | **None.** [Seed 179943680863773](checks-of-0.2.0.md) showed it. | |

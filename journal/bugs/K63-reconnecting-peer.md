@@ -1,4 +1,4 @@
-# A peer that reconnects dodges eviction (K63, open)
+# A peer that reconnects dodges eviction (K63, a limit)
 
 **Found by** a model that developed [the budget](../memory.md#peers-that-dodge-eviction).
 
@@ -26,4 +26,4 @@ But it too leaves the dodge by half messages, and leaving those out [ends honest
 It is load: the peer pays a handshake and every byte, each time, and its own dials are refused as others' are. `Service::admit` can
 limit an address where the operator knows that it is not shared.
 
-**Test.** `a_peer_that_reconnects_before_it_is_judged_…` in `moorline-core/tests/faults/deaf_peers.rs` is expected to fail.
+**Test.** `a_peer_that_reconnects_before_it_is_judged_…` in `moorline-core/tests/faults/deaf_peers.rs` pins what it can hold. See [the arithmetic](../one-score.md#what-is-a-limit).

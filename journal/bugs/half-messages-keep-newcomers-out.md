@@ -1,4 +1,4 @@
-# Two kinds of half message keep newcomers out (open)
+# Two kinds of half message keep newcomers out
 
 **Found by** a model that tested the memory budget, as a lead. Scripted tests now show both.
 
@@ -9,5 +9,5 @@
 
 P5 puts established connections before new ones, so both stay.
 
-**Tests**, in `moorline-core/tests/faults/deaf_peers.rs`. `half_messages_of_exactly_one_window_…` and `small_half_messages_on_many_connections_…` are expected to fail.
+**Tests**, in `moorline-core/tests/faults/deaf_peers.rs`. The first kind [has since been fixed](../one-score.md#what-was-kept), by leaving out only what is beyond one window. The second is a limit.
 `uploads_to_a_paused_application_keep_newcomers_out_and_none_is_ended` guards against the attempt.

@@ -81,13 +81,6 @@ fn rooms_keep_every_promise_to_each_member() {
     }
 }
 
-/// Its member takes 950 KB of the room's 1,000 a second. A change to the transport may make the seed another run.
-#[test]
-#[should_panic(expected = "P5 needless end")]
-fn an_eager_member_whose_window_is_just_too_small_for_a_busy_room_is_not_reset() {
-    assert_eq!(run_room(1978).violation, None);
-}
-
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));

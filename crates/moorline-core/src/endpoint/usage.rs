@@ -26,8 +26,8 @@ pub(crate) struct Usage {
     pub held: Gauge,
     /// The part of `held` that is counted more than once, as a fraction of 2^32.
     overlap: Gauge,
-    /// The part of `held` that is half messages whose senders have stopped.
-    pub in_half_messages: Gauge,
+    /// The part of `held` that has long been unread, beyond one stream window for each connection.
+    pub hoarded: Gauge,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
 }

@@ -8,11 +8,9 @@ pub(crate) const FLOOR: u64 = 16 << 10;
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {
     Pressure = 8,
-    /// The memory that senders share. This is above `Pressure`, so that a lasting pressure does not switch on and off.
-    Senders = 9,
+    /// Senders share this much too. It is above `Pressure`, so that a lasting pressure does not switch on and off.
     EvictStopped = 10,
     Refuse = 12,
-    EvictHalfMessages = 15,
     EvictAnyone = 16,
 }
 

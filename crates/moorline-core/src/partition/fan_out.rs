@@ -58,7 +58,8 @@ impl FanOut {
     }
 
     pub fn watch(&mut self, now: Instant, group: Group) {
-        self.watched.push_back((now + GROUP_REVIEW_EVERY, group, SlowMembers::default()));
+        let is_inherited = self.thawed_at.is_some_and(|at| now - at <= 2 * GROUP_REVIEW_EVERY);
+        self.watched.push_back((now + GROUP_REVIEW_EVERY, group, SlowMembers::new(is_inherited)));
     }
 
     pub fn is_sweeping(&self) -> bool {
@@ -135,12 +136,9 @@ impl Partition {
 
     /// Tells a group's next review whether its blocked members here have been waiting for us.
     pub(super) fn inspect_members(&self, group: &Group) {
-        // What piled up in a stall is first looked at two reviews later.
-        let has_stalled = self.cx.now - self.cx.resumed_at <= 3 * GROUP_REVIEW_EVERY;
-        // Without a finding a member is not blamed, nor forgiven. Deploys may follow each other within its 9 s.
-        if has_stalled && self.fan_out.thawed_at == Some(self.cx.resumed_at) {
-            return;
-        }
+        // What piled up in a stall is first looked at two reviews later. Nothing is published in a take-over's freeze.
+        let has_stalled = self.cx.now - self.cx.resumed_at <= 3 * GROUP_REVIEW_EVERY
+            && self.fan_out.thawed_at != Some(self.cx.resumed_at);
         let scheduler = &self.connections.scheduler;
         let wait = Class::ALL.into_iter().map(|class| scheduler.wait(class)).fold(scheduler.socket_wait, u64::max);
         group.inspect(self.cx.partition, |key, stream| {

@@ -150,12 +150,10 @@ fn a_peer_that_keeps_renewing_its_gaps_cannot_keep_incoming_connections_out() {
 
 /// Each of its connections does just what an honest phone's does whose requests have a gap, and that then leaves.
 #[test]
-#[should_panic(expected = "every newcomer was refused")]
-fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
+fn a_peer_that_reconnects_before_it_is_judged_holds_only_what_it_has_just_sent() {
     let mut world = World::pair(|config| config.memory_budget = 200_000);
-    let mut admitted = 0;
     for _ in 0..10 {
-        let dodger = world.connect().0;
+        let (dodger, received) = (world.connect().0, world[SERVER].count(Metric::BytesReceived));
         let from = world[CLIENT].address;
         world.lose(move |it| it.from == from && it.has(|frame| matches!(frame, Frame::Stream { offset: 0, .. })));
         for _ in 0..5 {
@@ -163,14 +161,13 @@ fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_o
             world.write(&dodger, stream, pattern(32_000), false);
         }
         world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 150_000);
-        let newcomer = world.dial();
         world.run_for(5 * RTT);
-        admitted += usize::from(newcomer.log().confirmed);
-        assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
+        let paid = world[SERVER].count(Metric::BytesReceived) - received;
+        assert!(world[SERVER].count(Metric::HeldBytes) <= (paid + paid / 8).min(200_000));
         world.turn(&dodger, |turn| turn.abort(0, ""));
         world.run_for(RTT);
+        assert_eq!(world[SERVER].count(Metric::HeldBytes), 0);
     }
-    assert!(admitted > 0, "every newcomer was refused");
 }
 
 #[test]
@@ -287,7 +284,6 @@ fn a_paused_application_keeps_its_streams_while_there_is_room_or_its_peer_can_se
 
 /// To the transport this is an application that has paused, whose senders wait.
 #[test]
-#[should_panic(expected = "the newcomer was refused")]
 fn half_messages_of_exactly_one_window_cannot_keep_incoming_connections_out() {
     let (mut world, ..) = with_unread_streams(220_000, 30_000, false);
     world.run_for(20 * SECOND);
@@ -297,17 +293,24 @@ fn half_messages_of_exactly_one_window_cannot_keep_incoming_connections_out() {
 
 /// None holds enough ever to be evicted, so only the refusals keep them within the budget.
 #[test]
-#[should_panic(expected = "the newcomer was refused")]
-fn small_half_messages_on_many_connections_cannot_keep_incoming_connections_out() {
+fn small_half_messages_keep_incoming_connections_out_once_they_fill_three_quarters_and_until_one_goes() {
     let mut world = World::pair(|config| config.memory_budget = 200_000);
+    let mut admitted = Vec::new();
     for _ in 0..20 {
-        let client = world.dial();
-        assert!(world.run_until(SECOND, |_| client.log().confirmed), "the newcomer was refused");
-        world[SERVER].accepted().pop().unwrap().log().paused = true;
-        let stream = world.open(&client);
-        world.write(&client, stream, pattern(12_000), false);
+        let (has_room, client) = (world[SERVER].count(Metric::HeldBytes) <= 150_000, world.dial());
+        assert_eq!(world.run_until(SECOND, |_| client.log().confirmed), has_room);
+        if has_room {
+            world[SERVER].accepted().pop().unwrap().log().paused = true;
+            let stream = world.open(&client);
+            world.write(&client, stream, pattern(12_000), false);
+            admitted.push(client);
+        }
         world.run_for(7 * SECOND);
     }
+    assert!(admitted.len() < 20 && admitted.iter().all(|it| it.error().is_none()), "{}", admitted.len());
+    world.turn(&admitted[0], |turn| turn.abort(0, ""));
+    world.run_for(SECOND);
+    world.connect();
 }
 
 #[test]

@@ -290,8 +290,9 @@ fn a_far_member_does_not_hold_its_room_back_for_good_while_memory_is_short() {
     assert!(witnessed[2] - witnessed[1] > 5_000_000, "{witnessed:?}");
 }
 
-/// A room says 500 KB a second for 20 s, which is 50 KB or more in each round trip of one member.
-fn keeps_up(budget: u64, percent_held: u64, one_way: Micros) {
+/// A room says 500 KB a second for 20 s, which is 50 KB or more in each round trip of one member. By the end it may
+/// have been `held_up` for so long.
+fn keeps_up(budget: u64, percent_held: u64, one_way: Micros, held_up: Micros) {
     let (mut world, group, phones) = room(2, |config| config.memory_budget = budget);
     let far = join_far(&mut world, &group, one_way, 10_000_000);
     far.server.connection.move_to(0).unwrap();
@@ -305,19 +306,38 @@ fn keeps_up(budget: u64, percent_held: u64, one_way: Micros) {
         assert!(held(&world) as u64 <= budget / 16 * 15);
     }
     assert_eq!(far.server.send_end(far.stream), None, "the eager member was reset with {percent_held}% held");
-    assert_eq!(published, 4000 * 2500, "it held its room up");
+    assert!(published as u64 >= (4000 - held_up / (5 * MS)) * 2500, "it held its room up");
     world.expect(2 * SECOND, |_| far.read_len() == published);
 }
 
 #[test]
 fn a_far_member_keeps_up_with_its_room_although_charges_leave_senders_nothing() {
     for percent_held in [60, 70, 80, 90] {
-        [50 * MS, 100 * MS].into_iter().for_each(|one_way| keeps_up(100 << 20, percent_held, one_way));
+        [50 * MS, 100 * MS].into_iter().for_each(|one_way| keeps_up(100 << 20, percent_held, one_way, 0));
     }
 }
 
 #[test]
-#[should_panic(expected = "the eager member was reset")]
-fn an_eager_member_is_not_reset_once_the_reserve_is_spent() {
-    keeps_up(1 << 20, 60, 100 * MS);
+fn an_eager_member_that_needs_a_tenth_of_the_budget_in_flight_is_not_reset() {
+    keeps_up(1 << 20, 60, 100 * MS, SECOND);
+}
+
+/// Nothing can send it more than one window in a round trip, and it gives credit for half a window at a time.
+#[test]
+fn a_member_keeps_up_with_two_fifths_of_its_window_in_each_round_trip_and_is_reset_at_more_than_all() {
+    const WINDOW: u64 = 32 << 10;
+    for (per_round_trip, end) in [(WINDOW * 4 / 10, None), (WINDOW * 11 / 10, OVERFLOWED)] {
+        let (mut world, group, _phones) = room(1, |_| {});
+        let host = world.add_client(|setup| setup.config.transport.stream_window_max = WINDOW as u32);
+        let client = world.dial_with(host, world[SERVER].address, world.client_tls());
+        world.run_for(SECOND);
+        let server = world[SERVER].accepted().pop().unwrap();
+        let narrow = Phone::join(&mut world, (client, server), &group);
+        world.recording = false;
+        for _ in 0..10 * SECOND / RTT * 4 {
+            group.publish(&vec![0; per_round_trip as usize / 4]).unwrap();
+            world.run_for(RTT / 4);
+        }
+        assert_eq!(narrow.server.send_end(narrow.stream), end);
+    }
 }

@@ -99,15 +99,15 @@ fn short_messages_pass_a_long_one_and_do_not_starve_it() {
     assert!((150_000..300_000).contains(&passed), "{passed}");
 }
 
-/// A relay's message is all that its stream's window holds.
+/// A relay's message is all that its stream's window holds. Members that are ahead hear nothing meanwhile.
 #[test]
-#[should_panic(expected = "the room stood still")]
-fn a_room_of_only_long_messages_goes_on_while_its_log_shrinks() {
+fn a_long_message_gets_into_a_shrinking_log_once_the_slowest_member_has_been_sent_twice_its_length() {
     let (mut world, _, phones, _charge) = long_log(55);
-    let long = vec![0; 512 << 10];
-    for _ in 0..500 {
-        _ = phones[1].member().publish(&long);
-        world.run_for(10 * MS);
+    let (long, slowest) = (vec![0; 512 << 10], || phones[1..].iter().map(Phone::read_len).min().unwrap());
+    while slowest() < 2 * long.len() {
+        let before = slowest();
+        world.expect(3 * SECOND, |_| slowest() > before + 50_000);
     }
-    assert!(phones[0].read_len() > 0, "the room stood still");
+    world.expect(SECOND, |_| phones[1].member().publish(&long).is_ok());
+    world.expect(10 * SECOND, |_| phones[0].read_len() == long.len());
 }

@@ -57,17 +57,17 @@ fn upload_unread(count: usize, fin: bool) -> (World, App, App, Vec<StreamId>) {
 }
 
 #[test]
-#[should_panic(expected = "the connection was ended")]
-fn senders_wait_before_any_unread_byte_goes_for_memory() {
+fn without_a_receive_limit_unread_streams_are_kept_up_to_the_whole_budget_and_no_further() {
     for fin in [false, true] {
-        let (mut world, client, server, streams) = upload_unread(7, fin);
-        world.run_for(2 * SECOND);
-        assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
-        assert_eq!(server.error(), None, "the connection was ended");
-
+        let (mut world, client, server, streams) = upload_unread(6, fin);
+        world.run_for(20 * SECOND);
         streams.iter().for_each(|&stream| world.resume(&server, stream));
         world.expect(5 * SECOND, |_| streams.iter().all(|&stream| server.read_len(stream) == 30_000));
         assert_eq!((client.error(), world[SERVER].count(Metric::StreamOverflows)), (None, 0));
+
+        let (world, client, ..) = upload_unread(7, fin);
+        assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
+        assert_eq!(client.peer_failure(), Some(Code::INTERNAL_ERROR));
     }
 }
 

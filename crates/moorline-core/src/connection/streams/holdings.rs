@@ -12,7 +12,7 @@ pub(crate) enum Held {
     /// It cannot be read until the peer fills a gap.
     BehindGaps,
     /// The application has left it unread, and may be waiting for the rest of a message.
-    InHalfMessages,
+    Unread,
     /// The peer has acknowledged all that was sent on a stream, and given no more credit for this long.
     WithoutCredit { for_ms: u32 },
     /// One gap has been open for this long.
@@ -35,7 +35,7 @@ impl Stream {
             // An application that cannot send its answer leaves the next request unread.
             Held::ForReader => (send.footprint(), if self.is_waiting() { receive.footprint() } else { 0 }),
             Held::BehindGaps => (0, receive.held_behind_gap()),
-            Held::InHalfMessages => (0, receive.unfinished()),
+            Held::Unread => (0, receive.unread().0.len() as u64),
             Held::WithoutCredit { for_ms } if self.is_without_credit(for_ms, now_ms) => {
                 self.held(Held::ForReader, now_ms)
             }

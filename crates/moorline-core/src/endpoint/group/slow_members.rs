@@ -169,17 +169,25 @@ impl Record {
     }
 }
 
-/// By the member's place, in order.
-#[derive(Default)]
-pub(crate) struct SlowMembers(Vec<(Index, Record)>);
+pub(crate) struct SlowMembers {
+    /// By the member's place, in order.
+    records: Vec<(Index, Record)>,
+    /// The next review is the first after a take-over. Lag that the predecessor had not blamed a member for is excused.
+    is_inherited: bool,
+}
 
 impl SlowMembers {
+    pub fn new(is_inherited: bool) -> Self {
+        Self { records: Vec::new(), is_inherited }
+    }
+
     /// Resets members that stay blocked more than the bound behind the others, or behind the head without moving.
     /// Returns whether one that keeps the log full is on its way to that.
     pub(super) fn review(&mut self, roster: &mut Roster, limits: Limits, effects: &mut Effects) -> bool {
         let mut is_blamed = false;
         let (head, leaders) = (roster.log.head(), Leaders::of(roster, limits.bound));
-        let mut before = std::mem::take(&mut self.0).into_iter().peekable();
+        let mut before = std::mem::take(&mut self.records).into_iter().peekable();
+        let is_inherited = std::mem::take(&mut self.is_inherited);
         for index in 0..roster.entries.len() as Index {
             let entry = roster.entry(index);
             let (name, finding) = ((entry.connection, entry.stream), entry.take_finding());
@@ -196,6 +204,9 @@ impl SlowMembers {
                 finding,
             };
             let mut record = last.unwrap_or_else(|| Record { strikes, behind: own_lag, ..Record::new(name, cursor) });
+            if is_inherited {
+                record.note_lag(&seen, true);
+            }
             record.judge(&seen, limits.bound);
             if record.strikes >= STRIKES_MAX {
                 roster.cut_off(index, effects);
@@ -207,7 +218,7 @@ impl SlowMembers {
             if seen.is_blocked {
                 effects.ask_to_inspect(entry.partition);
             }
-            self.0.push((index, record));
+            self.records.push((index, record));
         }
         is_blamed
     }

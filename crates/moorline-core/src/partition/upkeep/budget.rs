@@ -23,9 +23,6 @@ const WATCH_AFTER_PRESSURE: Micros = 5 * REVIEW_EVERY;
 const SEARCHED_PER_CHECK_MIN: usize = 4096;
 /// A connection that holds less has no chunk to share.
 const SHARER_MIN: u64 = 2 << 10;
-/// Charges can cut the senders' shares to the floor, which on a long path is less than a room says. So this part of the
-/// budget is for the members that would be reset for that.
-const RESERVE_DIVISOR: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -107,7 +104,7 @@ impl Partition {
             self.upkeep.budget.watch_until = self.cx.now + WATCH_AFTER_PRESSURE;
         } else if self.cx.now >= self.upkeep.budget.watch_until {
             self.cx.usage().set_overlap(0);
-            self.cx.usage().in_half_messages.set(0);
+            self.cx.usage().hoarded.set(0);
             (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
@@ -133,7 +130,7 @@ impl Partition {
             (0..checks).for_each(|_| self.watch_some_groups());
         }
         if is_review || self.excess_over(Mark::EvictAnyone) > 0 {
-            self.review_half_messages(&watch);
+            self.review_unread(&watch);
         }
         self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
         let held = self.holdings();
@@ -186,16 +183,16 @@ impl Partition {
     /// A buffer that several connections share is counted once, so each connection's share of the budget is larger.
     fn senders_share(&self, holders: usize) -> NonZeroU16 {
         let elsewhere = self.endpoint.held().saturating_sub(self.held_here());
-        let share = self.share(Mark::Senders).max(self.level(Mark::Senders).saturating_sub(elsewhere));
+        let share = self.share(Mark::EvictStopped).max(self.level(Mark::EvictStopped).saturating_sub(elsewhere));
         let each = share / holders.max(1) as u64 * (self.cx.usage().held.get() / self.held_here().max(1)).max(1);
         in_kib(each)
     }
 
-    /// The reserve shrinks before it could have anybody evicted who has not stopped reading.
+    /// Charges can cut the senders' shares to the floor, which on a long path is less than a room says. Members that would
+    /// be reset for that share what is left of the budget. It shrinks as they take it, so they never have more than half.
     fn reserve_share(&self, holders: usize) -> NonZeroU16 {
-        let left = self.level(Mark::EvictHalfMessages).saturating_sub(self.endpoint.held());
-        let reserve = left.min(self.endpoint.config().memory_budget / RESERVE_DIVISOR);
-        in_kib(reserve / self.endpoint.partitions() as u64 / holders.max(1) as u64)
+        let left = self.level(Mark::EvictAnyone).saturating_sub(self.endpoint.held());
+        in_kib(left / self.endpoint.partitions() as u64 / holders.max(1) as u64)
     }
 
     fn review(&mut self, watch: &mut Watch) {
@@ -223,13 +220,14 @@ impl Partition {
         });
     }
 
-    fn review_half_messages(&mut self, watch: &Watch) {
-        let (endpoint, why) = (self.endpoint.clone(), Held::InHalfMessages);
-        // What a relay has left unread for want of room is whole.
+    fn review_unread(&mut self, watch: &Watch) {
+        let (endpoint, why) = (self.endpoint.clone(), Held::Unread);
+        // What a relay has left unread for want of room waits for us.
         let has_stopped = |it: &Connection| watch.slow_peers.has_stopped(it, why) && !endpoint.is_held_by_group(it.key);
-        self.evict_above(Mark::EvictHalfMessages, &watch.holders, |it| [has_stopped(it).then_some(why)]);
+        self.evict_above(Mark::EvictAnyone, &watch.holders, |it| [has_stopped(it).then_some(why)]);
         let left = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).filter(|it| has_stopped(it));
-        self.cx.usage().in_half_messages.set(left.map(|it| it.streams.held_for(why, 0)).sum());
+        let window = self.cx.config.transport.stream_window.into();
+        self.cx.usage().hoarded.set(left.map(|it| it.streams.held_for(why, 0).saturating_sub(window)).sum());
     }
 
     /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of

@@ -15,10 +15,10 @@ const READER_PROGRESS_MIN: u64 = 1200;
 /// The bounds on [`Connection::patience`], which a peer can stretch by holding back acknowledgements.
 const PATIENCE_MIN: Micros = SECOND;
 const PATIENCE_MAX: Micros = 10 * SECOND;
-/// The application may only have paused, so a half message is given longer.
-const HALF_MESSAGE_PATIENCE: Micros = 5 * SECOND;
+/// The application may only have paused, so unread bytes are given longer.
+const UNREAD_PATIENCE: Micros = 5 * SECOND;
 
-const JUDGED: [Held; 3] = [Held::ForReader, Held::BehindGaps, Held::InHalfMessages];
+const JUDGED: [Held; 3] = [Held::ForReader, Held::BehindGaps, Held::Unread];
 
 pub(super) fn patience(connection: &Connection) -> Micros {
     connection.patience().clamp(PATIENCE_MIN, PATIENCE_MAX)
@@ -26,7 +26,7 @@ pub(super) fn patience(connection: &Connection) -> Micros {
 
 fn strikes_max(connection: &Connection, why: Held) -> u8 {
     let least = match why {
-        Held::InHalfMessages => HALF_MESSAGE_PATIENCE,
+        Held::Unread => UNREAD_PATIENCE,
         // A sudden queue has made the round trip longer than any estimate.
         Held::ForReader if connection.is_heard_without_ack() => PATIENCE_MAX,
         _ => 0,

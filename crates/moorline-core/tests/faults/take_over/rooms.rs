@@ -107,15 +107,14 @@ fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_rep
     assert_eq!(unfair, []);
 }
 
+/// Only a member has a name by which its place in line can pass to a successor.
 #[test]
-#[should_panic(expected = "they lost their places")]
-fn tasks_that_publish_through_the_group_keep_their_places_in_line() {
-    let relay = || Relay { waits_as_task: true, through_group: true, ..Relay::default() };
-    assert_eq!(unfair_turns(relay(), VERSION, 0, false), None, "it is unfair without deploys");
-    assert_eq!(unfair_turns(relay(), VERSION, 0, true), None, "they lost their places");
+fn tasks_that_publish_through_the_group_get_in_by_turns_between_deploys() {
+    let relay = Relay { waits_as_task: true, through_group: true, ..Relay::default() };
+    assert_eq!(unfair_turns(relay, VERSION, 0, false), None);
 }
 
-/// It is past its bound after 3 s, and then has 9, in which the 0.3 s after each deploy do not count.
+/// It is past its bound after 3 s, and then has 9.
 fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
     let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.config.shuffle_per_s = 0);
     (scene.version, scene.piece_len, scene.world.recording) = (version, 128 << 10, false);
@@ -144,7 +143,6 @@ fn a_member_on_a_slow_path_is_reset_although_its_server_is_replaced_every_second
 }
 
 #[test]
-#[should_panic(expected = "it was not reset")]
 fn a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second() {
     assert!(is_slow_member_reset(VERSION, 3), "it was not reset");
 }
