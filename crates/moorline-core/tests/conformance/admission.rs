@@ -76,6 +76,30 @@ fn incoming_connections_may_wait_longer_only_just_after_resets_from_hints() {
 }
 
 #[test]
+fn in_a_rush_a_client_that_finds_no_room_is_put_off_and_then_refused_before_it_would_time_out() {
+    for (stops, refused_after) in [(false, 7 * SECOND), (true, SECOND)] {
+        let (mut world, client, _server) = World::connected(|_| {});
+        let sent = world.sent_by(CLIENT).last().unwrap().clone();
+        client.connection.abort(0, "").unwrap();
+        world.run_for(2 * SECOND);
+        let (now, hint) = (world.now, (sent.from.into(), *sent.bytes[1..].first_chunk().unwrap()));
+        let mut replay = Some(moorline_core::driver::Replay::new(vec![hint; 20_000], || {}));
+        world[SERVER].configure_workers(now, |worker| worker.with_replay(replay.take()));
+        (world[SERVER].handshake_interval, world[SERVER].steer_to, world.recording) = (60 * SECOND, Some(0), false);
+        let _ahead = [world.dial(), world.dial()];
+        world.run_for(2 * SECOND);
+
+        let late = world.dial();
+        world.run_for(refused_after - 100 * MS);
+        assert!(late.error().is_none() && world[SERVER].count(Metric::InitialsPutOff) > 0);
+        if stops {
+            world[SERVER].endpoint.stop_accepting();
+        }
+        world.expect(300 * MS, |_| late.peer_failure() == Some(Code::CONNECTION_REFUSED));
+    }
+}
+
+#[test]
 fn a_balancer_can_route_the_answer_to_a_retry() {
     let keyring = Keyring::single([3; 32]);
     let mut world = World::new();

@@ -26,7 +26,7 @@ pub enum Request {
     Hall(u64),
 }
 
-/// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo.
+/// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo. Request 7 only joins a group.
 type Writers = Arc<Mutex<Vec<StreamWriter>>>;
 
 struct Echo(Threads, Writers, Option<Member>);
@@ -51,7 +51,7 @@ impl Handler for Echo {
                     turn.join(stream, &group).unwrap()
                 };
                 let published =
-                    self.2.get_or_insert_with(join).publish(&message.repeat(if request == 6 { 8 } else { 1 }));
+                    self.2.get_or_insert_with(join).publish(&message.repeat([1, 8, 0][request as usize - 5]));
                 assert!(published.is_ok() || request == 6, "only a hall fills its log");
             }
             if !matches!(request, 3 | 4) {

@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod broadcast;
 mod crowd;
 mod hiding;
 mod lateness;

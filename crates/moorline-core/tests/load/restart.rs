@@ -28,11 +28,11 @@ impl RestartHints for Hints {
 
 #[derive(Default)]
 struct Record {
-    in_service: usize,
+    confirmed: usize,
     timeouts: usize,
     /// For each phone whose connection has just ended, how many of its dials have failed in a row.
     ended: Vec<u32>,
-    /// The round trip of each PING's worth of data from a phone in service.
+    /// Of the echoes that one phone in a hundred asks for each second.
     delays: Vec<Micros>,
 }
 
@@ -46,7 +46,7 @@ struct Phone {
 impl Handler for Phone {
     fn on_confirmed(&mut self, turn: &mut Turn<'_>) {
         self.failures = None;
-        self.record.lock().unwrap().in_service += 1;
+        self.record.lock().unwrap().confirmed += 1;
         if self.plays {
             let stream = turn.open_stream(Bidirectional).unwrap();
             turn.post(stream, &turn.now().0.to_ne_bytes()).unwrap();
@@ -65,7 +65,7 @@ impl Handler for Phone {
 
     fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
         let mut record = self.record.lock().unwrap();
-        record.in_service -= usize::from(self.failures.is_none());
+
         record.timeouts += usize::from(self.failures.is_some() && error.refused().is_none());
         record.ended.push(self.failures.map_or(0, |failures| failures + 1));
     }
@@ -89,12 +89,13 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(post_quantum: bool) -> Self {
+    fn new() -> Self {
         let mut world = World::new();
         world.add_server(|_| {});
         world.add_client(|setup| setup.config.handshakes_max = 1 << 20);
         world.recording = false;
-        let tls = world.credentials.client().post_quantum(post_quantum).resumption(false).build().unwrap();
+        // Such a ClientHello takes two datagrams.
+        let tls = world.credentials.client().post_quantum(true).resumption(false).build().unwrap();
         let mut scene = Self { world, tls, hints: Arc::default(), record: Arc::default(), dials: 0 };
         scene.restart();
         scene
@@ -127,10 +128,10 @@ impl Scene {
     /// How long so many phones take that dial just as fast as they are served.
     fn ramp(&mut self, phones: usize) -> Micros {
         let began = self.world.now;
-        while let in_service = { self.record.lock().unwrap().in_service }
-            && in_service < phones
+        while let confirmed = { self.record.lock().unwrap().confirmed }
+            && confirmed < phones
         {
-            (self.dials..phones.min(in_service + 40)).for_each(|_| self.dial(0));
+            (self.dials..phones.min(confirmed + 40)).for_each(|_| self.dial(0));
             self.world.run_for(BEAT);
             assert!(self.world.now - began < 60 * SECOND);
         }
@@ -153,37 +154,14 @@ impl Scene {
     }
 }
 
-fn expect_no_waste(phones: usize, post_quantum: bool) {
-    let mut scene = Scene::new(post_quantum);
+/// Refusing each at once took ten refusals a phone, and 1.21 times the ramp.
+#[test]
+fn the_125_000_phones_of_a_worker_return_with_under_one_refusal_each_and_no_timeout() {
+    let (mut scene, phones) = (Scene::new(), 125_000 / SLOWDOWN as usize);
     let (ramp, rush) = (scene.ramp(phones), scene.rush(phones));
-    let mut record = scene.record.lock().unwrap();
-    record.delays.sort_unstable();
-    let p99 = record.delays[record.delays.len() * 99 / 100];
-    let counts = [
-        Metric::HandshakesRefused,
-        Metric::RetriesSent,
-        Metric::InitialsPutOff,
-        Metric::ResetsSent,
-        Metric::DatagramsReceived,
-        Metric::DatagramsSent,
-    ]
-    .map(|metric| (metric, scene.world[SERVER].count(metric)));
-    println!("{phones} {post_quantum} ramp {ramp} µs, rush {rush} µs, p99 {p99} µs, {counts:?}");
-    assert!(rush < ramp + ramp / 10, "{rush} µs after a ramp of {ramp}");
-    assert!(p99 < 50 * MS && record.timeouts == 0, "p99 {p99} µs, and {} dials timed out", record.timeouts);
-}
-
-#[test]
-fn the_125_000_phones_of_a_worker_return_in_little_more_time_than_they_took_to_come() {
-    expect_no_waste(125_000 / SLOWDOWN as usize, false);
-}
-
-#[test]
-fn so_do_phones_whose_client_hello_takes_two_datagrams() {
-    expect_no_waste(125_000 / SLOWDOWN as usize, true);
-}
-
-#[test]
-fn small() {
-    expect_no_waste(15_000 / SLOWDOWN as usize, false);
+    let Record { mut delays, timeouts, .. } = std::mem::take(&mut *scene.record.lock().unwrap());
+    delays.sort_unstable();
+    let (p99, refusals) = (delays[delays.len() * 99 / 100], scene.world[SERVER].count(Metric::HandshakesRefused));
+    assert!(refusals < phones as u64 && timeouts == 0, "{refusals} refusals and {timeouts} timeouts");
+    assert!(rush < ramp + ramp / 5 && p99 < 10 * MS, "{rush} µs after a ramp of {ramp}, with a p99 of {p99}");
 }
