@@ -41,7 +41,22 @@ We measured only a hall of 24,000 with two messages a second, on loopback on a b
 | 12 | 7.58, 8.17, 7.83 | 6.04, 4.67, 5.29 |
 
 The p99 on 12 workers was 193, 195 and 227 ms before, and 220, 167 and 90 after, with four threads for the phones. Twelve nearly idle workers still pay far more than one busy one, and we did not find how much of that is sharing.
-**A broadcast to 500,000 was not measured**, nor 12 workers beside 12 processes.
+We did not measure 12 workers beside 12 processes.
 
 While a visit sends, cursors lag behind their streams. That is safe because only the holder of a subscription reads at its
 cursor. To everybody else the member looks as it does while its subscription is queued.
+
+## A broadcast to 500,000
+
+Later, `workloads/broadcast.toml` on an idle 32-vCPU EPYC guest: a release build, UDP sockets on loopback, and 20 threads of phones.
+All runs were valid, and the first of each kind was profiled. 0.1.0's last phone had it after 903 and 1,069 ms, in the review.
+
+| phones, workers | listeners: p50, p99, last, ms | bystanders: p99, worst | µs a delivery |
+|---|---|---|---|
+| 500,000, 12 | 203, **470**, 589 | 1.8, 21 | 13.5 |
+| 500,000, 12 | 211, **470**, 589 | 1.9, 14 | 14.1 |
+| 42,000, 1 | 182, 391, 416 | 1.0, 6 | 13.5 |
+
+So the aim of 99% in 500 ms holds, and twelve workers pay for a delivery what one does. The kernel takes 67%, and no lock of ours is among
+the 55 largest symbols, which go down to 0.5%. The cursors are still in one roster, with a sweep for each partition. Splitting them
+could gain nothing that we can measure, so it stays unbuilt. We did not trace why the last 1% is later than on one worker.
