@@ -63,5 +63,5 @@ never got its backlog. The first review after a deploy now does that on purpose.
 | A window just too small | 128 KiB, with credit for half at a time and a round trip of 60 ms, is 1.09 MB/s before any delay of either end. The member of room 1978 took 0.95 of its room's 1.0, so its lag grows without bound, or the whole room slows to its pace. |
 | Tasks that publish through the `Group` lose their places in a deploy | The successor's tasks are new, and only a `Member` has a name in the record. |
 
-The simulator's rule for rooms had assumed that every reader can keep up. It now allows a reader's reset if the room has said over two
-fifths of a window in each round trip for 3 s. Of its scenes, only busy rooms on the longest path can.
+The simulator's rule for rooms had assumed that every reader can keep up. It now allows a reader's reset if the room has said over half
+a window in each round trip for 3 s, and counts those. Of its scenes, only busy rooms on the longest path can.

@@ -81,6 +81,12 @@ fn rooms_keep_every_promise_to_each_member() {
     }
 }
 
+/// Its room says nine tenths of what a member's window carries. A change to the transport may make the seed another run.
+#[test]
+fn an_eager_member_whose_window_is_just_wide_enough_for_a_busy_room_is_not_reset() {
+    assert_eq!(run_room(1978).violation, None);
+}
+
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));

@@ -150,10 +150,10 @@ impl Record {
         Ok(())
     }
 
-    /// Whether the room has said over two fifths of a stream window in each round trip for 3 s, which is past its limit.
+    /// Whether the room has said over half of a stream window in each round trip for 3 s, which is past its limit.
     fn outruns_windows(&self, now: Instant) -> bool {
         let Some((&then, head)) = self.heads.iter().rfind(|&(&at, _)| now - at >= 3 * SECOND) else { return false };
-        (self.head - head) * 2 * self.scene.one_way / (now - then) > u64::from(WINDOW_MAX) * 2 / 5
+        (self.head - head) * 2 * self.scene.one_way / (now - then) > u64::from(WINDOW_MAX) / 2
     }
 
     /// Within that limit only a member that has stopped is reset, for what it is owed or for keeping the log full.
@@ -170,7 +170,7 @@ impl Record {
             "member {number} as {role:?}, owed {owed}, was reset"
         );
         (self.seats[number].is_cut, self.seats[number].is_out) = (true, true);
-        self.reach("judged: a member's reset");
+        self.reach(if has_stopped { "judged: a member's reset" } else { "excused: a room outran a member's window" });
         Ok(())
     }
 
