@@ -43,8 +43,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A failover leaves a server over a queue | `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` | |
 | Matches take over 3 s to meet again | | `parted-matches` |
 | An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |
-| A dial keeps its port | `dials_leave_a_port_whose_flow_has_gone_astray` | |
-| `moorline connect` tries only IPv4 | **None** | |
 | A large client chain | `a_client_with_a_large_chain_resumes` | |
 | CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |
 | tokio prints a panic | `nor_does_anything_panic_beside_a_runtime_that_has_one` | |

@@ -4,8 +4,11 @@ use crate::harbor;
 use anyhow::{Context, Result, anyhow};
 use moorline::rustls::AlertDescription as Alert;
 use moorline::tls::certificates_from_pem;
-use moorline::{Client, ClientTls, ClientTlsBuilder, Code, ConnectError, Connection, ConnectionError, EndpointConfig};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use moorline::{
+    Client, ClientTls, ClientTlsBuilder, Code, ConnectError, Connection, ConnectionError, Dial, EndpointConfig,
+    Network, Route, Watch,
+};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -35,7 +38,13 @@ pub struct Arguments {
     /// Use only the ferry
     #[arg(long, requires = "tcp_port")]
     no_udp: bool,
-    /// How long to wait for the handshake
+    /// Use these interfaces, best first, and move between them as they fail [default: the system's choice]
+    #[arg(long, value_name = "IF,IF", value_delimiter = ',', value_parser = network)]
+    networks: Vec<Network>,
+    /// Look for another route once the server has been unheard for this long, such as 65ms
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    watch: Option<Duration>,
+    /// How long to wait for the name's addresses and the handshake
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Write a qlog trace of the connection in this directory
@@ -44,28 +53,42 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let remote = arguments.resolve()?;
-    let mut config = EndpointConfig::default();
-    config.transport.handshake_timeout = arguments.timeout;
-    let mut builder = Client::builder(arguments.tls()?).workers(1).config(config);
-    builder = builder.tcp_port(arguments.tcp_port).udp(!arguments.no_udp);
-    if let Some(directory) = &arguments.qlog_dir {
-        builder = builder.qlog_dir(directory);
-    }
-    let any = if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let client = builder.bind(SocketAddr::new(any, 0))?;
+    let client = arguments.client(Ipv6Addr::UNSPECIFIED).or_else(|_| arguments.client(Ipv4Addr::UNSPECIFIED))?;
+    client.set_networks(&arguments.networks).context("cannot use --networks")?;
+    let dial = arguments.dial(&client)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let outcome = runtime.block_on(async {
         let started = Instant::now();
-        let connection = client.connect(remote, arguments.server_name()).await;
-        let connection = connection.map_err(|error| arguments.explain(remote, &error))?;
-        tracing::debug!("connected to {remote} in {:.1?}", started.elapsed());
+        let connection = client.connect_with(dial).await.map_err(|error| arguments.explain(&error))?;
+        tracing::debug!("connected to {} in {:.1?}", describe(connection.route()), started.elapsed());
+        connection.set_watch(arguments.watch.map(|silence| Watch { silence, keeps_radio_awake: true }));
+        tokio::spawn(log_moves(connection.clone()));
         pipe(&connection).await
     });
     // A read of standard input cannot be cancelled, so do not wait for it.
     runtime.shutdown_background();
     outcome.map(|()| ExitCode::SUCCESS)
+}
+
+/// An interface's name or index.
+fn network(interface: &str) -> Result<Network> {
+    #[cfg(target_os = "linux")]
+    if let Ok(index) = rustix::net::netdevice::name_to_index(std::os::unix::net::UnixDatagram::unbound()?, interface) {
+        return Ok(Network::unmetered(index.into()));
+    }
+    interface.parse().map(Network::unmetered).map_err(|_| anyhow!("no interface has that name, and it is no index"))
+}
+
+fn describe(route: Route) -> String {
+    let network = route.network().map(|network| format!(" on interface {}", network.id())).unwrap_or_default();
+    format!("{} by {}{network}", route.remote, if route.is_tcp() { "TCP" } else { "UDP" })
+}
+
+async fn log_moves(connection: Connection) {
+    while let Ok(route) = connection.path_changed().await {
+        tracing::info!("moved to {}", describe(route));
+    }
 }
 
 /// Ends once the server has finished its half of the stream, and has acknowledged all the input.
@@ -97,10 +120,26 @@ async fn pipe(connection: &Connection) -> Result<()> {
 }
 
 impl Arguments {
-    /// IPv4 first, since a name such as `localhost` has both and a gateway most often listens on that.
-    fn resolve(&self) -> Result<SocketAddr> {
-        let addresses = self.address.to_socket_addrs().with_context(|| format!("cannot resolve {}", self.address))?;
-        addresses.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{} has no address", self.address))
+    fn client(&self, ip: impl Into<IpAddr>) -> Result<Client> {
+        let mut config = EndpointConfig::default();
+        config.transport.handshake_timeout = self.timeout;
+        let mut builder = Client::builder(self.tls()?).config(config).tcp_port(self.tcp_port).udp(!self.no_udp);
+        if let Some(directory) = &self.qlog_dir {
+            builder = builder.qlog_dir(directory);
+        }
+        Ok(builder.bind((ip, 0).into())?)
+    }
+
+    fn dial(&self, client: &Client) -> Result<Dial> {
+        // Only an address can have a scope.
+        if let Ok(address) = self.address.parse::<SocketAddr>() {
+            return Ok(client.dials(&[address], self.server_name()).remove(0));
+        }
+        let parts = self.address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+        let (host, port) = parts.with_context(|| format!("cannot resolve {}: it is not HOST:PORT", self.address))?;
+        let mut dial = client.host_dial(host, port);
+        dial.server_name = self.server_name().into();
+        Ok(dial)
     }
 
     fn server_name(&self) -> &str {
@@ -120,12 +159,16 @@ impl Arguments {
         Ok(builder.alpn([&self.alpn]).build()?)
     }
 
-    fn explain(&self, remote: SocketAddr, error: &ConnectError) -> anyhow::Error {
+    fn explain(&self, error: &ConnectError) -> anyhow::Error {
         let advice = match error {
             ConnectError::Handshake(cause) => self.advice(cause),
             _ => None,
         };
-        anyhow!("cannot connect to {remote}: {error}{}", advice.map(|advice| format!("\n{advice}")).unwrap_or_default())
+        anyhow!(
+            "cannot connect to {}: {error}{}",
+            self.address,
+            advice.map(|advice| format!("\n{advice}")).unwrap_or_default()
+        )
     }
 
     fn advice(&self, cause: &ConnectionError) -> Option<String> {

@@ -115,7 +115,7 @@ impl Bindings {
         crate::bind_to_network(&socket, address, network).map(|()| socket)
     }
 
-    fn another_port(&self) -> io::Result<SocketAddr> {
+    pub(crate) fn another_port(&self) -> io::Result<SocketAddr> {
         let state = self.state();
         let refusal =
             || io::Error::new(io::ErrorKind::Unsupported, "only the host can replace a socket that it supplied");

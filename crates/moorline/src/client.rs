@@ -3,13 +3,15 @@
 use crate::bind::{BindError, Settings, shared_builder_methods};
 use crate::driver::{Driver, Signals};
 use crate::link::{Link, Linked};
+use crate::resolver::SystemResolver;
 use crate::sys;
 use crate::take_over::Dialler;
 use crate::worker_pool::WorkerPool;
 use moorline_core::driver::Worker;
 use moorline_core::tls::ClientTls;
 use moorline_core::{
-    ConfigError, ConnectionRef, Dial, DialError, Endpoint, FailoverConfig, FailoverRef, Handler, Network, Service,
+    ConfigError, ConnectionRef, Dial, DialError, Endpoint, FailoverConfig, FailoverRef, Handler, Network, Resolver,
+    Service,
 };
 use moorline_io::{Bindings, Local};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -27,6 +29,7 @@ pub struct ClientBuilder {
     auto_rebind: bool,
     tls_threads: bool,
     links: Option<MakeLink>,
+    resolver: Arc<dyn Resolver>,
     #[cfg(feature = "tcp")]
     pub(crate) tcp: crate::ferry::Settings,
 }
@@ -49,6 +52,9 @@ impl ClientBuilder {
 
     /// Whether to move to a new port when socket calls keep failing, or when a connection has had no answer
     /// for a quarter of its idle timeout and nothing at all arrives, though the server answers another port. On.
+    ///
+    /// Dials then use other ports too, after 2.5 s with no answer and once a server has drained or timed out, since a balancer
+    /// would send the old port's packets to the same place.
     pub fn auto_rebind(mut self, rebind: bool) -> Self {
         self.auto_rebind = rebind;
         self
@@ -57,6 +63,12 @@ impl ClientBuilder {
     /// Whether a verifier that may be slow runs on threads of its own. On. Otherwise it holds up its worker.
     pub fn tls_threads(mut self, tls_threads: bool) -> Self {
         self.tls_threads = tls_threads;
+        self
+    }
+
+    /// What looks names up for [`Client::connect_host`]. By default the system does, on threads that start when needed.
+    pub fn resolver(mut self, resolver: impl Resolver) -> Self {
+        self.resolver = Arc::new(resolver);
         self
     }
 
@@ -130,7 +142,8 @@ impl ClientBuilder {
             .map(|((worker, io), signals)| Driver::new(worker, io, signals.clone()));
         let drivers = drivers.collect();
         let _dialler = Dialler::enlist(&endpoint, &signals);
-        Ok((Client { pool: WorkerPool::new(endpoint, signals, taps), bindings, tls: self.tls, _dialler }, drivers))
+        let pool = WorkerPool::new(endpoint, signals, taps);
+        Ok((Client { pool, bindings, tls: self.tls, resolver: self.resolver, _dialler }, drivers))
     }
 }
 
@@ -141,6 +154,7 @@ pub struct Client {
     pub(crate) pool: WorkerPool,
     bindings: Arc<Bindings>,
     tls: ClientTls,
+    resolver: Arc<dyn Resolver>,
     _dialler: Arc<Dialler>,
 }
 
@@ -160,6 +174,7 @@ impl Client {
             auto_rebind: true,
             tls_threads: true,
             links: None,
+            resolver: Arc::new(SystemResolver::new()),
             #[cfg(feature = "tcp")]
             tcp: Default::default(),
         }
@@ -197,6 +212,11 @@ impl Client {
     /// A dial to each address, with this client's settings.
     pub fn dials(&self, addresses: &[SocketAddr], server_name: &str) -> Vec<Dial> {
         addresses.iter().map(|&address| self.plan_dial(address, server_name)).collect()
+    }
+
+    /// A [dial to a name](Dial::to_host), with this client's settings and resolver.
+    pub fn host_dial(&self, host: &str, port: u16) -> Dial {
+        Dial::to_host(self.tls.clone(), host, port, self.resolver.clone())
     }
 
     /// Its metrics, and [`Endpoint::dial`] for a connection with settings of its own.

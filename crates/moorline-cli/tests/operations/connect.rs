@@ -1,6 +1,6 @@
 //! `moorline connect`.
 
-use crate::site::{Gateway, Site, pattern};
+use crate::site::{Gateway, Site, pattern, unshared};
 use std::fs;
 use std::net::UdpSocket;
 
@@ -59,4 +59,30 @@ fn a_certificate_that_is_marked_as_an_authority_can_only_be_pinned() {
     let error = site.fail(&format!("connect {} --ca cert.pem", gateway.address));
     assert!(error.contains("marked as an authority"), "{error}");
     assert_eq!(site.run(&format!("connect {} --pin cert.pem", gateway.address), b"Eahoy").stdout, b"ahoy");
+}
+
+#[test]
+fn a_name_is_reached_by_whichever_ip_version_works() {
+    const SCRIPT: &str = r#"
+        ip link set lo up
+        for file in hosts nsswitch.conf; do mount --bind $file /etc/$file; done
+        for address in [::1]:4006 127.0.0.1:4004; do
+            $0 --log error gateway --listen $address --workers 1 --no-pin --state-dir state &
+        done
+        for server in no-route.test:4006 both.test:4006 both.test:4004; do
+            printf E$server, | $0 connect $server --ca cert.pem --timeout 15s
+        done
+        printf Elo | $0 connect both.test:4004 --ca cert.pem --networks lo --watch 65ms
+        ! $0 connect missing.test:4004 --ca cert.pem"#;
+    let (site, mut shell) = (Site::new(), std::process::Command::new("sh"));
+    ["cert.pem", "key.pem"].into_iter().for_each(|name| fs::remove_file(site.path(name)).unwrap());
+    site.succeed("cert no-route.test both.test");
+    site.write("hosts", "::1 no-route.test both.test\n192.0.2.1 no-route.test\n127.0.0.1 both.test\n");
+    site.write("nsswitch.conf", "hosts: files\n");
+    shell.args(["-efc", SCRIPT, env!("CARGO_BIN_EXE_moorline")]).current_dir(site.path(""));
+    let Some(mut command) = unshared("--mount --net --pid", &shell) else { return };
+    let output = patience::output_of(command.stdout(std::process::Stdio::piped()).spawn().unwrap(), "the dials");
+    let (echoes, errors) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert_eq!(echoes, "no-route.test:4006,both.test:4006,both.test:4004,lo", "{errors}");
+    assert!(output.status.success() && errors.contains("cannot resolve missing.test"), "{errors}");
 }

@@ -195,3 +195,19 @@ pub async fn assert_echoes(connection: &Connection) {
 pub fn pattern(len: usize) -> Vec<u8> {
     (0..len).map(|index| (index % 251) as u8).collect()
 }
+
+/// `None` unless this process may make such namespaces.
+pub fn unshared(flags: &str, command: &Command) -> Option<Command> {
+    let unshare = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args(flags.split(' ')).args(["--fork", "--kill-child"]).stderr(Stdio::piped());
+        unshare
+    };
+    if !unshare().arg("true").spawn().is_ok_and(|child| patience::output_of(child, "unshare").status.success()) {
+        eprintln!("`unshare {flags}` is not possible here");
+        return None;
+    }
+    let mut unshare = unshare();
+    unshare.arg(command.get_program()).args(command.get_args()).current_dir(command.get_current_dir()?);
+    Some(unshare)
+}

@@ -57,6 +57,7 @@ impl Connection {
         let until = cx.now + time_left_ms.saturating_mul(MILLISECOND);
         self.client_state_mut().into_iter().for_each(|it| _ = it.server_drains_until.get_or_insert(Box::new(until)));
         if is_news {
+            self.shun_flow(cx);
             self.notify(cx, Event::Draining);
         }
         Ok(())

@@ -74,12 +74,14 @@ impl Connection {
         if self.path.route.network().is_some() {
             return;
         }
+        let had_via = self.path.route.has_via();
+        self.leave_spare_port(cx);
         if former.is_some() && self.is_unanswered() && !self.has_ended() {
             (self.path.route, self.path.former_socket) = (self.path.route.with_source(None), None);
             self.dial_again(cx);
             return self.review_routes(cx);
         }
-        self.path.former_socket = self.path.former_socket.or(former.filter(|_| !self.path.route.has_via()));
+        self.path.former_socket = self.path.former_socket.or(former.filter(|_| !had_via));
         let asks = self.handshake.is_some() || self.may_migrate();
         if asks {
             self.migrate(cx, None);

@@ -45,8 +45,10 @@ impl Dialling {
 impl Endpoint {
     /// Starts a connection. The handler hears `on_established`, or else `on_closed` with the cause.
     pub fn dial(&self, dial: Dial, handler: Box<dyn Handler>) -> Result<ConnectionRef, DialError> {
-        let server = dial.route.remote;
-        self.dial_application(dial, handler, |connection| self.note_server(connection.key, server))
+        let server = Some(dial.route.remote).filter(|_| !dial.needs_lookup());
+        self.dial_application(dial, handler, |it| {
+            server.into_iter().for_each(|server| self.note_server(it.key, server))
+        })
     }
 
     /// Gives a client's connections these networks, best first. With none they use the system's default.
@@ -82,8 +84,8 @@ impl Endpoint {
         if self.0.stopped.load(Acquire) {
             return Err(DialError::EndpointStopped);
         }
-        dial.route =
-            Route { remote: as_it_will_answer(dial.route.remote), local: dial.route.local.map(|ip| ip.to_canonical()) };
+        let remote = if dial.needs_lookup() { dial.route.remote } else { as_it_will_answer(dial.route.remote) };
+        dial.route = Route { remote, local: dial.route.local.map(|ip| ip.to_canonical()) };
         dial.other_addresses.iter_mut().for_each(|address| *address = as_it_will_answer(*address));
         let mut dialling = lock(&self.0.dialling);
         dialling.next_partition = dialling.next_partition.wrapping_add(1);

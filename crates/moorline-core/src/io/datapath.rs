@@ -93,6 +93,11 @@ pub trait Datapath {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Whether [`Self::open`] gives sockets that can stand in for the one that a client is on.
+    fn has_spare_ports(&self) -> bool {
+        false
+    }
+
     /// Closes a client's socket.
     fn close(&mut self, _socket: SocketId) {}
 

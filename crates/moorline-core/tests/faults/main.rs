@@ -36,6 +36,7 @@ mod lost_peers;
 mod lost_responses;
 mod migration;
 mod moved_close;
+mod names;
 mod narrow_paths;
 mod needless_repeats;
 mod optimistic_acks;

@@ -143,3 +143,27 @@ fn an_unanswered_dial_outlasts_its_tunnel() {
 fn an_answered_dial_outlasts_its_tunnel() {
     dial_across_two_ferries(true);
 }
+
+#[test]
+fn once_tcp_has_won_a_dial_to_any_name_gives_it_the_head_start() {
+    block_on(async {
+        let (gateway, blocked) = (gateway(), UdpSocket::bind(ANY_PORT).await.unwrap());
+        let (ferry, other) = (
+            Running::start(Config::new(gateway.local_addr()), ANY_PORT).await,
+            UdpSocket::bind(ANY_PORT).await.unwrap(),
+        );
+        let resolver = |lookup: moorline::Lookup| {
+            let address = (Ipv4Addr::LOCALHOST, lookup.port).into();
+            lookup.answer(Ok(vec![address]));
+        };
+        let builder = Client::builder(ClientTls::pinned(IDENTITY.cert.der().clone()).build().unwrap());
+        let phone = builder.resolver(resolver).tcp_port(Some(ferry.address.port())).bind(ANY_PORT).unwrap();
+        assert!(phone.connect_host("one.test", blocked.local_addr().unwrap().port()).await.unwrap().route().is_tcp());
+        let began = std::time::Instant::now();
+        tokio::select! {
+            biased;
+            _ = async { other.recv(&mut [0; 1500]).await } => assert!(began.elapsed().as_millis() >= 240, "UDP went first"),
+            second = phone.connect_host("two.test", other.local_addr().unwrap().port()) => drop(second.unwrap()),
+        }
+    });
+}

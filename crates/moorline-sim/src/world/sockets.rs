@@ -218,6 +218,10 @@ impl Datapath for StepIo<'_> {
         Ok(id)
     }
 
+    fn has_spare_ports(&self) -> bool {
+        true
+    }
+
     fn close(&mut self, id: SocketId) {
         let closed = self.sockets.open.extract_if(.., |socket| socket.id == id);
         self.effects.dropped.extend(closed.flat_map(|socket| socket.queue));

@@ -40,7 +40,7 @@ impl Thread {
         let waker = mio::Waker::new(poll.registry(), Token(TunnelId::default().0))?;
         let ((commands, commanded), (reports, events), (is_running, running)) = (channel(), channel(), channel());
         let server = Server { poll, worker, reports, unread: unread.clone(), tunnels: HashMap::new() };
-        std::thread::Builder::new().name("moorline-tcp".into()).spawn(move || {
+        crate::background::spawn("moorline-tcp", move || {
             server.run(&commanded);
             drop(is_running);
         })?;

@@ -34,6 +34,12 @@ impl Client {
         self.connect_with(self.plan_dial(remote, server_name)).await
     }
 
+    /// Connects to a name or an IP address, for which the server's certificate must be valid. It races IPv6, IPv4 and, with a
+    /// `tcp_port`, TCP. [`Dial::to_host`] says more, and [`Self::host_dial`] makes the same dial for the other calls.
+    pub async fn connect_host(&self, host: &str, port: u16) -> Result<Connection, ConnectError> {
+        self.connect_with(self.host_dial(host, port)).await
+    }
+
     /// Like [`Self::connect`], with this connection's own TLS settings, transport settings or source address.
     pub async fn connect_with(&self, dial: Dial) -> Result<Connection, ConnectError> {
         self.pool.share_runtime();

@@ -1,9 +1,9 @@
 //! A [`Connection`] to whichever server works.
 
-use super::Connection;
 use super::bridge::Bridge;
-use super::shared::Shared;
+use super::shared::{Shared, push_evicting};
 use super::watched::{Topic, Watched};
+use super::{Connection, HandshakeFailure};
 use crate::{Client, ConnectionError, Dial, DialError, FailoverConfig, FailoverRef, Handler, Service, Turn};
 use std::collections::VecDeque;
 use std::fmt;
@@ -13,6 +13,7 @@ use thiserror::Error;
 
 /// Connections that may wait to be taken. One more ends the failover, so that memory stays bounded.
 const UNTAKEN_MAX: usize = 64;
+const FAILURES_MAX: usize = 64;
 
 /// A [`Failover`] will dial no more.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -30,6 +31,12 @@ impl Client {
     /// fails. Every server's certificate must be valid for `server_name`.
     pub fn connect_any(&self, addresses: &[SocketAddr], server_name: &str) -> Result<Failover, DialError> {
         self.connect_any_with(self.dials(addresses, server_name), FailoverConfig::default())
+    }
+
+    /// Like [`Self::connect_any`], with names and ports. Each dial is that of [`Self::connect_host`], and looks its name up anew.
+    pub fn connect_any_host(&self, hosts: &[(&str, u16)]) -> Result<Failover, DialError> {
+        let dials = hosts.iter().map(|&(host, port)| self.host_dial(host, port));
+        self.connect_any_with(dials.collect(), FailoverConfig::default())
     }
 
     /// Like [`Self::connect_any`], with settings of one's own for each server and for the whole.
@@ -75,6 +82,12 @@ impl Failover {
         self.outcomes.0.lock().last_failure.clone()
     }
 
+    /// The next dial that failed. Only the newest 64 wait to be read. A name that could not be resolved has the address 0.0.0.0.
+    pub async fn dial_failure(&self) -> Result<HandshakeFailure, FailoverEnded> {
+        let next = |state: &mut State| state.failures.pop_front().map(Some).or(state.has_ended.then_some(None));
+        self.outcomes.0.wait(Topic::HandshakeFailure, next).await.ok_or_else(|| self.ended())
+    }
+
     /// Replaces the list, as for a new match. The connection in use stays.
     pub fn set_dials(&self, dials: Vec<Dial>) -> Result<(), DialError> {
         self.failover.set_dials(dials)
@@ -104,6 +117,7 @@ struct State {
     /// All but the last have ended.
     untaken: VecDeque<Connection>,
     last_failure: Option<(SocketAddr, ConnectionError)>,
+    failures: VecDeque<HandshakeFailure>,
     has_ended: bool,
 }
 
@@ -139,7 +153,10 @@ impl Service for Outcomes {
     }
 
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {
-        self.0.lock().last_failure = Some((remote, error.clone()));
+        let mut state = self.0.lock();
+        state.last_failure = Some((remote, error.clone()));
+        push_evicting(&mut state.failures, HandshakeFailure { remote, error: error.clone() }, FAILURES_MAX);
+        state.wake(Topic::HandshakeFailure);
     }
 
     fn on_stopped(&self) {

@@ -9,22 +9,12 @@ use pace::Pace;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 /// Hooks mostly wait, for a database or a key server, so there can be more threads than cores.
 const THREADS_MAX: usize = 32;
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
-
-/// The threads of every pool in the process. A pool does not wait for its own, since a hook may hang.
-static THREADS: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
-
-/// Waits until the threads that ran TLS hooks have ended, as a library must before it is unloaded. Drop every client and
-/// server first, with all their handles.
-pub fn join_tls_threads() {
-    let threads = std::mem::take(&mut *lock(&THREADS));
-    threads.into_iter().for_each(|thread| _ = thread.join());
-}
 
 #[derive(Default)]
 struct State {
@@ -44,7 +34,7 @@ struct Shared {
 }
 
 /// A bounded pool that has threads only while it has work. The endpoint orders and bounds the jobs.
-pub(crate) struct ThreadPool(Arc<Shared>);
+pub(crate) struct ThreadPool(Arc<Shared>, &'static str);
 
 impl ThreadPool {
     pub fn new() -> Self {
@@ -58,7 +48,15 @@ impl ThreadPool {
     }
 
     fn with(pace: Option<Pace>) -> Self {
-        Self(Arc::new(Shared { state: Mutex::default(), changed: Condvar::new(), cpus: Cpus::allowed(), pace }))
+        Self(
+            Arc::new(Shared { state: Mutex::default(), changed: Condvar::new(), cpus: Cpus::allowed(), pace }),
+            "moorline-tls",
+        )
+    }
+
+    pub fn named(mut self, name: &'static str) -> Self {
+        self.1 = name;
+        self
     }
 }
 
@@ -67,11 +65,7 @@ impl TlsPool for ThreadPool {
         let mut state = self.0.state();
         if state.jobs.len() >= state.idle && state.threads < THREADS_MAX {
             let shared = self.0.clone();
-            let spawned = thread::Builder::new().name("moorline-tls".into()).spawn(move || shared.work());
-            state.threads += usize::from(spawned.is_ok());
-            let mut threads = lock(&THREADS);
-            threads.retain(|thread| !thread.is_finished());
-            threads.extend(spawned);
+            state.threads += usize::from(crate::background::spawn(self.1, move || shared.work()).is_ok());
         }
         if state.threads == 0 {
             return false;

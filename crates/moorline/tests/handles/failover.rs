@@ -101,3 +101,31 @@ async fn a_failover_does_not_blame_its_end_on_a_dial_from_an_earlier_silence() {
     let ended = patiently(failover.connection()).await.unwrap_err();
     assert_eq!((ended.last_failure, ended.cause), (None, ConnectionError::Closed { delivered: true }));
 }
+
+#[tokio::test]
+async fn a_failover_to_a_name_comes_back_from_a_new_port_and_then_follows_a_supplied_socket() {
+    let identity = Identity::named("game.test");
+    let listener = moorline::Server::builder(identity.server().build().unwrap()).workers(1).listen(ANY_PORT).unwrap();
+    let address = listener.local_addr();
+    let resolver = move |lookup: moorline::Lookup| {
+        let addresses = Vec::from_iter((*lookup.host == *"game.test").then_some(address));
+        lookup.answer(Ok(addresses));
+    };
+    let client = Client::builder(identity.client().build().unwrap()).resolver(resolver).bind(ANY_PORT).unwrap();
+    let failover = client.connect_any_host(&[("missing.test", 443), ("game.test", 443)]).unwrap();
+    assert!(patiently(failover.dial_failure()).await.unwrap().error.to_string().contains("missing.test"));
+    let next = async || (patiently(failover.connection()).await.unwrap(), patiently(listener.accept()).await.unwrap());
+    let (_first, gateway) = next().await;
+    assert_eq!(gateway.remote_addr(), client.local_addr());
+    gateway.abort(0, "");
+
+    let (phone, gateway) = next().await;
+    assert_ne!(gateway.remote_addr(), client.local_addr());
+    tokio::spawn(echo(gateway.clone()));
+    check_echo(&phone, 100_000).await;
+    client.rebind_to(std::net::UdpSocket::bind(ANY_PORT).unwrap()).unwrap();
+    assert_eq!(patiently(gateway.path_changed()).await.unwrap().remote, client.local_addr());
+    check_echo(&phone, 100_000).await;
+    gateway.abort(0, "");
+    assert_eq!(next().await.1.remote_addr(), client.local_addr());
+}

@@ -2,29 +2,13 @@
 
 use super::{refusal, successor};
 use crate::players::Players;
-use crate::site::{Gateway, PATIENCE, Site, block_on};
+use crate::site::{Gateway, PATIENCE, Site, block_on, unshared};
 use rustix::process::Signal;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
-
-/// `None` unless this process may make such namespaces.
-fn unshared(flags: &str, command: &Command) -> Option<Command> {
-    let unshare = || {
-        let mut unshare = Command::new("unshare");
-        unshare.args(flags.split(' ')).args(["--fork", "--kill-child"]).stderr(Stdio::piped());
-        unshare
-    };
-    if !unshare().arg("true").spawn().is_ok_and(|child| patience::output_of(child, "unshare").status.success()) {
-        eprintln!("`unshare {flags}` is not possible here");
-        return None;
-    }
-    let mut unshare = unshare();
-    unshare.arg(command.get_program()).args(command.get_args()).current_dir(command.get_current_dir()?);
-    Some(unshare)
-}
 
 /// The last line of a successor that must not serve.
 fn last_words(command: Command) -> String {

@@ -4,15 +4,21 @@
 //! learn by `asking` whether a route works, and then migrate as RFC 9000 9.2 has it, so the server needs nothing new.
 
 mod asking;
+mod flow;
+mod lore;
+mod naming;
 mod race;
 mod search;
 mod upkeep;
 
+pub(crate) use lore::Lore;
 pub use search::Watch;
 
 use super::{Connection, Context, Dial};
 use crate::{Instant, MILLISECOND, Micros, Network, Outbox, Route, Via};
 use asking::{Challenge, Other};
+use flow::Flow;
+use naming::Naming;
 use race::Race;
 use search::{Hearing, Search};
 use std::net::SocketAddr;
@@ -27,11 +33,19 @@ pub(crate) struct RouteKinds {
     pub udp: bool,
     pub tcp: bool,
     pub new_port: bool,
+    /// The datapath can open sockets that are as good as the client's own.
+    pub has_spare_ports: bool,
+}
+
+impl RouteKinds {
+    fn dials_from_new_ports(self) -> bool {
+        self.udp && self.new_port && self.has_spare_ports
+    }
 }
 
 impl Default for RouteKinds {
     fn default() -> Self {
-        Self { udp: true, tcp: false, new_port: false }
+        Self { udp: true, tcp: false, new_port: false, has_spare_ports: false }
     }
 }
 
@@ -54,6 +68,8 @@ pub(super) struct Routes {
     dial: Option<Box<Dial>>,
     allows_metered: bool,
     watch: Option<Watch>,
+    flow: Option<Box<Flow>>,
+    naming: Option<Box<Naming>>,
     race: Option<Box<Race>>,
     /// The routes that it may move to, best first.
     others: Vec<Other>,
@@ -68,6 +84,16 @@ pub(super) struct Routes {
     found: Option<Found>,
     /// The last route, which only a long silence tries.
     new_port: Option<Box<Other>>,
+}
+
+impl Routes {
+    fn add_addresses(&mut self, addresses: &[SocketAddr]) {
+        for address in addresses {
+            if !self.addresses.contains(address) {
+                self.addresses.push(*address);
+            }
+        }
+    }
 }
 
 impl Connection {
@@ -90,17 +116,20 @@ impl Connection {
 
     /// Chooses a dial's first route.
     pub(super) fn begin_routes(&mut self, cx: &mut Context, dial: &Dial) {
+        let flow = Flow::new(cx, dial);
+        let (port, spare_port) = flow.ports(cx);
         let mut routes = Box::new(Routes {
-            addresses: vec![dial.route.remote],
-            port: dial.route.via().port,
+            port,
+            flow: Some(flow),
+            naming: self.begin_naming(cx.now, dial),
             dial: cx.route_kinds.tcp.then(|| Box::new(dial.clone())),
-            race: Some(Race::new(dial.winners.clone())),
+            race: Some(Race::new(dial.winners.clone(), spare_port)),
             ..Routes::default()
         });
-        for &address in &dial.other_addresses {
-            if !routes.addresses.contains(&address) {
-                routes.addresses.push(address);
-            }
+        if !dial.needs_lookup() {
+            routes.add_addresses(&[dial.route.remote]);
+            routes.add_addresses(&dial.other_addresses);
+            routes.favour_winners(cx);
         }
         self.list_routes(cx, &mut routes);
         if let Some(client) = self.client_state_mut() {
@@ -186,7 +215,9 @@ impl Connection {
 
     pub(super) fn routes_deadline(&self) -> Instant {
         match self.routes() {
-            Some(Routes { race: Some(race), .. }) => self.race_deadline(race),
+            Some(routes @ Routes { race: Some(race), .. }) => {
+                self.race_deadline(race).min(self.naming_deadline(routes))
+            }
             Some(routes) if !routes.others.is_empty() && self.may_migrate() => {
                 let moves = routes.found.map_or(Instant::NEVER, |found| found.move_at);
                 moves.min(self.search_deadline(routes)).min(routes.upkeep_deadline())
@@ -197,6 +228,9 @@ impl Connection {
 
     pub(super) fn on_routes_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
         self.with_routes(|connection, routes| {
+            if connection.naming_deadline(routes) <= cx.now {
+                return connection.look_further(cx, routes);
+            }
             if let Some(race) = &mut routes.race {
                 return connection.try_next_entrant(cx, race);
             }
@@ -218,6 +252,7 @@ impl Connection {
             self.space.received.report_all(cx.now);
             routes.upkeep.on_move(cx.now, is_return);
             routes.hearing.on_move(cx.now, left, rtt);
+            routes.note_winner(cx, route);
         }
         (routes.search, routes.found, routes.challenges) = (None, None, Vec::new());
         self.list_routes(cx, routes);

@@ -15,6 +15,9 @@ const STALL: Micros = SECOND;
 /// Those two waits double with each round, so that a slow path gets through in the end.
 const DOUBLINGS_MAX: u32 = 3;
 
+/// How long a dial keeps to its first port. A busy server takes an Initial from the next for one more handshake.
+const PORT_PATIENCE: Micros = 2500 * crate::MILLISECOND;
+
 struct Entrant {
     route: Route,
     /// Why the system or the ferry refused its last try.
@@ -23,7 +26,9 @@ struct Entrant {
 
 #[derive(Default)]
 pub(super) struct Race {
-    winners: Vec<Route>,
+    pub winners: Vec<Route>,
+    /// The UDP routes are tried from this port too, after all the others.
+    spare_port: Option<u32>,
     entrants: Vec<Entrant>,
     /// The one that was tried last, or that has answered, and when.
     at: usize,
@@ -35,8 +40,12 @@ pub(super) struct Race {
 }
 
 impl Race {
-    pub fn new(winners: Vec<Route>) -> Box<Self> {
-        Box::new(Self { winners, ..Self::default() })
+    pub fn new(winners: Vec<Route>, spare_port: Option<u32>) -> Box<Self> {
+        Box::new(Self { winners, spare_port, ..Self::default() })
+    }
+
+    fn is_spare(&self, entrant: &Entrant) -> bool {
+        !entrant.route.is_tcp() && Some(entrant.route.via().port) == self.spare_port
     }
 
     fn position(&self, route: Route) -> Option<usize> {
@@ -68,6 +77,11 @@ impl Connection {
             listed.extend(pairs.flat_map(|pair| self.routes_on(cx, network, routes.port, pair)));
             listed[first..].sort_by_key(|route| race.winners.iter().all(|winner| kind(winner) != kind(route)));
         }
+        race.spare_port.take_if(|port| *port == routes.port);
+        if let Some(port) = race.spare_port {
+            let udp = listed.iter().filter(|route| !route.is_tcp());
+            listed.extend(Vec::from_iter(udp.map(|route| route.by(crate::Via { port, ..route.via() }))));
+        }
         if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
             race.entrants = listed.into_iter().map(|route| Entrant { route, refusal: None }).collect();
             match race.is_decided {
@@ -78,11 +92,14 @@ impl Connection {
     }
 
     pub(super) fn race_deadline(&self, race: &Race) -> Instant {
-        let has_choice = race.entrants.iter().any(|entrant| entrant.route != self.path.route);
+        // A flow that has been answered has not gone astray.
+        let has_choice = race.entrants.iter().filter(|it| !race.is_decided || !race.is_spare(it)).count() > 1;
+        let is_spare_next = race.entrants.get(race.at + 1).is_some_and(|next| race.is_spare(next));
         match &self.handshake {
             Some(handshake) if has_choice && !self.established && !handshake.tls.is_at_pool() => {
                 match race.is_decided {
                     true => self.last_heard().max(race.tried_at) + (STALL << race.doublings).max(3 * race.rtt),
+                    false if is_spare_next => (race.tried_at + race.wait()).max(handshake.start + PORT_PATIENCE),
                     false => race.tried_at + race.wait(),
                 }
             }
@@ -126,7 +143,8 @@ impl Connection {
         let Some(race) = race.filter(|race| !race.is_decided) else { return };
         let Some(at) = race.position(route) else { return };
         race.entrants[at].refusal = Some(reason);
-        if let Some(mut reasons) = race.entrants.iter().map(|it| it.refusal.as_deref()).collect::<Option<Vec<_>>>() {
+        let entrants = race.entrants.iter().filter(|it| !race.is_spare(it));
+        if let Some(mut reasons) = entrants.map(|it| it.refusal.as_deref()).collect::<Option<Vec<_>>>() {
             reasons.dedup();
             let reason = reasons.join("; ");
             self.end_silently(cx, ConnectionError::Unreachable { reason });

@@ -2,7 +2,7 @@
 
 use super::order::is_hopeless;
 use super::{Current, FailoverRef, State};
-use crate::connection::{Application, Connection, Context, Event};
+use crate::connection::{Application, Connection, Context, Event, Target};
 use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
 use std::net::SocketAddr;
 use std::sync::MutexGuard;
@@ -44,7 +44,8 @@ enum Role {
 
 pub(super) struct Member {
     failover: FailoverRef,
-    /// As dialled. The route changes with a preferred address.
+    target: Target,
+    /// As dialled, or the one of a name's that was tried last. The route changes with a preferred address.
     address: SocketAddr,
     role: Role,
 }
@@ -55,8 +56,8 @@ fn signal(connection: &ConnectionRef, signal: Signal) {
 }
 
 impl Member {
-    pub fn new(failover: FailoverRef, address: SocketAddr) -> Self {
-        Self { failover, address, role: Role::Dialling(Instant::default()) }
+    pub fn new(failover: FailoverRef, target: Target) -> Self {
+        Self { failover, address: target.address, target, role: Role::Dialling(Instant::default()) }
     }
 
     pub fn limit_handshake(candidate: &ConnectionRef, wait: Micros, limit: Micros) {
@@ -74,10 +75,14 @@ impl Member {
 
     /// Returns whether it is to be taken up.
     fn on_candidate_event(&mut self, turn: &mut Turn<'_>, event: Event<'_>) -> bool {
+        if let (Role::Dialling(_), Some(_)) = (&self.role, &self.target.host) {
+            self.address = turn.route().remote;
+        }
         match (event, &mut self.role) {
             (Event::Established, _) => return self.stand_by(turn),
             (Event::Timer, Role::Dialling(_)) => {
                 self.role = Role::Overdue;
+                turn.connection.shun_flow(turn.cx);
                 turn.abort(self.failover.0.config.replaced_code, "");
             }
             (Event::Timer, _) => return self.claim(turn),
@@ -92,7 +97,7 @@ impl Member {
                 (Some(Signal::Succeed), Role::Standby(_)) => return self.claim(turn),
                 _ => {}
             },
-            (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &ConnectionError::HandshakeTimedOut),
+            (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &turn.connection.dial_timeout_error()),
             (Event::Closed(error), _) => self.on_dial_failed(turn, error),
             (Event::Confirmed, Role::Standby(held)) => held.push(Event::Confirmed),
             (Event::Draining, Role::Standby(held)) => held.push(Event::Draining),
@@ -152,7 +157,7 @@ impl Member {
         };
         if state.current.as_ref().is_some_and(|current| !current.is_silent) {
             self.failover.dismiss(state.candidate.take());
-        } else if state.order.begins_again(self.address) {
+        } else if state.order.begins_again(&self.target) {
             self.failover.dismiss(state.candidate.take());
             self.failover.dial(state, 0);
         } else if let Some(current) = &state.current {
@@ -161,7 +166,7 @@ impl Member {
             self.limit_standby(turn);
         } else {
             state.current = state.candidate.take().map(Current::new);
-            state.order.on_taken_up(self.address);
+            state.order.on_taken_up(self.target.clone());
             return true;
         }
         false
@@ -309,6 +314,12 @@ impl Application for Member {
         {
             self.on_signal(connection, cx, signal);
             return 0;
+        }
+        if let Event::Silent | Event::Closed(ConnectionError::PeerClosed { .. } | ConnectionError::PeerFailed(_)) =
+            event
+        {
+            // A server that stops need give no notice.
+            connection.shun_flow(cx);
         }
         let mut ending = None;
         match &event {

@@ -183,7 +183,7 @@ impl FailoverRef {
     }
 
     fn try_dial(&self, (dial, limit): (Dial, Micros), note: impl FnOnce(ConnectionRef)) -> Result<(), DialError> {
-        let (wait, member) = (dial.delay, Box::new(Member::new(self.clone(), dial.route.remote)));
+        let (wait, member) = (dial.delay, Box::new(Member::new(self.clone(), dial.target())));
         Member::limit_handshake(&self.0.endpoint.dial_application(dial, member, note)?, wait, limit);
         Ok(())
     }

@@ -4,10 +4,10 @@
 //! once, starting after the one that was lost.
 
 use super::FailoverConfig;
+use crate::connection::Target;
 use crate::{ConnectionError, Dial, Micros, Refused, SECOND, micros};
 use rand::Rng;
 use rand::rngs::StdRng;
-use std::net::SocketAddr;
 
 /// Overload often passes, and a client that moved on at once would leave its partners behind.
 const OVERLOAD_RETRIES: u8 = 2;
@@ -16,8 +16,8 @@ const LASTING: Micros = 10 * SECOND;
 
 pub(super) struct Order {
     dials: Vec<Dial>,
-    /// The address that was last taken up.
-    home: Option<SocketAddr>,
+    /// The server that was last taken up.
+    home: Option<Target>,
     round: Round,
     /// The list has been replaced since the last dial was made, so that dial says nothing about this round.
     is_dial_outdated: bool,
@@ -60,7 +60,7 @@ impl Order {
 
     /// A round that is under way goes on if the addresses are the same.
     pub fn set_dials(&mut self, dials: Vec<Dial>) {
-        if !dials.iter().map(|dial| dial.route.remote).eq(self.dials.iter().map(|dial| dial.route.remote)) {
+        if !dials.iter().map(Dial::target).eq(self.dials.iter().map(Dial::target)) {
             (self.round, self.is_dial_outdated) = (Round::default(), true);
         }
         self.dials = dials;
@@ -81,7 +81,7 @@ impl Order {
     }
 
     fn home(&self) -> Option<usize> {
-        self.dials.iter().position(|dial| Some(dial.route.remote) == self.home)
+        self.dials.iter().position(|dial| Some(dial.target()) == self.home)
     }
 
     fn begin_at(&mut self, first: usize) {
@@ -94,8 +94,8 @@ impl Order {
         wait
     }
 
-    pub fn on_taken_up(&mut self, address: SocketAddr) {
-        self.home = Some(address);
+    pub fn on_taken_up(&mut self, target: Target) {
+        self.home = Some(target);
     }
 
     /// The connection has ended or fallen silent, this long after it was taken up. Returns the wait.
@@ -143,9 +143,9 @@ impl Order {
 
     /// A client that comes out of a tunnel reaches whichever address it was just trying. Returns true if it should
     /// drop that one and begin again where it last was. The dials keep their longer limit, since a slow path looks the same.
-    pub fn begins_again(&mut self, reached: SocketAddr) -> bool {
+    pub fn begins_again(&mut self, reached: &Target) -> bool {
         let home = self.home().unwrap_or(0);
-        let is_astray = self.was_cut_off && self.dials[home].route.remote != reached;
+        let is_astray = self.was_cut_off && self.dials[home].target() != *reached;
         if is_astray {
             self.begin_at(home);
         }

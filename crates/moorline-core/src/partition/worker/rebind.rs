@@ -86,7 +86,9 @@ impl Rebinder {
         let Some(replacement) = io.take_replacement() else { return };
         out.clear();
         self.close_unused_formers(io, partition);
+        partition.cx.route_kinds.has_spare_ports = io.has_spare_ports();
         if !self.is_guessing {
+            partition.cx.host.lore().forget_winner(None);
             carriers.on_network_changed(partition.cx.now, io);
         }
         let old = mem::replace(socket, SocketIo::new(replacement));

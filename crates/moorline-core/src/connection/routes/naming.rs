@@ -1,0 +1,89 @@
+//! A dial to a name. Its first packet waits for an address, and further addresses join its race.
+//!
+//! The name is looked up on each network in turn, for as long as no server has answered: the first may be dead, and the
+//! next may need addresses of its own (NAT64). The endpoint's last answer comes after those (RFC 8767).
+
+use super::{Routes, STAGGER};
+use crate::connection::{Connection, Context, Lookup, Resolver, Target};
+use crate::{ConnectionError, Instant};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub(super) struct Naming {
+    host: Arc<str>,
+    target: Target,
+    resolver: Arc<dyn Resolver>,
+    /// When the first packet would have left.
+    start: Instant,
+    /// How many networks have been asked, and how many of those have failed.
+    asked: usize,
+    failed: usize,
+    failure: Option<String>,
+    next_at: Instant,
+}
+
+impl Naming {
+    fn error(&self) -> ConnectionError {
+        let cause = self.failure.as_deref().unwrap_or("no answer came in time");
+        ConnectionError::Unreachable { reason: format!("cannot resolve {}: {cause}", self.host) }
+    }
+}
+
+impl Connection {
+    pub(super) fn begin_naming(&mut self, now: Instant, dial: &crate::Dial) -> Option<Box<Naming>> {
+        let (host, resolver) = dial.host.clone().filter(|_| dial.needs_lookup())?;
+        let (start, target) = (std::mem::replace(&mut self.handshake.as_mut()?.start, Instant::NEVER), dial.target());
+        Some(Box::new(Naming { host, target, resolver, start, asked: 0, failed: 0, failure: None, next_at: now }))
+    }
+
+    pub(super) fn naming_deadline(&self, routes: &Routes) -> Instant {
+        routes.naming.as_ref().filter(|_| self.is_unanswered()).map_or(Instant::NEVER, |naming| naming.next_at)
+    }
+
+    pub(super) fn look_further(&mut self, cx: &mut Context, routes: &mut Routes) {
+        let (Some(naming), networks) = (&mut routes.naming, cx.host.networks()) else { return };
+        if naming.asked >= networks.len().max(1) {
+            naming.next_at = Instant::NEVER;
+            let remembered = cx.host.lore().server(&naming.target).addresses;
+            return self.add_addresses(cx, routes, remembered);
+        }
+        let (network, resolver) = (networks.get(naming.asked).copied().unwrap_or_default(), naming.resolver.clone());
+        naming.asked += 1;
+        naming.next_at = cx.now + if naming.asked < networks.len() { STAGGER } else { 2 * STAGGER };
+        let reply = Some(cx.host.reply_to_lookup(self.key, naming.target.clone()));
+        let lookup = Lookup { host: naming.host.clone(), port: naming.target.address.port(), network, reply };
+        self.guarded(cx, |_, _| resolver.look_up(lookup));
+    }
+
+    pub fn on_lookup_answered(&mut self, cx: &mut Context, answer: Result<Vec<SocketAddr>, String>) {
+        self.with_routes(|connection, routes| {
+            let Some(naming) = routes.naming.as_mut().filter(|_| !connection.has_ended()) else { return };
+            if let Err(reason) = &answer {
+                (naming.failed, naming.failure) = (naming.failed + 1, Some(reason.clone()));
+                naming.next_at = cx.now;
+            }
+            connection.add_addresses(cx, routes, answer.unwrap_or_default());
+        });
+    }
+
+    fn add_addresses(&mut self, cx: &mut Context, routes: &mut Routes, mut addresses: Vec<SocketAddr>) {
+        let (Some(naming), Some(handshake)) = (&routes.naming, &mut self.handshake) else { return };
+        if !addresses.is_empty() {
+            handshake.start = handshake.start.min(cx.now.max(naming.start));
+            // A draining server answers, and so would win every race that it led.
+            let first = routes.flow.as_ref().map_or(0, |flow| flow.misses as usize % addresses.len());
+            addresses.rotate_left(first);
+            routes.add_addresses(&addresses);
+            routes.favour_winners(cx);
+            self.list_routes(cx, routes);
+        } else if routes.addresses.is_empty() && naming.failed == naming.asked && naming.next_at == Instant::NEVER {
+            self.end_silently(cx, naming.error());
+        }
+    }
+
+    /// Why a dial has failed if its time is up now.
+    pub fn dial_timeout_error(&self) -> ConnectionError {
+        let naming = self.routes().and_then(|routes| routes.naming.as_ref().filter(|_| routes.addresses.is_empty()));
+        naming.map_or(ConnectionError::HandshakeTimedOut, |naming| naming.error())
+    }
+}
