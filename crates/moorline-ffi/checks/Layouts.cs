@@ -17,7 +17,7 @@ static class Layouts
         foreach (var type in new[] { typeof(Status), typeof(EventKind) })
             foreach (var value in Enum.GetValues(type))
                 Assert(Snake($"Moorline{type.Name}{value}").ToUpperInvariant(), (int)value);
-        foreach (var type in new[] { typeof(QuicEvent), typeof(Stats), typeof(Config) })
+        foreach (var type in new[] { typeof(QuicEvent), typeof(QuicNetwork), typeof(Stats), typeof(Config) })
         {
             var name = "Moorline" + type.Name.Replace("Quic", "");
             Assert($"sizeof({name})", Marshal.SizeOf(type));

@@ -106,6 +106,9 @@ enum MoorlineEventKind
   // The server is draining. Finish the connection's streams within `value` ms, and begin no new work. The server
   // then closes it, and may do so in a second if only a match's streams are left.
   MOORLINE_EVENT_KIND_DRAINING = 14,
+  // One of a failover's dials has failed, for the cause in `status`, and `moorline_last_error` names the server.
+  // `value` is the failover. It goes on dialling unless FAILOVER_ENDED follows.
+  MOORLINE_EVENT_KIND_DIAL_FAILED = 15,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -118,7 +121,8 @@ typedef int32_t MoorlineEventKind;
 // Start from zeros, which are the defaults, and set `size` to its sizeof. Later releases only add fields at the end.
 typedef struct {
   uint32_t size;
-  // 1 to start no thread. All work is then done inside `moorline_client_poll`, the system's check of a certificate too.
+  // 1 to do all work inside `moorline_client_poll`, the system's check of a certificate too. Only names and TCP then
+  // take threads.
   uint32_t host_thread;
   // 0 for 30 s. Keep-alives start at a third of it.
   uint32_t idle_timeout_ms;
@@ -136,6 +140,20 @@ typedef struct {
   const char *pinned_pem;
   // How long a dial may take. 0 for 10 s.
   uint64_t handshake_timeout_ms;
+  // The TCP port of the ferry at each server's address, for networks that block UDP. 0 for none.
+  uint32_t tcp_port;
+  // 1 to use only that.
+  uint32_t tcp_only;
+  // How long an answer may be missing before SILENT, at which a failover dials the next server. 0 for 1 s.
+  uint32_t silence_threshold_ms;
+  // How long a failover gives each dial, and as much again for each round that has failed. 0 for 2 s.
+  uint32_t failover_dial_timeout_ms;
+  // The longest random wait before a failover's first dial after a loss. 0 for 500 ms.
+  uint32_t failover_backoff_min_ms;
+  // What that wait may double to. 0 for 8 s.
+  uint32_t failover_backoff_max_ms;
+  // The code with which a failover closes the connection that it gives up.
+  uint64_t failover_replaced_code;
 } MoorlineConfig;
 
 // A socket, with its connections.
@@ -145,6 +163,7 @@ typedef uint64_t MoorlineConnection;
 
 typedef uint64_t MoorlineStream;
 
+// Later releases only add fields at the end.
 typedef struct {
   MoorlineEventKind kind;
   // For CLOSED, why. It is OK only after this end's own close, with everything delivered.
@@ -154,7 +173,23 @@ typedef struct {
   MoorlineStream stream;
   // For CLOSED, the peer's or the transport's code. Otherwise as the kind says.
   uint64_t value;
+  // For CONNECTED and PATH_CHANGED, the ID of the route's network, or 0. Only `moorline_client_poll_sized` fills in
+  // the fields from here on.
+  uint64_t network;
+  // For those two, 1 if the route goes by TCP.
+  uint64_t is_tcp;
 } MoorlineEvent;
+
+// The dialling of a list of servers.
+typedef uint64_t MoorlineFailover;
+
+// One of the phone's networks.
+typedef struct {
+  // An interface index, or on Android the result of `Network.getNetworkHandle()`. 0 is the system's default.
+  uint64_t id;
+  // 1 if its bytes cost the user money.
+  uint64_t is_metered;
+} MoorlineNetwork;
 
 // Set `size` to its sizeof before the call. Later releases only add fields at the end.
 typedef struct {
@@ -170,10 +205,19 @@ typedef struct {
   uint64_t packets_lost;
   // The largest datagram that can be sent now, or 0 if the peer accepts none.
   uint64_t datagram_size_max;
+  // By how much round trips have lately differed from `rtt_us`, on average.
+  uint64_t jitter_us;
+  // How long ago the server's last packet arrived.
+  uint64_t since_heard_us;
+  // Of the last few hundred packets to the server.
+  uint32_t outgoing_loss_percent;
+  // Of the last few hundred from it. A download can read a percent or two too high.
+  uint32_t incoming_loss_percent;
+  // The ID of the network in use, or 0.
+  uint64_t network;
+  // 1 if the route in use goes by TCP.
+  uint64_t is_tcp;
 } MoorlineStats;
-
-// The dialling of a list of servers.
-typedef uint64_t MoorlineFailover;
 
 #ifdef __cplusplus
 extern "C" {
@@ -184,7 +228,12 @@ MoorlineStatus moorline_client_new(const MoorlineConfig *config, MoorlineClient 
 
 // Gives the next event, or WOULD_BLOCK. With `host_thread` it also sends and receives, so call it until WOULD_BLOCK
 // at the start of each frame, and again after the frame's sends.
+//
+// It fills in the event only as far as `value`.
 MoorlineStatus moorline_client_poll(MoorlineClient client, MoorlineEvent *event);
+
+// The same for the whole event, whose sizeof is `size`.
+MoorlineStatus moorline_client_poll_sized(MoorlineClient client, MoorlineEvent *event, size_t size);
 
 // Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such
 // as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection that moves. One that may not, as for want
@@ -199,7 +248,7 @@ MoorlineStatus moorline_client_rebind_socket(MoorlineClient client, uint64_t soc
 MoorlineStatus moorline_client_free(MoorlineClient client);
 
 // Frees every client, and waits for every thread to end, as before a game reloads its scripts. The library can be used
-// again afterwards.
+// again afterwards. This is the one call that may wait for the network: a name's look-up cannot be cancelled.
 void moorline_shutdown(void);
 
 // Starts a connection to `address`, such as "192.0.2.1:4433", whose certificate must be valid for `server_name`.
@@ -208,6 +257,13 @@ MoorlineStatus moorline_connect(MoorlineClient client,
                                 const char *address,
                                 const char *server_name,
                                 MoorlineConnection *connection);
+
+// The same for a name or an IP address, for which the certificate must be valid. It looks the name up on another thread,
+// and races IPv6, IPv4 and TCP. A name that has no address ends in a CLOSED whose status is SYSTEM.
+MoorlineStatus moorline_connect_host(MoorlineClient client,
+                                     const char *host,
+                                     uint16_t port,
+                                     MoorlineConnection *connection);
 
 // With `graceful`, first delivers all that was sent. The CLOSED event says whether it did. `reason` may be null.
 MoorlineStatus moorline_connection_close(MoorlineConnection connection,
@@ -220,9 +276,6 @@ MoorlineStatus moorline_connection_set_keep_alive(MoorlineConnection connection,
 
 // Frees its streams too. If it is still open, it is closed gracefully with code 0.
 MoorlineStatus moorline_connection_free(MoorlineConnection connection);
-
-// They can be read from the CONNECTED event until the connection is freed.
-MoorlineStatus moorline_connection_stats(MoorlineConnection connection, MoorlineStats *stats);
 
 // Queues an unreliable datagram. WOULD_BLOCK means that the queue is full. Each of the last three is 0 for the default:
 // it is dropped if it has not left after `expires_ms`, by default a second and four round trips; it replaces a waiting
@@ -244,7 +297,8 @@ const char *moorline_last_error(void);
 uint64_t moorline_last_code(void);
 
 // Connects to the first of `addresses` that works, and to the next whenever that one falls silent, drains or fails.
-// They are separated by commas, and every server's certificate must be valid for `server_name`.
+// They are hosts and ports, such as "a.example.com:443,192.0.2.1:4433". Every server's certificate must be valid for
+// `server_name`, or if that is null for its own host. The client's config has the settings.
 //
 // Each connection comes in a CONNECTED event whose `value` is `failover`, after the CLOSED of the one before. Nothing
 // is sent again on it, so rejoin.
@@ -253,8 +307,34 @@ MoorlineStatus moorline_connect_any(MoorlineClient client,
                                     const char *server_name,
                                     MoorlineFailover *failover);
 
+// Replaces the list, as for a new match. The connection in use stays.
+MoorlineStatus moorline_failover_set_addresses(MoorlineFailover failover,
+                                               const char *addresses,
+                                               const char *server_name);
+
 // Ends the dialling, and not the connections.
 MoorlineStatus moorline_failover_free(MoorlineFailover failover);
+
+// Gives all connections up to 8 networks, best first. Call it again whenever the system's list changes. With none, as at
+// first, they use the system's default. A connection leaves a network that falls silent or is no longer listed, and
+// returns to a better one, with a PATH_CHANGED each time. It needs a client with no `socket` or `bind_address` of the
+// host's. On failure the last list stays.
+MoorlineStatus moorline_client_set_networks(MoorlineClient client,
+                                            const MoorlineNetwork *networks,
+                                            size_t count);
+
+// Has a connection leave a dead route quickly, as a match needs. `silence_ms` is the server's tick period plus 15, and 0
+// ends the watch. `keeps_radio_awake` sends a packet by the next network every 5 s, which costs battery and saves a move
+// a quarter of a second.
+MoorlineStatus moorline_connection_set_watch(MoorlineConnection connection,
+                                             uint32_t silence_ms,
+                                             bool keeps_radio_awake);
+
+// Whether a connection may move to a metered network. At first it may not, though a dial may use any.
+MoorlineStatus moorline_connection_allow_metered(MoorlineConnection connection, bool allow);
+
+// They can be read from the CONNECTED event until the connection is freed.
+MoorlineStatus moorline_connection_stats(MoorlineConnection connection, MoorlineStats *stats);
 
 // A few fixed words for a status. `moorline_last_error` has the particulars.
 const char *moorline_status_text(int32_t status);

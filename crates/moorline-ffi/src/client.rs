@@ -7,7 +7,7 @@ use crate::failover::FailoverEntry;
 use crate::registry::{self, Client, Object, Registry, call};
 use crate::stack::SpareStack;
 use crate::status::{Result, Status, WOULD_BLOCK};
-use moorline::{ClientBuilder, ClientTls, ClientTlsBuilder, Driver, EndpointConfig, Next};
+use moorline::{ClientBuilder, ClientTls, ClientTlsBuilder, Driver, EndpointConfig, FailoverConfig, Next};
 use std::ffi::c_char;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
@@ -19,7 +19,8 @@ const STEPS_PER_POLL: usize = 64;
 #[repr(C)]
 pub struct Config {
     pub size: u32,
-    /// 1 to start no thread. All work is then done inside `moorline_client_poll`, the system's check of a certificate too.
+    /// 1 to do all work inside `moorline_client_poll`, the system's check of a certificate too. Only names and TCP then
+    /// take threads.
     pub host_thread: u32,
     /// 0 for 30 s. Keep-alives start at a third of it.
     pub idle_timeout_ms: u32,
@@ -37,11 +38,49 @@ pub struct Config {
     pub pinned_pem: *const c_char,
     /// How long a dial may take. 0 for 10 s.
     pub handshake_timeout_ms: u64,
+    /// The TCP port of the ferry at each server's address, for networks that block UDP. 0 for none.
+    pub tcp_port: u32,
+    /// 1 to use only that.
+    pub tcp_only: u32,
+    /// How long an answer may be missing before SILENT, at which a failover dials the next server. 0 for 1 s.
+    pub silence_threshold_ms: u32,
+    /// How long a failover gives each dial, and as much again for each round that has failed. 0 for 2 s.
+    pub failover_dial_timeout_ms: u32,
+    /// The longest random wait before a failover's first dial after a loss. 0 for 500 ms.
+    pub failover_backoff_min_ms: u32,
+    /// What that wait may double to. 0 for 8 s.
+    pub failover_backoff_max_ms: u32,
+    /// The code with which a failover closes the connection that it gives up.
+    pub failover_replaced_code: u64,
+}
+
+impl Config {
+    fn failover(&self) -> Result<FailoverConfig> {
+        let mut config = FailoverConfig::default();
+        config.dial_timeout = edge::span(self.failover_dial_timeout_ms).unwrap_or(config.dial_timeout);
+        config.backoff_min = edge::span(self.failover_backoff_min_ms).unwrap_or(config.backoff_min);
+        config.backoff_max = edge::span(self.failover_backoff_max_ms).unwrap_or(config.backoff_max);
+        config.replaced_code = self.failover_replaced_code;
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn add_tcp(&self, builder: ClientBuilder) -> Result<ClientBuilder> {
+        match (u16::try_from(self.tcp_port), self.tcp_only) {
+            (Ok(0), 0) => Ok(builder),
+            #[cfg(feature = "tcp")]
+            (Ok(port), only) => Ok(builder.tcp_port(Some(port)).udp(only == 0)),
+            #[cfg(not(feature = "tcp"))]
+            (Ok(_), _) => Err(Status::BadArgument.because("tcp_port needs a build with the feature `tcp`")),
+            (Err(_), _) => Err(Status::BadArgument.because("tcp_port must be at most 65535")),
+        }
+    }
 }
 
 pub struct ClientEntry {
     pub client: moorline::Client,
     pub woken: Woken,
+    pub failover_config: FailoverConfig,
     /// Empty if the client has its own thread.
     drivers: Vec<Driver>,
     stack: SpareStack,
@@ -78,19 +117,24 @@ unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
     if config.handshake_timeout_ms != 0 {
         settings.transport.handshake_timeout = Duration::from_millis(config.handshake_timeout_ms);
     }
+    if let Some(threshold) = edge::span(config.silence_threshold_ms) {
+        settings.transport.silence_threshold = threshold;
+    }
     let (is_hosted, threaded) = (config.host_thread != 0, |client| (client, Vec::new()));
     let builder =
-        || -> ClientBuilder { moorline::Client::builder(tls.clone()).config(settings.clone()).tls_threads(!is_hosted) };
-    let bind = |address| if is_hosted { builder().bind_hosted(address) } else { builder().bind(address).map(threaded) };
-    Ok(match address? {
+        || config.add_tcp(moorline::Client::builder(tls.clone()).config(settings.clone()).tls_threads(!is_hosted));
+    let bind = |address| -> Result<_> {
+        Ok(if is_hosted { builder()?.bind_hosted(address) } else { builder()?.bind(address).map(threaded) }?)
+    };
+    match address? {
         _ if config.has_socket != 0 => {
             // SAFETY: as the caller promises.
             let socket = unsafe { edge::socket(config.socket) }?;
-            if is_hosted { builder().adopt_hosted(socket) } else { builder().adopt(socket).map(threaded) }
+            Ok(if is_hosted { builder()?.adopt_hosted(socket) } else { builder()?.adopt(socket).map(threaded) }?)
         }
         Some(address) => bind(edge::address(address)?),
         None => bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into())),
-    }?)
+    }
 }
 
 /// Makes a client. Its later connections to a server resume the session of its earlier ones.
@@ -99,9 +143,10 @@ pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut
     edge::call(|| {
         let mut stack = SpareStack::default();
         // SAFETY: the header's rule for pointers, and a `Config` has only integers and pointers.
-        let (handle, (client, drivers)) =
-            unsafe { (edge::out(client)?, stack.run(|| start(&edge::read_sized(config)?))?) };
-        let entry = Box::new(ClientEntry { client, woken: Woken::default(), drivers, stack });
+        let (handle, config) = unsafe { (edge::out(client)?, edge::read_sized(config)?) };
+        // SAFETY: the header's rule for pointers.
+        let (failover_config, (client, drivers)) = (config.failover()?, stack.run(|| unsafe { start(&config) })?);
+        let entry = Box::new(ClientEntry { client, woken: Woken::default(), failover_config, drivers, stack });
         handle.write(registry::lock().insert(0, |_| Object::Client(entry)));
         Ok(())
     })
@@ -109,11 +154,23 @@ pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut
 
 /// Gives the next event, or WOULD_BLOCK. With `host_thread` it also sends and receives, so call it until WOULD_BLOCK
 /// at the start of each frame, and again after the frame's sends.
+///
+/// It fills in the event only as far as `value`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_client_poll(client: Client, event: *mut Event) -> Status {
+    // SAFETY: the header's rule for pointers, and no header has had a smaller event.
+    unsafe { moorline_client_poll_sized(client, event, Event::SIZE_MIN) }
+}
+
+/// The same for the whole event, whose sizeof is `size`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_client_poll_sized(client: Client, event: *mut Event, size: usize) -> Status {
     call(|registry| {
+        if size < Event::SIZE_MIN {
+            return Err(Status::BadArgument.because("`size` must be the event's sizeof"));
+        }
         // SAFETY: the header's rule for pointers.
-        let event = unsafe { edge::out(event) }?;
+        let room = unsafe { edge::room(event.cast(), size.min(size_of::<Event>())) }?;
         let woken = registry.client(client)?.woken.clone();
         let next = next_event(registry, &woken).or_else(|| {
             let ClientEntry { drivers, stack, .. } = registry.client(client).ok()?;
@@ -122,7 +179,9 @@ pub unsafe extern "C" fn moorline_client_poll(client: Client, event: *mut Event)
             }
             next_event(registry, &woken)
         });
-        event.write(next.ok_or(WOULD_BLOCK)?);
+        let next = next.ok_or(WOULD_BLOCK)?;
+        // SAFETY: `room` is the host's, and no longer than an event.
+        unsafe { room.as_mut_ptr().copy_from_nonoverlapping((&raw const next).cast(), room.len()) };
         Ok(())
     })
 }
@@ -176,7 +235,7 @@ pub extern "C" fn moorline_client_free(client: Client) -> Status {
 }
 
 /// Frees every client, and waits for every thread to end, as before a game reloads its scripts. The library can be used
-/// again afterwards.
+/// again afterwards. This is the one call that may wait for the network: a name's look-up cannot be cancelled.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_shutdown() {
     let clients = registry::lock().children(0);

@@ -44,6 +44,7 @@ enum Stage {
 enum News {
     Accepted(Halves),
     Other(EventKind, u64),
+    Routed(EventKind, u64, moorline::Route),
     Outcome(u64, DatagramOutcome),
     SendFailed(Stream, SendError),
     DialFailed(Failure),
@@ -67,7 +68,9 @@ fn all_news(connection: &moorline::Connection) -> SelectAll<BoxStream<'static, N
             it.accept_bi().await.map(|(send, recv)| News::Accepted((Some(send), Some(recv))))
         }),
         repeat(connection, |it| async move { it.accept_uni().await.map(|recv| News::Accepted((None, Some(recv)))) }),
-        repeat(connection, |it| async move { it.path_changed().await.map(|_| News::Other(EventKind::PathChanged, 0)) }),
+        repeat(connection, |it| async move {
+            it.path_changed().await.map(|route| News::Routed(EventKind::PathChanged, 0, route))
+        }),
         repeat(
             connection,
             |it| async move { it.datagram_outcome().await.map(|(id, outcome)| News::Outcome(id, outcome)) },
@@ -159,6 +162,7 @@ impl ConnectionEntry {
                 EventKind::StreamAccepted.on(handle, StreamEntry::insert(registry, handle, halves).ok()?)
             }
             News::Other(kind, value) => Event { value, ..kind.on(handle, 0) },
+            News::Routed(kind, value, route) => Event { value, ..kind.on(handle, 0).by(route) },
             News::Outcome(id, outcome) => connection.report(handle, id, outcome),
             News::SendFailed(stream, error) => EventKind::SendFailed.on(handle, stream).failing(error.into()),
             News::DialFailed(failure) => connection.last_event(handle).failing(failure),
@@ -229,8 +233,9 @@ impl ConnectionEntry {
             self.dialling = None;
             return Poll::Ready(match outcome {
                 Ok(connection) => {
+                    let route = connection.route();
                     (self.news, self.established) = (all_news(&connection), Some(connection));
-                    News::Other(EventKind::Connected, self.failover.as_ref().map_or(0, |failover| failover.0))
+                    News::Routed(EventKind::Connected, self.failover.as_ref().map_or(0, |failover| failover.0), route)
                 }
                 Err(error) => News::DialFailed(error.into()),
             });
@@ -275,12 +280,37 @@ pub unsafe extern "C" fn moorline_connect(
         // SAFETY: the header's rule for pointers.
         let (address, name, connection) =
             unsafe { (edge::required_text(address)?, edge::required_text(server_name)?, edge::out(connection)?) };
-        let (address, entry) = (edge::address(address)?, registry.client(client)?);
-        let (connecting, woken) = (entry.client.try_connect(address, name), entry.woken.clone());
-        let dialling = async move { Ok(connecting?.await?) }.boxed();
-        connection.write(ConnectionEntry::insert(registry, client, woken, None, dialling));
+        let address = edge::address(address)?;
+        connection.write(dial(registry, client, |client| client.try_connect(address, name))?);
         Ok(())
     })
+}
+
+/// The same for a name or an IP address, for which the certificate must be valid. It looks the name up on another thread,
+/// and races IPv6, IPv4 and TCP. A name that has no address ends in a CLOSED whose status is SYSTEM.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_connect_host(
+    client: Client,
+    host: *const c_char,
+    port: u16,
+    connection: *mut Connection,
+) -> Status {
+    call(|registry| {
+        // SAFETY: the header's rule for pointers.
+        let (host, connection) = unsafe { (edge::required_text(host)?, edge::out(connection)?) };
+        connection.write(dial(registry, client, |client| client.try_connect_with(client.host_dial(host, port)))?);
+        Ok(())
+    })
+}
+
+fn dial(
+    registry: &mut Registry,
+    client: Client,
+    start: impl FnOnce(&moorline::Client) -> std::result::Result<moorline::Connecting, moorline::DialError>,
+) -> Result<Connection> {
+    let entry = registry.client(client)?;
+    let (connecting, woken) = (start(&entry.client), entry.woken.clone());
+    Ok(ConnectionEntry::insert(registry, client, woken, None, async move { Ok(connecting?.await?) }.boxed()))
 }
 
 /// With `graceful`, first delivers all that was sent. The CLOSED event says whether it did. `reason` may be null.
@@ -318,8 +348,7 @@ pub unsafe extern "C" fn moorline_connection_close(
 /// How often an idle connection makes itself heard: often in a match, and rarely in the background. 0 is never.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_connection_set_keep_alive(connection: Connection, interval_ms: u32) -> Status {
-    let interval = (interval_ms != 0).then(|| Duration::from_millis(interval_ms.into()));
-    call(|registry| Ok(registry.connection(connection)?.established()?.set_keep_alive(interval)?))
+    call(|registry| Ok(registry.connection(connection)?.established()?.set_keep_alive(edge::span(interval_ms))?))
 }
 
 /// Frees its streams too. If it is still open, it is closed gracefully with code 0.
@@ -329,46 +358,6 @@ pub extern "C" fn moorline_connection_free(connection: Connection) -> Status {
         registry.connection(connection)?;
         registry.remove(connection);
         Ok(())
-    })
-}
-
-/// Set `size` to its sizeof before the call. Later releases only add fields at the end.
-#[derive(Default)]
-#[repr(C)]
-pub struct Stats {
-    pub size: u32,
-    /// 1 if the handshake resumed an earlier session of this client.
-    pub resumed: u32,
-    /// Smoothed.
-    pub rtt_us: u64,
-    pub rtt_min_us: u64,
-    pub congestion_window: u64,
-    pub bytes_in_flight: u64,
-    pub packets_sent: u64,
-    pub packets_lost: u64,
-    /// The largest datagram that can be sent now, or 0 if the peer accepts none.
-    pub datagram_size_max: u64,
-}
-
-/// They can be read from the CONNECTED event until the connection is freed.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn moorline_connection_stats(connection: Connection, stats: *mut Stats) -> Status {
-    call(|registry| {
-        let connection = registry.connection(connection)?.established()?;
-        let current = connection.current_stats();
-        let values = Stats {
-            size: 0,
-            resumed: connection.peer().resumed.into(),
-            rtt_us: current.rtt.as_micros() as u64,
-            rtt_min_us: current.rtt_min.as_micros() as u64,
-            congestion_window: current.congestion_window,
-            bytes_in_flight: current.bytes_in_flight,
-            packets_sent: current.packets_sent,
-            packets_lost: current.packets_lost,
-            datagram_size_max: connection.current_datagram_size_max().unwrap_or(0) as u64,
-        };
-        // SAFETY: the header's rule for pointers.
-        unsafe { edge::write_sized(stats, &values) }
     })
 }
 
@@ -386,7 +375,7 @@ pub unsafe extern "C" fn moorline_datagram_send(
 ) -> Status {
     call(|registry| {
         // SAFETY: the header's rule for pointers.
-        let data = Bytes::copy_from_slice(unsafe { edge::bytes(data, length) }?);
+        let data = Bytes::copy_from_slice(unsafe { edge::array(data, length) }?);
         let mut options = DatagramOptions::default();
         if expires_ms != 0 {
             options = options.expires_after(Duration::from_millis(expires_ms.into()));

@@ -6,6 +6,7 @@ use std::ffi::{CStr, CString, c_char};
 use std::mem::MaybeUninit;
 use std::net::{SocketAddr, UdpSocket};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 use std::{ptr, slice};
 
 const NULL: Failure = Status::BadArgument.because("a pointer is null");
@@ -49,12 +50,14 @@ pub unsafe fn out<'a, T>(pointer: *mut T) -> Result<&'a mut MaybeUninit<T>> {
 }
 
 /// # Safety
-/// `data` is null, or has `length` bytes that stay unchanged during the call.
-pub unsafe fn bytes<'a>(data: *const u8, length: usize) -> Result<&'a [u8]> {
+/// `data` is null, or has `length` items that stay unchanged during the call.
+pub unsafe fn array<'a, T>(data: *const T, length: usize) -> Result<&'a [T]> {
     match length {
         0 => Ok(&[]),
         _ if data.is_null() => Err(NULL),
-        _ if isize::try_from(length).is_err() => Err(Status::BadArgument.because("a length is negative")),
+        _ if std::alloc::Layout::array::<T>(length).is_err() => {
+            Err(Status::BadArgument.because("a length is negative"))
+        }
         // SAFETY: as the caller promises.
         _ => Ok(unsafe { slice::from_raw_parts(data, length) }),
     }
@@ -88,6 +91,11 @@ pub unsafe fn required_text<'a>(pointer: *const c_char) -> Result<&'a str> {
 pub fn address(text: &str) -> Result<SocketAddr> {
     let problem = "is not an IP address and port, like 192.0.2.1:4433 or [2001:db8::1]:4433";
     text.trim().parse().map_err(|_| Status::BadArgument.of(format_args!("{text:?} {problem}")))
+}
+
+/// `None` for 0.
+pub fn span(ms: u32) -> Option<Duration> {
+    (ms != 0).then(|| Duration::from_millis(ms.into()))
 }
 
 /// A structure that begins with its size, as the host's header had it. Returns how much both ends know.

@@ -44,8 +44,12 @@ pub enum EventKind {
     /// The server is draining. Finish the connection's streams within `value` ms, and begin no new work. The server
     /// then closes it, and may do so in a second if only a match's streams are left.
     Draining = 14,
+    /// One of a failover's dials has failed, for the cause in `status`, and `moorline_last_error` names the server.
+    /// `value` is the failover. It goes on dialling unless FAILOVER_ENDED follows.
+    DialFailed = 15,
 }
 
+/// Later releases only add fields at the end.
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
 pub struct Event {
@@ -57,15 +61,27 @@ pub struct Event {
     pub stream: Stream,
     /// For CLOSED, the peer's or the transport's code. Otherwise as the kind says.
     pub value: u64,
+    /// For CONNECTED and PATH_CHANGED, the ID of the route's network, or 0. Only `moorline_client_poll_sized` fills in
+    /// the fields from here on.
+    pub network: u64,
+    /// For those two, 1 if the route goes by TCP.
+    pub is_tcp: u64,
 }
 
 impl EventKind {
     pub fn on(self, connection: Connection, stream: Stream) -> Event {
-        Event { kind: self, status: Status::Ok, connection, stream, value: 0 }
+        Event { kind: self, status: Status::Ok, connection, stream, value: 0, network: 0, is_tcp: 0 }
     }
 }
 
 impl Event {
+    /// cbindgen:ignore
+    pub const SIZE_MIN: usize = std::mem::offset_of!(Self, network);
+
+    pub fn by(self, route: moorline::Route) -> Self {
+        Self { network: route.network().unwrap_or_default().id(), is_tcp: route.is_tcp().into(), ..self }
+    }
+
     pub fn failing(self, failure: Failure) -> Self {
         Self { value: failure.code, status: edge::remember(failure), ..self }
     }

@@ -117,7 +117,7 @@ pub unsafe extern "C" fn moorline_stream_send(
 ) -> Status {
     call(|registry| {
         // SAFETY: the header's rule for pointers.
-        let (taken, data) = unsafe { (edge::out(taken)?.write(0), edge::bytes(data, length)?) };
+        let (taken, data) = unsafe { (edge::out(taken)?.write(0), edge::array(data, length)?) };
         let stream = registry.stream(stream)?;
         let sent = stream.send.as_mut().ok_or(NO_HALF)?.poll_send(&mut Context::from_waker(&stream.waker), data);
         let Poll::Ready(count) = sent else {
@@ -135,7 +135,7 @@ pub unsafe extern "C" fn moorline_stream_send(
 pub unsafe extern "C" fn moorline_stream_post(stream: Stream, data: *const u8, length: usize) -> Status {
     call(|registry| {
         // SAFETY: the header's rule for pointers.
-        let message = Bytes::copy_from_slice(unsafe { edge::bytes(data, length) }?);
+        let message = Bytes::copy_from_slice(unsafe { edge::array(data, length) }?);
         Ok(registry.stream(stream)?.sender()?.post(message)?)
     })
 }

@@ -2,6 +2,7 @@
 
 #![expect(clippy::undocumented_unsafe_blocks, reason = "every pointer here is to a local, or null on purpose")]
 
+mod dialling;
 mod event_order;
 
 use crate::client::*;
@@ -9,6 +10,7 @@ use crate::connection::*;
 use crate::edge::*;
 use crate::events::{Event, EventKind};
 use crate::failover::*;
+use crate::stats::*;
 use crate::status::Status;
 use crate::stream::*;
 use moorline::{Listener, Server, ServerTls};
@@ -76,7 +78,7 @@ fn wait_for(client: u64, kind: EventKind) -> Event {
     let (started, mut event) = (Instant::now(), MaybeUninit::uninit());
     loop {
         assert!(started.elapsed() < Duration::from_secs(20), "no {kind:?} event");
-        match unsafe { moorline_client_poll(client, event.as_mut_ptr()) } {
+        match unsafe { moorline_client_poll_sized(client, event.as_mut_ptr(), size_of::<Event>()) } {
             Status::Ok if unsafe { event.assume_init() }.kind == kind => return unsafe { event.assume_init() },
             Status::Ok => {}
             Status::WouldBlock => std::thread::sleep(Duration::from_millis(1)),

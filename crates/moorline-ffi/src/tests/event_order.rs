@@ -6,7 +6,8 @@ use std::thread::sleep;
 fn events(client: u64) -> impl Iterator<Item = Event> {
     let mut event = MaybeUninit::uninit();
     std::iter::from_fn(move || unsafe {
-        (moorline_client_poll(client, event.as_mut_ptr()) == Status::Ok).then(|| event.assume_init())
+        (moorline_client_poll_sized(client, event.as_mut_ptr(), size_of::<Event>()) == Status::Ok)
+            .then(|| event.assume_init())
     })
 }
 
@@ -148,7 +149,7 @@ fn a_finished_stream_that_overflows_says_so_even_if_it_was_freed() {
         let (mut last_began, mut longest_gap) = (Instant::now(), Duration::ZERO);
         let mut poll = || {
             let (began, mut event) = (Instant::now(), MaybeUninit::uninit());
-            let status = unsafe { moorline_client_poll(client, event.as_mut_ptr()) };
+            let status = unsafe { moorline_client_poll_sized(client, event.as_mut_ptr(), size_of::<Event>()) };
             longest_gap = longest_gap.max(std::mem::replace(&mut last_began, began).elapsed());
             sleep(Duration::from_millis(1));
             ((status == Status::Ok).then(|| unsafe { event.assume_init() }), longest_gap >= Duration::from_millis(10))

@@ -43,6 +43,13 @@ namespace Moorline
                     TrustPem = trust,
                     PinnedPem = pinned,
                     HandshakeTimeoutMs = checked((ulong)settings.HandshakeTimeout.TotalMilliseconds),
+                    TcpPort = settings.TcpPort,
+                    TcpOnly = settings.TcpOnly ? 1u : 0,
+                    SilenceThresholdMs = checked((uint)settings.SilenceThreshold.TotalMilliseconds),
+                    FailoverDialTimeoutMs = checked((uint)settings.FailoverDialTimeout.TotalMilliseconds),
+                    FailoverBackoffMinMs = checked((uint)settings.FailoverBackoffMin.TotalMilliseconds),
+                    FailoverBackoffMaxMs = checked((uint)settings.FailoverBackoffMax.TotalMilliseconds),
+                    FailoverReplacedCode = settings.FailoverReplacedCode,
                 };
                 Client client;
                 Check(moorline_client_new(&config, &client));
@@ -58,8 +65,16 @@ namespace Moorline
             return connection;
         }
 
-        /// <summary>Dials the first server that works, and the next whenever it fails. Each connection comes in a Connected event.</summary>
-        public Failover ConnectAny(string[] addresses, string serverName)
+        /// <summary>The same for a name, which is looked up on another thread. It races IPv6, IPv4 and TCP.</summary>
+        public Connection ConnectHost(string host, ushort port)
+        {
+            Connection connection;
+            fixed (byte* name = Text(host)) Check(moorline_connect_host(Handle, name, port, &connection));
+            return connection;
+        }
+
+        /// <summary>Dials the first "host:port" that works, and the next whenever it fails. Each connection comes in a Connected event.</summary>
+        public Failover ConnectAny(string[] addresses, string serverName = null)
         {
             Failover failover;
             fixed (byte* where = Text(string.Join(",", addresses)), name = Text(serverName))
@@ -70,7 +85,13 @@ namespace Moorline
         /// <summary>Call it until it returns false in each frame, and with HostThread again after the frame's sends.</summary>
         public bool Poll(out QuicEvent next)
         {
-            fixed (QuicEvent* place = &next) return Check(moorline_client_poll(Handle, place)) == Status.Ok;
+            fixed (QuicEvent* place = &next) return Check(moorline_client_poll_sized(Handle, place, (UIntPtr)sizeof(QuicEvent))) == Status.Ok;
+        }
+
+        /// <summary>Gives all connections these networks, best first. Call it again whenever the system's list changes.</summary>
+        public void SetNetworks(params QuicNetwork[] networks)
+        {
+            fixed (QuicNetwork* first = networks) Check(moorline_client_set_networks(Handle, first, (UIntPtr)networks.Length));
         }
 
         /// <summary>Moves every connection to a new socket, as after a change of network. The address has a port, such as "192.0.2.7:0".</summary>
@@ -89,6 +110,13 @@ namespace Moorline
     public partial struct Failover : IDisposable
     {
         public readonly ulong Handle;
+
+        /// <summary>Replaces the list, as for a new match. The connection in use stays.</summary>
+        public unsafe void SetAddresses(string[] addresses, string serverName = null)
+        {
+            fixed (byte* where = Text(string.Join(",", addresses)), name = Text(serverName))
+                Check(moorline_failover_set_addresses(Handle, where, name));
+        }
 
         /// <summary>Ends the dialling, and not the connections.</summary>
         public void Dispose() => moorline_failover_free(Handle);
@@ -123,6 +151,13 @@ namespace Moorline
         /// <summary>How often an idle connection makes itself heard. It starts at a third of the idle timeout. Zero is never.</summary>
         public Status SetKeepAlive(TimeSpan interval) =>
             Check(moorline_connection_set_keep_alive(Handle, checked((uint)interval.TotalMilliseconds)));
+
+        /// <summary>Has it leave a dead route quickly. The silence is the server's tick period plus 15 ms, and zero ends the watch.</summary>
+        public Status SetWatch(TimeSpan silence, bool keepsRadioAwake) =>
+            Check(moorline_connection_set_watch(Handle, checked((uint)silence.TotalMilliseconds), keepsRadioAwake ? (byte)1 : (byte)0));
+
+        /// <summary>Whether it may move to a metered network. At first it may not.</summary>
+        public Status AllowMetered(bool allow) => Check(moorline_connection_allow_metered(Handle, allow ? (byte)1 : (byte)0));
 
         /// <summary>All zeros until the Connected event.</summary>
         public Stats Stats

@@ -46,6 +46,7 @@ namespace Moorline
         FailoverEnded = 12,
         SendFailed = 13,
         Draining = 14,
+        DialFailed = 15,
     }
 
     [StructLayout(LayoutKind.Sequential)]
@@ -56,6 +57,18 @@ namespace Moorline
         public Connection Connection;
         public QuicStream Stream;
         public ulong Value;
+        public ulong Network;
+        public ulong IsTcp;
+    }
+
+    [StructLayout(LayoutKind.Sequential)]
+    public struct QuicNetwork
+    {
+        public ulong Id;
+        public ulong IsMetered;
+
+        /// <summary>The ID is an interface index, or on Android the result of <c>Network.getNetworkHandle()</c>.</summary>
+        public QuicNetwork(ulong id, bool isMetered) { Id = id; IsMetered = isMetered ? 1u : 0; }
     }
 
     [StructLayout(LayoutKind.Sequential)]
@@ -70,6 +83,12 @@ namespace Moorline
         public ulong PacketsSent;
         public ulong PacketsLost;
         public ulong DatagramSizeMax;
+        public ulong JitterUs;
+        public ulong SinceHeardUs;
+        public uint OutgoingLossPercent;
+        public uint IncomingLossPercent;
+        public ulong Network;
+        public ulong IsTcp;
     }
 
     [StructLayout(LayoutKind.Sequential)]
@@ -85,11 +104,18 @@ namespace Moorline
         public byte* TrustPem;
         public byte* PinnedPem;
         public ulong HandshakeTimeoutMs;
+        public uint TcpPort;
+        public uint TcpOnly;
+        public uint SilenceThresholdMs;
+        public uint FailoverDialTimeoutMs;
+        public uint FailoverBackoffMinMs;
+        public uint FailoverBackoffMaxMs;
+        public ulong FailoverReplacedCode;
     }
 
     public sealed class Settings
     {
-        /// <summary>Starts no thread. All work is then done inside <see cref="Client.Poll"/>.</summary>
+        /// <summary>Does all work inside <see cref="Client.Poll"/>. Only names and TCP then take threads.</summary>
         public bool HostThread;
         /// <summary>Zero for 30 s.</summary>
         public TimeSpan IdleTimeout;
@@ -105,6 +131,20 @@ namespace Moorline
         public string TrustPem;
         /// <summary>In their place, the one certificate that the server must show.</summary>
         public string PinnedPem;
+        /// <summary>The TCP port of the ferry at each server's address, for networks that block UDP. Zero for none.</summary>
+        public ushort TcpPort;
+        /// <summary>Uses only that.</summary>
+        public bool TcpOnly;
+        /// <summary>How long an answer may be missing before Silent, at which a failover dials the next server. Zero for 1 s.</summary>
+        public TimeSpan SilenceThreshold;
+        /// <summary>How long a failover gives each dial in its first round. Zero for 2 s.</summary>
+        public TimeSpan FailoverDialTimeout;
+        /// <summary>The longest random wait before a failover's first dial after a loss. Zero for 500 ms.</summary>
+        public TimeSpan FailoverBackoffMin;
+        /// <summary>What that wait may double to. Zero for 8 s.</summary>
+        public TimeSpan FailoverBackoffMax;
+        /// <summary>The code with which a failover closes the connection that it gives up.</summary>
+        public ulong FailoverReplacedCode;
     }
 
     /// <summary>Thrown only for misuse and by the system's refusals. What a peer or a path does is a status.</summary>
