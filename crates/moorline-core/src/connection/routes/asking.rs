@@ -79,7 +79,9 @@ impl Connection {
             let Some((at, other)) = all.find(|(_, other)| other.probe.is_some_and(|id| id == source)) else { return };
             (other.probe, other.answers, other.rtt) = (None, other.answers.saturating_add(1), cx.now - other.probed_at);
             if at == routes.others.len() || routes.found.is_some() {
-            } else if routes.search.as_mut().is_some_and(|search| std::mem::take(&mut search.may_challenge)) {
+                return;
+            }
+            if routes.search.as_mut().is_some_and(|search| std::mem::take(&mut search.may_challenge)) {
                 // Earlier challenges may have cost the server its last ID. New ones go with this.
                 connection.ids.local.rescue();
                 connection.challenge_route(cx, routes, at, false);

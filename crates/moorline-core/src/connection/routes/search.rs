@@ -94,8 +94,11 @@ impl Connection {
         if !self.established {
             self.on_dial_answered(now, route);
         }
+        if self.routes().is_none_or(|routes| routes.watch.is_none()) {
+            return;
+        }
         let is_in_use = self.path.is_on(route) || covers(route, self.path.route);
-        let Some(Routes { hearing, search, watch: Some(_), .. }) = self.routes_mut() else { return };
+        let Some(Routes { hearing, search, .. }) = self.routes_mut() else { return };
         if is_in_use {
             // A lone ACK between two ticks must not put off the question after the second.
             if search.is_some() || has_frame(frames, |frame| !matches!(frame, Frame::Ack(_))) {
@@ -114,7 +117,8 @@ impl Connection {
         if self.path.former_socket.is_none() && !self.path.route.has_via() {
             cx.acknowledged_at = cx.now;
         }
-        if let Some(search) = self.routes_mut().and_then(|routes| routes.search.as_mut()).filter(|_| was_in_flight) {
+        let is_news = was_in_flight && self.routes().is_some_and(|routes| routes.search.is_some());
+        if is_news && let Some(search) = self.routes_mut().and_then(|routes| routes.search.as_mut()) {
             search.unacknowledged_since = Instant::NEVER;
         }
     }
