@@ -19,6 +19,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// All the phones of a ferry that has restarted dial within a moment.
 const BACKLOG: u32 = 4096;
+/// A worker rests this long before it sleeps, so that one wake-up serves many datagrams (journal/ferry-cost.md).
+const PAUSE: Duration = Duration::from_micros(1000);
 
 #[derive(clap::Args)]
 #[command(after_help = "SIGHUP reloads the certificate. SIGTERM or Ctrl-C drains.")]
@@ -81,8 +83,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     config.tunnels_per_address_max = arguments.max_tunnels_per_address;
     config.datagrams_per_s_max = arguments.max_datagrams_per_s;
     let ferry = Ferry::new(config, &gateway::read_tls(&arguments.cert, &arguments.key)?.0)?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(arguments.workers.get()).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(arguments.workers.get())
+        .on_thread_park(|| std::thread::sleep(PAUSE))
+        .enable_all()
+        .build()?;
     runtime.block_on(serve(&arguments, ferry))?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
