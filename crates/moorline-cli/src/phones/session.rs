@@ -103,9 +103,15 @@ pub struct Tuning {
     /// The share of phones that use only TCP, and are reported as a population of their own
     #[arg(long, value_name = "SHARE", value_parser = parse_share, requires = "tcp_port", conflicts_with_all = ["failover", "webtransport_share"])]
     pub tcp_share: Option<f64>,
-    /// The port of the ferry at each gateway's address
-    #[arg(long, value_name = "PORT", requires = "tcp_share")]
+    /// The port of the ferry at each gateway's address. Without --tcp-share, any phone goes there while its UDP fails
+    #[arg(long, value_name = "PORT")]
     pub tcp_port: Option<u16>,
+    /// Have phones use these interfaces, best first, and move between them as they fail
+    #[arg(long, value_name = "IF,IF", value_delimiter = ',', value_parser = crate::connect::network, conflicts_with = "source_range")]
+    pub networks: Vec<moorline::Network>,
+    /// Have phones in a match look for another route after this much silence, such as 65ms
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub watch: Option<std::time::Duration>,
     /// Play phones whose stack lacks the ACK-frequency extension
     #[arg(long)]
     pub no_ack_frequency: bool,
@@ -160,21 +166,31 @@ impl Tuning {
         }
         let are_ipv4 = gateways.iter().all(SocketAddr::is_ipv4);
         ensure!(are_ipv4 || self.source_range.is_none(), "--source-range needs gateways with IPv4 addresses");
-        let on_loopback = are_ipv4 && !self.share_ports && gateways.iter().all(|gateway| gateway.ip().is_loopback());
+        let on_loopback = are_ipv4
+            && !self.share_ports
+            && self.networks.is_empty()
+            && gateways.iter().all(|gateway| gateway.ip().is_loopback());
         let source_range = self.source_range.or(on_loopback.then(|| Ipv4Net::new_assert(Ipv4Addr::LOCALHOST, 8)));
         let tells_phones_apart = workload.networks().count() > 1 || !workload.network.rate_mbit.is_empty();
         ensure!(
             source_range.is_some() || !tells_phones_apart,
             "rate_mbit and a population's own network need an address for each phone: give --source-range"
         );
-        if self.tcp_share.is_some() {
+        ensure!(
+            self.tcp_share.is_none() || source_range.is_some(),
+            "--tcp-share needs an address for each phone: give --source-range"
+        );
+        if self.tcp_port.is_some() || !self.networks.is_empty() {
             ensure!(
                 supervisor.is_none(),
-                "--tcp-share needs gateways and ferries that already run: use `phones --connect`"
+                "--tcp-port and --networks need gateways that already run: use `phones --connect`"
             );
-            ensure!(source_range.is_some(), "--tcp-share needs an address for each phone: give --source-range");
-            let is_perfect = workload.networks().all(|network| network.is_perfect());
-            ensure!(is_perfect, "--tcp-share cannot impair TCP: use a workload whose networks are perfect");
+            let is_perfect = workload.networks().all(|network| network.is_perfect())
+                && workload.events.iter().all(|event| event.action != Action::Blackout);
+            ensure!(
+                is_perfect,
+                "--tcp-port and --networks take no impairment: use a workload with perfect networks and no blackout"
+            );
         }
         let half_the_cpus = std::thread::available_parallelism()?.get() / 2;
         let threads = self.threads.map_or(half_the_cpus.clamp(2, 8), NonZeroUsize::get).min(phones);
@@ -191,8 +207,10 @@ impl Tuning {
                 expect_outages,
                 failover: self.failover,
                 webtransport_share: self.webtransport_share.unwrap_or(0.0),
-                tcp_share: self.tcp_share.unwrap_or(0.0),
+                tcp_share: self.tcp_share,
                 tcp_port: self.tcp_port,
+                networks: self.networks.clone(),
+                watch: self.watch.map(|silence| moorline::Watch { silence, keeps_radio_awake: true }),
                 ramp_window,
                 ack_frequency: !self.no_ack_frequency,
             },

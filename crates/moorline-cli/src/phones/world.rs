@@ -39,8 +39,12 @@ pub struct Setting {
     /// Phones go on to another gateway when theirs falls silent.
     pub failover: bool,
     pub webtransport_share: f64,
-    pub tcp_share: f64,
+    /// The phones that use only TCP. With none, TCP is every phone's last route.
+    pub tcp_share: Option<f64>,
     pub tcp_port: Option<u16>,
+    pub networks: Vec<moorline::Network>,
+    /// For phones in a match.
+    pub watch: Option<moorline::Watch>,
     /// Handshakes that the ramp may have in flight on a perfect network.
     pub ramp_window: usize,
     /// Whether phones offer the ACK-frequency extension.
@@ -115,8 +119,10 @@ impl World {
         let workload: &'static Workload = Box::leak(Box::new(workload));
         let count = setting.gateways.len();
         let mut casts = match setting.is_cluster {
-            true => vec![cast::draw(workload, 0..count, setting.tcp_share)],
-            false => (0..count).map(|gateway| cast::draw(workload, gateway..gateway + 1, setting.tcp_share)).collect(),
+            true => vec![cast::draw(workload, 0..count, setting.tcp_share.unwrap_or(0.0))],
+            false => (0..count)
+                .map(|gateway| cast::draw(workload, gateway..gateway + 1, setting.tcp_share.unwrap_or(0.0)))
+                .collect(),
         };
         let mut roles = Vec::with_capacity(count * workload.phones);
         for _ in 0..casts[0].len() {

@@ -343,8 +343,15 @@ impl Handler for Phone {
         if self.world.setting.failover && self.part.population.plays_matches() {
             connection.set_keep_alive(Some(failover::match_keep_alive(self.part))).expect("it is in range");
         }
+        connection.set_watch(self.world.setting.watch.filter(|_| self.part.population.plays_matches()));
         self.start_sources(connection);
         self.arm_timer(connection);
+    }
+
+    fn on_path_changed(&mut self, connection: &mut Turn<'_>, route: moorline::Route) {
+        if route.network().is_some() || route.is_tcp() != self.part.is_on_tcp {
+            self.count(connection, Group::Activity, "route_changes");
+        }
     }
 
     fn on_confirmed(&mut self, connection: &mut Turn<'_>) {

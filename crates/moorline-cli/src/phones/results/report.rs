@@ -135,7 +135,7 @@ impl Results {
             })
         };
         let names = self.world.workload.population.iter().map(|population| &*population.name);
-        names.chain(self.world.setting.tcp_port.map(|_| "on TCP")).enumerate().map(figures).collect()
+        names.chain(self.world.setting.tcp_share.map(|_| "on TCP")).enumerate().map(figures).collect()
     }
 
     fn causes(&self, group: Group) -> Value {
