@@ -145,10 +145,24 @@ fn is_told_of_narrow_way_up(retries: bool) -> bool {
     false
 }
 
-/// A known issue: each reset ends the watch of the stuck stream.
 #[test]
-#[should_panic(expected = "the retries hid the narrow path")]
 fn a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path() {
     assert!(is_told_of_narrow_way_up(false));
     assert!(is_told_of_narrow_way_up(true), "the retries hid the narrow path");
+}
+
+#[test]
+fn a_client_that_gives_up_every_lost_request_is_not_told_so_while_others_as_large_arrive() {
+    let (mut world, client, _) = World::connected(|config| config.transport.idle_timeout = Duration::from_secs(15));
+    let phone = world[CLIENT].address;
+    for _ in 0..40 {
+        world.lose(move |datagram| datagram.from == phone && datagram.bytes.len() > 200);
+        let stream = world.upload(&client, 600);
+        world.run_for(5 * SECOND);
+        world.turn(&client, move |turn| turn.reset(stream, 0));
+        world.heal();
+        world.upload(&client, 600);
+        world.quieten();
+    }
+    assert_eq!(client.error(), None);
 }
