@@ -23,12 +23,10 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
-| Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer`, `so_it_does_however_soon_one_change_of_address_follows_another` | |
-| NO_VIABLE_PATH in place of a timeout | **None** that fails. It is [by design](scarce-ids.md), and the fleet lab's `loss` counts these with the timeouts. | |
+| Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer` | |
 | A close stops another stack's echo | `a_close_delivers_a_megabyte_to_such_a_peer_that_gives_up_both_halves_at_a_stop`. [The figures](bugs/acks-1-close-beside-an-upload.md) are from real quinn. | |
 | Unread requests slow another stack's upload | `requests_that_are_left_unread_do_not_slow_such_a_peers_upload`. [So are these](bugs/acks-2-early-answers-slow-quinn.md). | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
-| A narrow path and a sender that retries | `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` | |
 | A quinn phone stalls after an outage | | `first-data-cut` |
 | A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
 | A faster worker gets more ACKs | **None.** [The cause, and a fix that failed](way-of-a-packet.md#open-a-faster-worker-draws-more-packets). | |

@@ -50,9 +50,6 @@ class Verdict:
         self.equal("the phones' exit status", report["exit_status"], 0)
         ends = report["expected_ends"]
         ends = {cause.removesuffix("_after_outside_outage"): count for cause, count in ends.items()}
-        if "idle_timeout" in ends:
-            # NO_VIABLE_PATH: on the way to its timeout, the phone changed network until it had no ID left.
-            ends["idle_timeout"] += ends.pop("phone_transport_error_0x10", 0)
         self.equal("connections that the phones lost", ends, expected_ends)
         for name in ("audit_repairs_total", "panics_total"):
             self.equal(name, fleet.count(name), 0)

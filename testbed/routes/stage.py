@@ -95,7 +95,7 @@ class Stage:
     async def start(self, namespace: str, arguments: str) -> tuple[Process, Path]:
         log = Path(f"{arguments.split()[0]}{next(self._numbers)}.log")
         command = ["nsenter", f"--net=/run/netns/{namespace}", str(self._moorline), *arguments.split()]
-        with log.open("w") as file:
+        with await asyncio.to_thread(log.open, "w") as file:
             return await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE, stderr=file), log
 
     async def serve(self) -> None:

@@ -59,9 +59,6 @@ impl Connection {
         }
         if let Some(handshake) = &mut self.handshake {
             handshake.deferred.migration = Some(local);
-        } else if self.path_view().has_run_out_of_ids(cx.now) {
-            let error = Code::NO_VIABLE_PATH.because("the network changed again, and no connection ID is left");
-            self.end_silently(cx, ConnectionError::Failed(error));
         } else {
             self.with_path(cx, |path, cx| path.migrate(cx, path.route.with_source(local).local));
             self.review_routes(cx);
@@ -127,6 +124,16 @@ impl Connection {
     pub(super) fn on_migration_deadline(&mut self, cx: &mut Context, out: &mut Outbox) {
         if let Some((route, destination)) = self.with_path(cx, PathManager::on_migration_deadline) {
             self.send_reachability_probe(cx, route, destination, out);
+        }
+    }
+
+    /// Version Negotiation has come with this source ID.
+    pub(super) fn on_probe_answered(&mut self, cx: &mut Context, source: &[u8]) {
+        self.on_route_reachable(cx, source);
+        let heard_at = self.last_heard();
+        if self.with_path(cx, |path, cx| path.on_probe_answered(cx, source, heard_at)) {
+            let error = Code::NO_VIABLE_PATH.because("the network changed again, and no connection ID is left");
+            self.end_silently(cx, ConnectionError::Failed(error));
         }
     }
 

@@ -34,8 +34,8 @@ fn a_client_comes_back_however_often_it_changes_network_late_in_an_outage() {
     }
 }
 
-#[test]
-fn a_client_that_has_spent_its_last_id_unanswered_is_told_at_its_next_change_of_network() {
+/// Its client has spent every ID in the outage, and has changed network once more.
+fn out_of_ids() -> (World, App) {
     let (mut world, client, _) = long_silent();
     for wait_ms in [100, 7_200, 3_500, 1_800] {
         change_network(&mut world, &client);
@@ -43,7 +43,27 @@ fn a_client_that_has_spent_its_last_id_unanswered_is_told_at_its_next_change_of_
     }
     assert_eq!(client.error(), None);
     change_network(&mut world, &client);
-    world.expect(MS, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
+    (world, client)
+}
+
+#[test]
+fn a_client_that_is_out_of_ids_times_out_as_any_other_if_its_server_is_dead() {
+    let (mut world, client) = out_of_ids();
+    world.expect(5 * SECOND, |_| client.error().is_some());
+    assert_eq!(client.error(), Some(ConnectionError::TimedOut));
+}
+
+#[test]
+fn a_client_that_is_out_of_ids_is_told_so_if_its_server_answers_only_the_new_address() {
+    let (mut world, client, _) = World::connected(|_| {});
+    let gateway = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == gateway && !datagram.is_long());
+    for _ in 0..5 {
+        change_network(&mut world, &client);
+        world.run_for(3 * RTT);
+    }
+    world.heal();
+    world.expect(17 * SECOND, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
 }
 
 /// RFC 9000 21.5.6. The server is at a private address.

@@ -70,9 +70,7 @@ fn every_stream_arrives_whole_or_fails_at_both_ends() {
     (0..200).for_each(|seed| play(seed, false));
 }
 
-/// A known issue of any connection, which runs out of IDs.
 #[test]
-#[should_panic(expected = "has stalled")]
 fn so_it_does_however_soon_one_change_of_address_follows_another() {
     (0..200).for_each(|seed| play(seed, true));
 }

@@ -300,7 +300,7 @@ impl Phone {
         let silent = matches!(error, ConnectionError::Reset | ConnectionError::TimedOut);
         let was_given_up =
             matches!(error, ConnectionError::PeerFailed(error) if error.code == moorline::Code::NO_ERROR);
-        // Unanswered for half of its idle timeout, a phone that keeps changing network spends its last ID.
+        // A phone that keeps changing network late in an outage can have no ID left when that ends.
         let has_spent_its_ids = matches!(error, ConnectionError::Failed(error)
             if error.code == moorline::Code::NO_VIABLE_PATH && error.reason.contains("no connection ID"));
         // Keep-alives and backed-off probes can stretch a cut this long into an idle timeout.
