@@ -31,7 +31,7 @@ The real tunnels have a thread for each worker, since a platform's verifier may 
 against rustls's aws-lc ones. Skipping the ferry's certificate would pass intercepting proxies, and QUIC would stay safe. It is verified all the same, since
 that can be loosened later and not the reverse.
 
-**Falling back.** A dial's Initials are kept. After 250 ms they go by UDP again, and TCP is dialled. The repeat matters: the first probe timeout is 1 s, so without it
+**Falling back**, until [routes](routes.md) replaced it. A dial's Initials are kept. After 250 ms they go by UDP again, and TCP is dialled. The repeat matters: the first probe timeout is 1 s, so without it
 one lost Initial would put a phone on TCP for good. TCP needs three round trips first, so UDP wins if it works. A race starts only with a dial. I first meant to start
 one at any Initial, but one that follows a Retry has a token for the UDP address, and would draw INVALID_TOKEN through the ferry.
 

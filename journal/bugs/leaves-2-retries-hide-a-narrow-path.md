@@ -1,4 +1,4 @@
-# leaves-2: a client that resets and retries its requests is never told of a narrow path (open)
+# leaves-2: a client that resets and retries its requests is never told of a narrow path
 
 **Found by** a model that tested the fixes to drains and closes. ddf82da has no such verdict at all.
 
@@ -6,7 +6,7 @@
 
 **Cause.** One stream's oldest bytes are watched. Its reset empties it, `Stuck::has_moved` takes that for progress, and the next loss begins a new watch.
 
-**Fix.** None was tried. The next stream would have to inherit the watch. But only a full datagram's ACK would then clear it for sure, so a connection of small messages that gives lost ones up could
-be ended on a path that works. That is worse than a client whose own timeouts already tell it of trouble.
+**Fix.** The next stream that has a loss inherits the watch. We had feared that only a full datagram's ACK could then clear it, so that a connection of small messages that gives lost ones up
+would be ended on a path that works. So after a reset, the ACK of any packet as large as the bytes that were given up clears it. With no further loss it lapses after 20 s.
 
-**Test.** `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` is expected to fail.
+**Tests.** `a_client_that_resets_and_retries_its_requests_is_told_of_a_narrow_path` failed before. `a_client_that_gives_up_every_lost_request_is_not_told_so_while_others_as_large_arrive` is for that fear.
