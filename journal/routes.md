@@ -61,7 +61,16 @@ A stalled server answers both routes at once, so a faster second network would w
 
 `python3 testbed/routes` plays `moorline connect` processes in rooms of two, over emulated links. The cellular radio never sleeps there. No phone was used, and binding to a network is untested on Android and iOS.
 
-FIGURES
+| 8 phones, on a busy machine | The gap down, in ms: median, worst | Up |
+|---|---|---|
+| Dead Wi-Fi, with a watch of 65 ms | 169, 187 | 152, 194 |
+| With none | 681, 722 | 619, 620 |
+| Only the way up is dead | 65, 67 | 206, 254 |
+| Dead Wi-Fi, and from IPv6 to IPv4 | 219, 220 | 152, 179 |
+| UDP is blocked in mid-match on a 40 ms path, with a watch | 617, 623 | 548, 579 |
+| With none | 818, 851 | 768, 821 |
+
+With UDP blocked from the start, a new process had its room's welcome after 509 ms (535 at worst), or 767 (778) for a name with both IP versions.
 
 ## What is left
 

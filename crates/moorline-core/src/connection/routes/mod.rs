@@ -168,22 +168,23 @@ impl Connection {
     }
 
     fn list_routes(&mut self, cx: &mut Context, routes: &mut Routes) {
+        if self.has_ended() {
+            return;
+        }
         let mut networks = cx.host.networks();
         if networks.is_empty() {
             networks.push(Network::default());
         }
-        if self.has_ended() {
-        } else if !self.established {
-            self.list_entrants(cx, routes, &networks);
-        } else {
-            if routes.race.take().is_some() {
-                // The other may be another server's address, which then answers no challenge.
-                let winner = self.path.route.remote;
-                let other = routes.addresses.iter().copied().find(|it| it.is_ipv4() != winner.is_ipv4());
-                routes.addresses = [winner].into_iter().chain(other).collect();
-            }
-            self.list_others(cx, routes, &networks);
+        if !self.established {
+            return self.list_entrants(cx, routes, &networks);
         }
+        if routes.race.take().is_some() {
+            // The other may be another server's address, which then answers no challenge.
+            let winner = self.path.route.remote;
+            let other = routes.addresses.iter().copied().find(|it| it.is_ipv4() != winner.is_ipv4());
+            routes.addresses = [winner].into_iter().chain(other).collect();
+        }
+        self.list_others(cx, routes, &networks);
     }
 
     fn list_others(&mut self, cx: &mut Context, routes: &mut Routes, networks: &[Network]) {
