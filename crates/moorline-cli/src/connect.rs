@@ -72,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// An interface's name or index.
-fn network(interface: &str) -> Result<Network> {
+pub fn network(interface: &str) -> Result<Network> {
     #[cfg(target_os = "linux")]
     if let Ok(index) = rustix::net::netdevice::name_to_index(std::os::unix::net::UnixDatagram::unbound()?, interface) {
         return Ok(Network::unmetered(index.into()));
