@@ -335,3 +335,14 @@ fn a_message_that_meets_a_hand_over_takes_four_hops() {
     scene.run_for(4 * HOP + 5 * MS).unwrap();
     assert_eq!(publishers.each_mut().map(outcome), [const { Poll::Ready(Ok(())) }; 4]);
 }
+
+#[test]
+fn idle_links_carry_nothing_even_when_another_ends() {
+    let mut scene = Scene::new(1, 12, 1, 1 << 30);
+    scene.run_for(15 * SECOND).unwrap();
+    let sent = |scene: &Scene| scene.site.world[scene.gateways[2]].count(Metric::ClusterLinkBytesSent);
+    let before = sent(&scene);
+    scene.site.cluster(scene.gateways[0]).link(1).unwrap().abort();
+    scene.run_for(40 * SECOND).unwrap();
+    assert_eq!((sent(&scene), scene.count(Metric::ClusterLinks)), (before, 12 * 11));
+}

@@ -107,7 +107,7 @@ impl Siblings {
     }
 
     pub fn on_link_up(&mut self, way: Arc<Way>) {
-        way.send(&self.status());
+        self.send_status(&way);
         self.unreachable.remove(&way.gateway);
         self.ways.entry(way.gateway).or_default().push(way);
         self.has_changed = true;
@@ -140,27 +140,26 @@ impl Siblings {
         self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_clear(process(link), round));
     }
 
-    fn status(&self) -> Frame<'static> {
-        Frame::Status { term: self.own.term, is_leaving: self.own.is_leaving, is_cut_off: !self.reaches_all }
+    fn send_status(&self, way: &Arc<Way>) {
+        way.has_told_of_cut.store(!self.reaches_all, Relaxed);
+        way.send(&Frame::Status {
+            term: self.own.term,
+            is_leaving: self.own.is_leaving,
+            is_cut_off: !self.reaches_all,
+        });
     }
 
     fn announce(&mut self, own: Status) {
         if std::mem::replace(&mut self.own, own) != own {
-            self.tell_all();
+            self.ways.values().flatten().for_each(|way| self.send_status(way));
+            self.has_changed = true;
         }
     }
 
-    fn tell_all(&mut self) {
-        self.ways.values().flatten().for_each(|way| way.send(&self.status()));
-        self.has_changed = true;
-    }
-
+    /// Only the probes tell of it. Otherwise each lost machine would cost a packet each way on every link of the cluster.
     fn review_unreachable(&mut self, view: Option<&View>) {
         self.unreachable.retain(|&gateway| view.is_some_and(|view| view.has(gateway)));
-        let reaches_all = view.is_some() && self.unreachable.is_empty();
-        if std::mem::replace(&mut self.reaches_all, reaches_all) != reaches_all {
-            self.tell_all();
-        }
+        self.reaches_all = view.is_some() && self.unreachable.is_empty();
     }
 
     pub fn leave(&mut self) {
@@ -168,14 +167,18 @@ impl Siblings {
     }
 
     /// A link finds out that it is cut only if it has something to send, and a group may only listen. A way is in use
-    /// while a log or a replica holds it, or its sibling is no home. Only a dial shows that a cut has healed.
+    /// while a log or a replica holds it, its sibling is no home, or it last told of a cut. Only a dial shows that one
+    /// has healed.
     ///
     /// Returns whether it needs another call.
     pub fn probe(&self, cluster: &Cluster) -> bool {
         self.unreachable.iter().for_each(|&gateway| _ = cluster.link(gateway));
-        let is_in_use =
-            |way: &&Arc<Way>| Arc::strong_count(way) > 1 || self.ring.homes.binary_search(&way.gateway).is_err();
-        self.ways.values().flatten().filter(is_in_use).for_each(|way| way.send(&self.status()));
+        let is_in_use = |way: &&Arc<Way>| {
+            Arc::strong_count(way) > 1
+                || way.has_told_of_cut.load(Relaxed)
+                || self.ring.homes.binary_search(&way.gateway).is_err()
+        };
+        self.ways.values().flatten().filter(is_in_use).for_each(|way| self.send_status(way));
         !(self.ways.is_empty() && self.unreachable.is_empty())
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Way {
     is_down: AtomicBool,
     /// In its sibling's last status.
     pub is_cut_off: AtomicBool,
+    /// The same in this gateway's last.
+    pub has_told_of_cut: AtomicBool,
 }
 
 fn consume(buffer: &mut Vec<u8>, len: usize) {
@@ -34,8 +36,8 @@ fn consume(buffer: &mut Vec<u8>, len: usize) {
 
 impl Way {
     pub fn new(gateway: u16, link: Option<Link>, tray: Arc<Tray>) -> Arc<Self> {
-        let (outgoing, incoming, is_down, is_cut_off) = Default::default();
-        Arc::new(Self { gateway, link, tray, outgoing, incoming, is_down, is_cut_off })
+        let (outgoing, incoming, is_down, is_cut_off, has_told_of_cut) = Default::default();
+        Arc::new(Self { gateway, link, tray, outgoing, incoming, is_down, is_cut_off, has_told_of_cut })
     }
 
     pub fn is_down(&self) -> bool {
