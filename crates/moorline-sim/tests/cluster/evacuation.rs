@@ -178,3 +178,31 @@ fn connections_of_many_megabytes_move_only_in_an_evacuation_even_if_a_link_ends_
     assert!(scene.count(Metric::ClusterMovesRefused) > 0);
     phones.into_iter().for_each(|phone| assert_served(&mut scene, phone, last));
 }
+
+fn crowd_with_loads(loads: [u32; 3]) -> (Scene, [HostId; 3]) {
+    let (mut scene, gateways, _) = scene();
+    (0..59).for_each(|_| _ = scene.dial());
+    run(&mut scene, SECOND);
+    for (gateway, busy_permille) in gateways.into_iter().zip(loads) {
+        scene.site.world[gateway].partitions().for_each(|it| it.set_load(Load { busy_permille, ..Load::default() }));
+    }
+    (scene, gateways)
+}
+
+#[test]
+fn connections_follow_their_packets_to_a_full_gateway_only_from_one_that_is_as_full() {
+    for (source, moved) in [(700, 0), (950, 60)] {
+        let (mut scene, [_, full, _]) = crowd_with_loads([source, 950, 0]);
+        scene.balancer.borrow_mut().pool = vec![full];
+        run(&mut scene, 10 * SECOND);
+        assert_eq!(scene.site.world[full].endpoint.connections(), moved);
+    }
+}
+
+#[test]
+fn an_evacuation_prefers_the_less_busy_sibling() {
+    let (mut scene, [leaving, _, spare]) = crowd_with_loads([800, 950, 700]);
+    evacuate(&scene, leaving, 25);
+    run(&mut scene, SECOND);
+    assert!(scene.site.world[spare].endpoint.connections() >= 48);
+}

@@ -13,7 +13,10 @@ fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
 }
 
 fn room_with_budget<const N: usize>(memory_budget: u64) -> (Scene, u64, [HostId; N], [HostId; N]) {
-    let mut scene = Scene::new(1, N as u16, 2, memory_budget);
+    room_in(Scene::new(1, N as u16, 2, memory_budget))
+}
+
+fn room_in<const N: usize>(mut scene: Scene) -> (Scene, u64, [HostId; N], [HostId; N]) {
     let gateways: [_; N] = scene.gateways[..].try_into().unwrap();
     scene.run_for(3 * SECOND).unwrap();
     let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
@@ -285,12 +288,13 @@ fn await_exit(scene: &mut Scene, gateway: HostId) {
 #[test]
 fn an_evacuation_loses_nobody_and_nothing_although_the_links_are_seconds_behind() {
     for leaving in [0, 3] {
-        let (mut scene, _, gateways, phones) = room();
-        scene.back_up_links(3500 * MS).unwrap();
+        let (mut scene, _, gateways, phones) =
+            room_in::<4>(Scene::with_idle_timeout(1, 4, 2, 1 << 30, std::time::Duration::from_secs(120)));
+        scene.back_up_links(6 * SECOND).unwrap();
         evacuate(&scene, gateways[leaving], 600);
         await_exit(&mut scene, gateways[leaving]);
+        scene.record().phones.values().for_each(|phone| assert_eq!(phone.end, None));
         assert_eq!(phones.map(|phone| endings(&scene, phone)), [[None]; 4]);
-        assert!(scene.record().phones.values().all(|phone| phone.end.is_none()));
     }
 }
 

@@ -38,8 +38,8 @@ pub(crate) enum Message<'a> {
         ecn: Ecn,
         bytes: &'a [u8],
     },
-    /// The sender gets that connection's packets, and would take it.
-    Invitation(Key),
+    /// The sender gets that connection's packets, and would take it. Its worker is that busy, in thousandths.
+    Invitation(Key, u16),
     Claims(Vec<Claim>),
     /// Asks for all that is known of the sender's names, in that round of its inquiry.
     Ask(u64),
@@ -47,8 +47,8 @@ pub(crate) enum Message<'a> {
     Told(u64),
     /// Asks for a [`Self::Synced`], which follows every record that was sent before this was read.
     Sync,
-    /// It says whether the worker that reads this link has time to spare.
-    Synced(bool),
+    /// It says how busy the worker is that reads this link.
+    Synced(u16),
 }
 
 /// A connection on its way.
@@ -128,11 +128,13 @@ impl<'a> Message<'a> {
                 }
                 out
             }
-            Self::Invitation(Key { slot, tag }) => [numbered(INVITATION, tag), slot.to_be_bytes().into()].concat(),
+            Self::Invitation(Key { slot, tag }, load) => {
+                [&numbered(INVITATION, tag)[..], &slot.to_be_bytes(), &load.to_be_bytes()].concat()
+            }
             Self::Ask(round) => numbered(ASK, round),
             Self::Told(round) => numbered(TOLD, round),
             Self::Sync => vec![SYNC],
-            Self::Synced(has_time) => vec![SYNCED, has_time.into()],
+            Self::Synced(load) => [&[SYNCED][..], &load.to_be_bytes()].concat(),
         }
     }
 
@@ -170,11 +172,11 @@ impl<'a> Message<'a> {
                 let claim = |_| Some(Claim { old: take_name(from)?, gateway: from.u16()?, moves: from.u64()? });
                 Self::Claims((0..count).map(claim).collect::<Option<_>>()?)
             }
-            INVITATION => Self::Invitation(Key { tag: from.u64()?, slot: from.u32()? }),
+            INVITATION => Self::Invitation(Key { tag: from.u64()?, slot: from.u32()? }, from.u16()?),
             ASK => Self::Ask(from.u64()?),
             TOLD => Self::Told(from.u64()?),
             SYNC => Self::Sync,
-            SYNCED => Self::Synced(from.u8()? != 0),
+            SYNCED => Self::Synced(from.u16()?),
             _ => return None,
         })
     }

@@ -102,8 +102,8 @@ struct Channel {
     syncs: usize,
     /// When the sibling last showed that it runs.
     synced_at: Instant,
-    /// Whether it had time to spare then.
-    has_time: bool,
+    /// How busy it last said that it was, in thousandths.
+    load: u16,
     /// A phone would not take its packets for this gateway's.
     has_other_port: bool,
 }
@@ -218,17 +218,18 @@ impl Ledger {
         self.placed.get(&key.slot) == Some(&key.tag)
     }
 
-    /// Asks for a sibling's connection, if the lot `is_drawn` or that sibling is leaving. Returns whether it has.
-    pub fn invite(&mut self, cluster: &Cluster, name: Name, is_drawn: bool) -> bool {
-        let link = (self.term.is_some() && !self.is_leaving).then(|| cluster.link(name.gateway).ok()).flatten();
-        link.filter(|link| self.channel(link).is_some_and(|it| !it.has_other_port && (is_drawn || it.pass.is_none())))
-            .is_some_and(|link| link.send(PURPOSE, &Message::Invitation(name.key()).encode()).is_ok())
+    /// Whether to ask for a sibling's connection: if the lot `is_drawn`, or that sibling is leaving.
+    pub fn would_invite(&mut self, cluster: &Cluster, gateway: u16, is_drawn: bool) -> bool {
+        let link = (self.term.is_some() && !self.is_leaving).then(|| cluster.link(gateway).ok()).flatten();
+        link.is_some_and(|link| {
+            self.channel(&link).is_some_and(|it| !it.has_other_port && (is_drawn || it.pass.is_none()))
+        })
     }
 
-    /// Whether that gateway last had time to spare, or `None` if it takes no records. It is dialled if need be.
-    pub fn has_time(&mut self, cluster: &Cluster, gateway: u16) -> Option<bool> {
+    /// How busy that gateway last was, or `None` if it takes no records. It is dialled if need be.
+    pub fn load_of(&mut self, cluster: &Cluster, gateway: u16) -> Option<u16> {
         let channel = self.channel(&cluster.link(gateway).ok()?)?;
-        channel.pass.map(|_| channel.has_time)
+        channel.pass.map(|_| channel.load)
     }
 
     /// Whether [`Self::review`] has anything to do.
@@ -309,7 +310,7 @@ impl Ledger {
                     link: link.clone(),
                     pass: None,
                     synced_at: now,
-                    has_time: false,
+                    load: 0,
                     has_other_port: false,
                     backlog: VecDeque::new(),
                     pieces: Vec::new(),
@@ -335,7 +336,7 @@ impl Ledger {
     }
 
     /// Takes the messages that concern no connection here.
-    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant, has_time: bool) {
+    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant, load: u16) {
         match message {
             Message::Open { pass, port } => {
                 let (own, gateway) = (self.port, link.gateway());
@@ -360,16 +361,16 @@ impl Ledger {
             Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
             Message::Sync => {
                 self.repeat_pass(link);
-                self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced(has_time)));
+                self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced(load)));
             }
-            Message::Synced(has_time) => {
+            Message::Synced(load) => {
                 if let Some(it) = self.channel(link) {
-                    (it.syncs, it.synced_at, it.has_time) = (it.syncs.saturating_sub(1), now, has_time);
+                    (it.syncs, it.synced_at, it.load) = (it.syncs.saturating_sub(1), now, load);
                 }
             }
             Message::Recall(number) => self.answer(link, number, false),
-            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } => {}
-            Message::Piece { .. } | Message::Invitation(_) => {}
+            Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } | Message::Piece { .. } => {}
+            Message::Invitation(_, load) => self.channel(link).into_iter().for_each(|channel| channel.load = load),
         }
     }
 
@@ -468,6 +469,10 @@ impl Cluster {
     /// `None` if this gateway shares no address, and so takes no part in moves.
     pub(crate) fn moves(&self) -> Option<&Moves> {
         self.0.moves.as_ref()
+    }
+
+    pub(crate) fn invite(&self, name: Name, load: u16) {
+        _ = self.link(name.gateway).and_then(|it| it.send(PURPOSE, &Message::Invitation(name.key(), load).encode()));
     }
 
     /// Sends a packet after its connection, which got to that gateway with its move of that number.

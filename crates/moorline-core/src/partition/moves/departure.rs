@@ -64,9 +64,7 @@ impl Partition {
 
     pub(super) fn review_wishes(&mut self, cluster: &Cluster, moves: &Moves) {
         let awaits_target = |wish: &Wish| {
-            wish.cause == Cause::Evacuation
-                && wish.is_queued
-                && moves.ledger().has_time(cluster, wish.gateway).is_some()
+            wish.cause == Cause::Evacuation && wish.is_queued && moves.ledger().load_of(cluster, wish.gateway).is_some()
         };
         let (directory, super::Moving { wishes, untried, .. }) = (self.endpoint.directory(), &mut self.moving);
         wishes.retain(|&name, wish| match directory.owner(name.key()) {

@@ -4,6 +4,7 @@ use super::departure::Cause;
 use crate::cluster::Cluster;
 use crate::cluster::moves::{Moves, Name};
 use crate::connection::Key;
+use crate::partition::tuning::{BUSY_PERMILLE, FULL_PERMILLE};
 use crate::{Instant, MILLISECOND, Micros, Partition};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -14,8 +15,11 @@ const INTERVAL: Micros = 500;
 /// (journal/cluster-at-scale.md).
 const BUSY_INTERVAL: Micros = 4 * MILLISECOND;
 /// Time that was not used for moves is not made up for beyond this, so that they come in no bursts.
-const BURST: Micros = 10 * MILLISECOND;
-const STEP: Micros = 4 * MILLISECOND;
+const BURST: Micros = 20 * MILLISECOND;
+/// So many moves go together. One alone takes five packets on a link, which cost more than its record.
+const BATCH: u64 = 8;
+/// A worker's load varies by this much from one measurement to the next, in thousandths.
+const LOAD_NOISE: u16 = 50;
 /// A move costs as much as forwarding this many datagrams. Drawing lots needs no count for each connection.
 const FORWARDED_FOR_A_MOVE: u32 = 16;
 
@@ -37,6 +41,10 @@ fn interval(has_time: bool) -> Micros {
     if has_time { INTERVAL } else { BUSY_INTERVAL }
 }
 
+fn has_time(load: u16) -> bool {
+    u32::from(load) < BUSY_PERMILLE
+}
+
 /// An evacuation goes round the connections until it is over, since some cannot go at first.
 pub(super) struct Sweep {
     pace: Pace,
@@ -48,25 +56,41 @@ pub(super) struct Sweep {
 }
 
 impl Partition {
+    pub(super) fn busy_permille(&self) -> u16 {
+        self.load.busy_permille as u16
+    }
+
     /// This gateway has forwarded a packet, so the balancer sends that connection here.
     pub(in crate::partition) fn invite(&mut self, name: Name) {
-        let now = self.cx.now;
-        let invite = |this: &mut Self, cluster: &Cluster, moves: &Moves| {
-            moves.ledger().invite(cluster, name, this.cx.rng.random_ratio(1, FORWARDED_FOR_A_MOVE))
+        let (now, interval) = (self.cx.now, interval(has_time(self.busy_permille())));
+        let would_invite = |this: &mut Self, cluster: &Cluster, moves: &Moves| {
+            moves.ledger().would_invite(cluster, name.gateway, this.cx.rng.random_ratio(1, FORWARDED_FOR_A_MOVE))
         };
-        if self.moving.inviting.is_due(now) && self.with_moves(invite) == Some(true) {
-            self.moving.inviting.spend(now, interval(self.cx.has_time_to_spare));
+        if self.moving.inviting.is_due(now) && self.with_moves(would_invite) == Some(true) {
+            self.moving.inviting.spend(now, interval);
+            self.moving.invitations.get_or_insert((Vec::new(), now + BATCH * interval)).0.push(name);
         }
     }
 
-    /// In an evacuation this sends the busy first, and to where they will stay.
+    pub(super) fn send_invitations(&mut self) {
+        if let Some((names, _)) = self.moving.invitations.take_if(|(_, due)| *due <= self.cx.now)
+            && let Some(cluster) = self.endpoint.cluster()
+        {
+            names.into_iter().for_each(|name| cluster.invite(name, self.busy_permille()));
+        }
+    }
+
+    /// In an evacuation this sends the busy first, and to where they will stay. They are what relieves a worker, so only
+    /// the target's load sets the pace. A full one had better forward for them than serve them.
     pub(super) fn on_invitation(&mut self, cluster: &Cluster, moves: &Moves, key: Key, gateway: u16) {
         let cause = if self.moving.sweep.is_some() { Cause::Evacuation } else { Cause::Packets };
         let may_go = self.moving.invited.is_due(self.cx.now)
             && self.may_be_wished_away(moves, key)
             && (cause == Cause::Evacuation || !moves.ledger().is_placed(key));
-        if let Some(has_time) = may_go.then(|| moves.ledger().has_time(cluster, gateway)).flatten() {
-            self.moving.invited.spend(self.cx.now, interval(has_time && self.cx.has_time_to_spare));
+        if let Some(load) = may_go.then(|| moves.ledger().load_of(cluster, gateway)).flatten()
+            && (u32::from(load) < FULL_PERMILLE || load <= self.busy_permille() + LOAD_NOISE)
+        {
+            self.moving.invited.spend(self.cx.now, interval(has_time(load)));
             self.wish(key, gateway, cause);
         }
     }
@@ -80,7 +104,8 @@ impl Partition {
 
     pub(super) fn continue_evacuation(&mut self) {
         let (Some(evacuation), now) = (self.endpoint.evacuation(), self.cx.now) else { return };
-        let interval_max = (evacuation.period / 3 / self.connections.len().max(1) as u64).max(1);
+        let interval_max =
+            ((evacuation.period / 3).saturating_sub(BURST) / self.connections.len().max(1) as u64).max(1);
         let sweep = self.moving.sweep.get_or_insert(Sweep {
             pace: Pace(now),
             interval_max,
@@ -93,32 +118,32 @@ impl Partition {
         }
         let has_wishes = std::mem::take(&mut self.moving.has_wished) || !self.moving.wishes.is_empty();
         let is_over = evacuation.review(&self.endpoint, now, has_wishes);
-        sweep.next_step = if is_over { Instant::NEVER } else { now + STEP };
+        let step = (BATCH * interval(self.cx.has_time_to_spare).min(sweep.interval_max)).clamp(MILLISECOND, BURST);
+        sweep.next_step = if is_over { Instant::NEVER } else { now + step };
         self.note_leaving();
         if self.endpoint.drain_code().is_none() {
             self.with_moves(Self::sweep_away);
         }
     }
 
+    /// The less busy of two that are drawn, and its load.
+    fn draw_target(&mut self, cluster: &Cluster, moves: &Moves) -> Option<(u16, u16)> {
+        let view = cluster.view(self.cx.now)?;
+        let drawn = view.members().choose_multiple(&mut self.cx.rng, 4).map(|peer| peer.gateway);
+        drawn.filter_map(|it| Some((it, moves.ledger().load_of(cluster, it)?))).take(2).min_by_key(|&(_, load)| load)
+    }
+
     fn sweep_away(&mut self, cluster: &Cluster, moves: &Moves) {
-        let Some(view) = cluster.view(self.cx.now) else { return };
+        let Some((gateway, load)) = self.draw_target(cluster, moves) else { return };
+        let interval = interval(has_time(load.max(self.busy_permille())));
         for _ in 0..self.connections.len() {
             let Some(sweep) = self.moving.sweep.as_mut().filter(|it| it.pace.is_due(self.cx.now)) else { return };
+            sweep.pace.spend(self.cx.now, interval.min(sweep.interval_max));
             let slot = self.connections.advance(&mut sweep.cursor);
             sweep.has_gone_round |= slot.is_none();
             let next = slot.and_then(|slot| self.connections.get(slot));
-            let mut has_time = self.cx.has_time_to_spare;
             if let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) {
-                let mut drawn = view.members().choose_multiple(&mut self.cx.rng, 4).map(|peer| peer.gateway);
-                if let Some((gateway, target_has_time)) =
-                    drawn.find_map(|it| Some((it, moves.ledger().has_time(cluster, it)?)))
-                {
-                    self.wish(key, gateway, Cause::Evacuation);
-                    has_time &= target_has_time;
-                }
-            }
-            if let Some(sweep) = &mut self.moving.sweep {
-                sweep.pace.spend(self.cx.now, interval(has_time).min(sweep.interval_max));
+                self.wish(key, gateway, Cause::Evacuation);
             }
         }
     }

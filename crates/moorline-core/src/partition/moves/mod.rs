@@ -26,6 +26,8 @@ pub(super) struct Moving {
     untried: BTreeMap<u16, VecDeque<(Name, Instant)>>,
     next_review: Instant,
     inviting: evacuation::Pace,
+    /// The invitations that go together, and when.
+    invitations: Option<(Vec<Name>, Instant)>,
     invited: evacuation::Pace,
     sweep: Option<evacuation::Sweep>,
     /// Since an evacuation's last step.
@@ -54,7 +56,8 @@ impl Partition {
 
     pub(super) fn moves_deadline(&self) -> Instant {
         let sweep = self.moving.sweep.as_ref().map_or(Instant::NEVER, |sweep| sweep.next_step);
-        self.moves().map_or(sweep, |_| self.moving.next_review.min(sweep))
+        let invitations = self.moving.invitations.as_ref().map_or(Instant::NEVER, |&(_, due)| due);
+        self.moves().map_or(sweep, |_| self.moving.next_review.min(sweep).min(invitations))
     }
 
     fn review_soon(&mut self) {
@@ -63,6 +66,7 @@ impl Partition {
 
     pub(super) fn continue_moves(&mut self) {
         self.continue_evacuation();
+        self.send_invitations();
         if self.cx.now >= self.moving.next_review {
             self.with_moves(Self::review_moves);
         }
@@ -124,11 +128,12 @@ impl Partition {
                     self.cx.metrics.count(Metric::DroppedUnroutable);
                 }
             }
-            Message::Invitation(key) => {
+            Message::Invitation(key, _) => {
+                moves.ledger().on_message(link, message, self.cx.now, self.busy_permille());
                 let (directory, note) = (self.endpoint.directory(), Box::new(Note::Invitation(key, link.gateway())));
                 _ = directory.owner(key).map(|owner| directory.send(owner, Mail::Moves(note)));
             }
-            message => moves.ledger().on_message(link, message, self.cx.now, self.cx.has_time_to_spare),
+            message => moves.ledger().on_message(link, message, self.cx.now, self.busy_permille()),
         }
         // Other partitions may wait to hear that gateway, for room on its link, or to finish a drain.
         if may_open_way {

@@ -61,7 +61,8 @@ impl Scene {
         Self::with_idle_timeout(seed, gateways, workers, memory_budget, IDLE_TIMEOUT)
     }
 
-    pub(super) fn with_idle_timeout(
+    /// The same, with that idle timeout for gateways and phones.
+    pub fn with_idle_timeout(
         seed: u64,
         gateways: u16,
         workers: usize,
