@@ -54,7 +54,7 @@ that were left, so only the simulator shows the lanes at work.
 ## A home that dies amid an evacuation
 
 Its rooms took 2.5 s. The leaving gateway had sent it logs, and answered no inquiry until that link had ended, which takes a second longer than going out.
-A log now names its target's term and is refused in any other, so its sender can give it up as soon as that term has left the view. The test demands 1.6 s.
+A log now names its target's term and is refused in any other, so its sender can give it up as soon as that term has left the view. The test demands 1.6 s, and the 20 such rooms of one run of `faults.py killed_in_evacuation` took 1.26 s at most.
 
 ## The simulator
 
