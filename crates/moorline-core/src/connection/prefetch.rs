@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::Side;
-use crate::cpu::prefetch::{prefetch, prefetch_within};
+use crate::cpu::prefetch::{prefetch, prefetch_start, prefetch_within};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.
@@ -15,7 +15,15 @@ pub(crate) enum Use {
 impl Connection {
     #[inline(always)]
     pub fn prefetch_record(&self) {
-        prefetch_within(self, Self::RECORD);
+        let [first, second] = Self::RECORD;
+        prefetch_within(self, first);
+        prefetch_within(self, second);
+    }
+
+    /// Has the processor look up the record's page.
+    #[inline(always)]
+    pub fn prefetch_page(&self) {
+        prefetch_start(&self.accounting);
     }
 
     /// What [`Self::is_moving`] reads.

@@ -6,7 +6,12 @@
 /// This works as far as `$code` is inlined. A wrong guess at what is usual costs only time.
 macro_rules! specialised {
     ($is_usual:expr, $code:expr) => {
-        if $is_usual { $code } else { $crate::cpu::usual::in_general(move || $code) }
+        if $is_usual {
+            $code
+        } else {
+            $crate::cpu::usual::cold_path();
+            $crate::cpu::usual::in_general(move || $code)
+        }
     };
 }
 

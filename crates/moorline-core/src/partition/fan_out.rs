@@ -118,7 +118,7 @@ impl Partition {
             *position = connections.prefetch_entry(key.slot);
         }
         for seat in 0..seats {
-            connections.look_ahead(Use::Turn, seat == 0, |ahead| *positions.get(seat + ahead)?);
+            connections.look_ahead(Use::Turn, (seat == 0).then_some(seats), |ahead| *positions.get(seat + ahead)?);
             if let Some(position) = connections.find(visit.connection(seat)) {
                 connections.visit(cx, position, class, out, |connection, _| visit.send(seat, connection));
             }
