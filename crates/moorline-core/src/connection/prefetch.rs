@@ -44,7 +44,8 @@ impl Connection {
         self.recovery.prefetch();
         self.space.received.prefetch();
         match next_use {
-            Use::Packet => self.streams.prefetch(),
+            Use::Packet if self.streams.prefetch() => prefetch_within(self, 0..Self::RECORD[0].start),
+            Use::Packet => {}
             Use::Turn => self.streams.prefetch_for_sending(),
         }
         // Each of its turns ends by telling the other threads.

@@ -68,14 +68,18 @@ impl Connection {
     #[inline]
     pub(super) fn probe_narrowed_path(&mut self, now: Instant) {
         if self.recovery.mtu.has_grown() && self.space.sent.last_eliciting < now {
-            let (since, period) =
-                (self.unacknowledged_since(), (2 * self.recovery.pto()).min(NARROWED_PROBE_PERIOD_MAX));
-            let periods_until = |time: Instant| (time - since.min(time)) / period;
-            let is_due =
-                now - since.min(now) >= period && periods_until(now) > periods_until(self.space.sent.last_eliciting);
-            if is_due && matches!(self.plan(now), Plan::Streams | Plan::Frames { window: true }) {
-                self.space.sent.probes = self.space.sent.probes.max(1);
-            }
+            self.probe_if_unanswered(now);
+        }
+    }
+
+    #[inline(never)]
+    fn probe_if_unanswered(&mut self, now: Instant) {
+        let (since, period) = (self.unacknowledged_since(), (2 * self.recovery.pto()).min(NARROWED_PROBE_PERIOD_MAX));
+        let periods_until = |time: Instant| (time - since.min(time)) / period;
+        let is_due =
+            now - since.min(now) >= period && periods_until(now) > periods_until(self.space.sent.last_eliciting);
+        if is_due && matches!(self.plan(now), Plan::Streams | Plan::Frames { window: true }) {
+            self.space.sent.probes = self.space.sent.probes.max(1);
         }
     }
 

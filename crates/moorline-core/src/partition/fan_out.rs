@@ -117,8 +117,9 @@ impl Partition {
         for (position, key) in positions.iter_mut().zip(visit.connections()) {
             *position = connections.prefetch_entry(key.slot);
         }
+        let lead = connections.begin_run(Use::Turn, positions[..seats].iter().copied());
         for seat in 0..seats {
-            connections.look_ahead(Use::Turn, (seat == 0).then_some(seats), |ahead| *positions.get(seat + ahead)?);
+            connections.look_ahead(Use::Turn, &lead, seat);
             if let Some(position) = connections.find(visit.connection(seat)) {
                 connections.visit(cx, position, class, out, |connection, _| visit.send(seat, connection));
             }

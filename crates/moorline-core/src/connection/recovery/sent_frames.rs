@@ -27,7 +27,7 @@ impl SentFrames {
         if let Self::None = self { *self = Self::One(frame) } else { self.push_another(frame) }
     }
 
-    #[inline(never)]
+    #[cold]
     fn push_another(&mut self, frame: SentFrame) {
         if let Self::Many { len, places } = self
             && let Some(place) = places.get_mut(*len as usize)

@@ -71,8 +71,7 @@ impl Ring {
     /// The place of the next message.
     pub fn prefetch(&self) {
         if self.len > 0 {
-            let (before, after) = self.buffer.split_at(self.index(self.len()));
-            prefetch_after(before, after.len().min(CAPACITY_MIN));
+            prefetch_after(&self.buffer[..self.index(self.len())], CAPACITY_MIN);
         }
     }
 
@@ -91,7 +90,7 @@ impl Ring {
         (self.len, self.last_len) = (len as u16, len as u16);
     }
 
-    #[inline(never)]
+    #[cold]
     fn write_around(&mut self, at: usize, bytes: &[u8]) {
         let (first, second) = bytes.split_at(self.capacity() - at);
         self.buffer[at..].copy_from_slice(first);
@@ -141,7 +140,7 @@ impl Ring {
         }
     }
 
-    #[inline(never)]
+    #[cold]
     fn copy_around(&self, at: usize, into: &mut [u8]) {
         let (first, second) = into.split_at_mut(self.capacity() - at);
         first.copy_from_slice(&self.buffer[at..]);

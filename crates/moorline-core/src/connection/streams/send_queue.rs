@@ -6,8 +6,7 @@
 
 use super::table::Tagged;
 use crate::StreamId;
-use crate::snapshot::saved;
-use smallvec::SmallVec;
+use crate::snapshot::{Loading, Saved, Saving, schema};
 use std::collections::BTreeSet;
 
 /// What may pass at once.
@@ -15,7 +14,9 @@ const PASSING_MAX: u16 = 4096;
 
 /// Runs of bytes, each of one stream.
 pub(super) struct SendQueue {
-    runs: SmallVec<[Tagged; 2]>,
+    /// The only run, as long as no other has come. Otherwise its length is 0.
+    lone: Tagged,
+    runs: Vec<Tagged>,
     /// How many runs at the front have passed others.
     passers: u16,
     passing_left: u16,
@@ -23,35 +24,53 @@ pub(super) struct SendQueue {
 
 impl Default for SendQueue {
     fn default() -> Self {
-        Self { runs: SmallVec::new(), passers: 0, passing_left: PASSING_MAX }
+        Self { lone: Tagged::default(), runs: Vec::new(), passers: 0, passing_left: PASSING_MAX }
     }
 }
 
 impl SendQueue {
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.lone().is_none() && self.runs.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn lone(&self) -> Option<Tagged> {
+        Some(self.lone).filter(|&run| run != Tagged::default())
+    }
+
+    /// Comes before any change of order.
+    fn enlist(&mut self) {
+        self.runs.extend(self.lone());
+        self.lone = Tagged::default();
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Tagged> {
+        self.lone().into_iter().chain(self.runs.iter().copied())
     }
 
     /// Each needs a frame of its own.
     pub fn runs(&self) -> u64 {
-        self.runs.len() as u64
+        self.runs.len() as u64 + u64::from(self.lone().is_some())
     }
 
     pub fn total(&self) -> u64 {
-        self.runs.iter().map(|run| run.value() as u64).sum()
+        self.iter().map(|run| run.value() as u64).sum()
     }
 
     #[inline(always)]
     pub fn push(&mut self, stream: StreamId, len: usize, may_pass: bool, behind_repairs: bool) {
-        if self.runs.is_empty() && !behind_repairs && len <= Tagged::VALUE_MAX {
-            self.runs.push(Tagged::new(stream, len));
+        if self.is_empty() && !behind_repairs && (1..=Tagged::VALUE_MAX).contains(&len) {
+            self.lone = Tagged::new(stream, len);
         } else {
+            crate::cpu::usual::cold_path();
             self.push_among_others(stream, len, may_pass, behind_repairs);
         }
     }
 
     #[inline(never)]
     fn push_among_others(&mut self, stream: StreamId, mut len: usize, may_pass: bool, behind_repairs: bool) {
+        self.enlist();
         let behind_bulk = || self.runs.iter().any(|run| run.value() as u64 > super::SMALL_WRITE_MAX);
         if may_pass && len <= self.passing_left.into() && (behind_repairs || behind_bulk()) {
             len += if behind_repairs { self.take_waiting(stream, len) } else { 0 };
@@ -83,6 +102,7 @@ impl SendQueue {
 
     /// Moves up to `len` bytes of each stream ahead of the rest, behind the passers. Those that `go_last` follow the others.
     pub fn lead_with_each(&mut self, len: usize, go_last: impl Fn(StreamId) -> bool) {
+        self.enlist();
         let (waiting, mut seen): (Vec<_>, _) =
             (self.runs.drain(usize::from(self.passers)..).collect(), BTreeSet::new());
         let (mut last, mut rest) = (Vec::new(), Vec::new());
@@ -100,7 +120,7 @@ impl SendQueue {
     }
 
     pub fn front(&self) -> Option<(StreamId, usize)> {
-        self.runs.first().map(|run| (run.id(), run.value()))
+        self.iter().next().map(|run| (run.id(), run.value()))
     }
 
     pub fn passing_left(&self) -> u64 {
@@ -113,6 +133,7 @@ impl SendQueue {
 
     /// Whether the front run may go ahead of retransmissions. If so, it counts as passing.
     pub fn let_front_pass(&mut self) -> bool {
+        self.enlist();
         if let (0, Some(front)) = (self.passers, self.runs.first())
             && front.value() <= self.passing_left.into()
         {
@@ -123,6 +144,7 @@ impl SendQueue {
 
     /// Up to a message's worth of the stream's bytes go ahead of retransmissions.
     pub fn let_pass(&mut self, stream: StreamId) {
+        self.enlist();
         let waiting = usize::from(self.passers)..self.runs.len();
         let len_max = self.passing_left().min(super::SMALL_WRITE_MAX) as usize;
         let Some(at) = waiting.into_iter().find(|&at| self.runs[at].id() == stream && len_max > 0) else { return };
@@ -152,7 +174,7 @@ impl SendQueue {
 
     /// Nothing waits, not even a retransmission.
     pub fn on_drained(&mut self) {
-        debug_assert!(self.runs.is_empty() && self.passers == 0);
+        debug_assert!(self.is_empty() && self.passers == 0);
         self.passing_left = PASSING_MAX;
     }
 
@@ -162,13 +184,15 @@ impl SendQueue {
         if self.passing_left < PASSING_MAX && self.passers == 0 {
             self.earn_passing(len);
         }
-        let front = self.runs[0];
-        if len < front.value() {
-            self.runs[0] = Tagged::new(front.id(), front.value() - len);
-            return;
+        let rest_of = |run: Tagged| (len < run.value()).then(|| Tagged::new(run.id(), run.value() - len));
+        if let Some(lone) = self.lone() {
+            self.lone = rest_of(lone).unwrap_or_default();
+        } else if let Some(rest) = rest_of(self.runs[0]) {
+            self.runs[0] = rest;
+        } else {
+            self.runs.remove(0);
+            self.passers = self.passers.saturating_sub(1);
         }
-        _ = if self.runs.len() == 1 { self.runs.pop() } else { Some(self.runs.remove(0)) };
-        self.passers = self.passers.saturating_sub(1);
     }
 
     pub fn shrink(&mut self) {
@@ -176,9 +200,20 @@ impl SendQueue {
     }
 
     pub fn withdraw(&mut self, stream: StreamId) {
+        self.enlist();
         self.passers -= self.runs[..self.passers.into()].iter().filter(|run| run.id() == stream).count() as u16;
         self.runs.retain(|run| run.id() != stream);
     }
 }
 
-saved!(SendQueue => SendOrder { runs, passers, passing_left } if |it| usize::from(it.passers) <= it.runs.len());
+impl Saved<'_, schema::SendOrder> for SendQueue {
+    fn save(&self, cx: &mut Saving<'_>) -> schema::SendOrder {
+        let Self { lone: _, runs: _, passers, passing_left } = *self;
+        schema::SendOrder { runs: self.iter().map(|run| run.save(cx)).collect(), passers, passing_left }
+    }
+
+    fn load(schema::SendOrder { runs, passers, passing_left }: schema::SendOrder, cx: &Loading<'_>) -> Option<Self> {
+        let runs: Vec<_> = runs.into_iter().map(|run| Saved::load(run, cx)).collect::<Option<_>>()?;
+        (usize::from(passers) <= runs.len()).then_some(Self { lone: Tagged::default(), runs, passers, passing_left })
+    }
+}

@@ -13,4 +13,4 @@ mod table;
 mod wheel;
 
 pub(crate) use flow::Class;
-pub(super) use table::{ConnectionTable, Position, Standing};
+pub(super) use table::{ConnectionTable, Lead, Position, Standing};
