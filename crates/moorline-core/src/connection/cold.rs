@@ -3,7 +3,6 @@
 //! A packet asks one flag whether any of that is pending, and otherwise neither loads this part nor runs its code. No caller
 //! has to keep the flag in step: every mutable access raises it, and the guard lowers it when it finds nothing pending.
 
-use super::Connection;
 use super::handshake::{Handshake, PostHandshake};
 use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
@@ -42,7 +41,7 @@ impl Parts {
 }
 
 #[repr(C)]
-pub(super) struct Cold {
+pub(crate) struct Cold {
     is_pending: bool,
     parts: Parts,
 }
@@ -80,21 +79,5 @@ impl DerefMut for Cold {
     fn deref_mut(&mut self) -> &mut Parts {
         self.is_pending = true;
         &mut self.parts
-    }
-}
-
-impl Deref for Connection {
-    type Target = Parts;
-
-    #[inline(always)]
-    fn deref(&self) -> &Parts {
-        &self.cold
-    }
-}
-
-impl DerefMut for Connection {
-    #[inline(always)]
-    fn deref_mut(&mut self) -> &mut Parts {
-        &mut self.cold
     }
 }

@@ -13,12 +13,12 @@ impl Connection {
 
     /// Whether this end's drain has reached it, and its close has yet to begin.
     pub fn is_winding_down(&self) -> bool {
-        self.lifecycle.winding_down().is_some()
+        self.cold.lifecycle.winding_down().is_some()
     }
 
     /// The same, and its time is not up.
     pub fn is_served_by_drain(&self, now: Instant) -> bool {
-        self.lifecycle.winding_down().is_some_and(|winding| !winding.is_due(now))
+        self.cold.lifecycle.winding_down().is_some_and(|winding| !winding.is_due(now))
     }
 
     /// Tells both ends that its streams have until `promised`, and closes once they have ended, or at `deadline`.
@@ -28,7 +28,7 @@ impl Connection {
             let is_news = self.drain_time_left(cx.now).is_none();
             let winding =
                 WindDown::new(cx.now, promised, deadline, self.side == Side::Server && self.peer_knows_drains);
-            self.lifecycle.wind_down(winding, CloseFrame::application(code, reason));
+            self.cold.lifecycle.wind_down(winding, CloseFrame::application(code, reason));
             if is_news && self.established {
                 self.notify(cx, Event::Draining);
             }
@@ -37,13 +37,13 @@ impl Connection {
 
     /// Its turn in the drain's last round has come, or a second drain has brought the first one's times forward.
     pub fn hasten_drain(&mut self, promised: Instant, deadline: Instant) {
-        self.lifecycle.winding_down_mut().into_iter().for_each(|winding| winding.hasten(promised, deadline));
+        self.cold.lifecycle.winding_down_mut().into_iter().for_each(|winding| winding.hasten(promised, deadline));
     }
 
     /// Of this end's drain or the server's, whichever ends first.
     pub fn drain_time_left(&self, now: Instant) -> Option<Micros> {
         let servers = self.client_state().and_then(|client| client.server_drains_until.as_deref());
-        let own = self.lifecycle.winding_down().map(|winding| winding.time_left(now));
+        let own = self.cold.lifecycle.winding_down().map(|winding| winding.time_left(now));
         servers.map(|&until| until.max(now) - now).into_iter().chain(own).min()
     }
 
@@ -66,10 +66,12 @@ impl Connection {
     /// When a connection that has not ended next takes a step towards that.
     #[inline]
     pub(super) fn close_deadline(&self) -> Instant {
-        match self.lifecycle.winding_down() {
+        match self.cold.lifecycle.winding_down() {
             Some(winding) => winding.next_step(&self.streams),
-            None if self.lifecycle.flushing().is_none() => Instant::NEVER,
-            None => self.lifecycle.flush_deadline().min(self.space.received.repeat_until().unwrap_or(Instant::NEVER)),
+            None if self.cold.lifecycle.flushing().is_none() => Instant::NEVER,
+            None => {
+                self.cold.lifecycle.flush_deadline().min(self.space.received.repeat_until().unwrap_or(Instant::NEVER))
+            }
         }
     }
 
@@ -83,7 +85,7 @@ impl Connection {
             Some(_) => self.closing_period(),
             None => micros(self.config.close_timeout),
         };
-        let Some(frame) = self.lifecycle.drain_frame().cloned() else { return };
+        let Some(frame) = self.cold.lifecycle.drain_frame().cloned() else { return };
         self.fix_members_verdict(cx);
         self.flush(cx, frame, Manner::Drain, limit);
     }

@@ -16,7 +16,7 @@ impl Connection {
             idle_halfway: self.idle.part_of_timeout(self.idle_context(), 2),
             idle_deadline: self.idle_deadline(),
         };
-        PathView { terms, ids: &self.ids, recovery: &self.recovery, space: &self.space }
+        PathView { terms, ids: &self.cold.ids, recovery: &self.recovery, space: &self.space }
     }
 
     /// The only way to give the path manager its context, since it may change the peer's IDs in use.
@@ -25,7 +25,7 @@ impl Connection {
         cx: &mut Context,
         work: impl FnOnce(&mut PathManager, &mut PathContext<'_>) -> R,
     ) -> R {
-        let (terms, tokens) = (self.path_view().terms, self.ids.peer.tokens());
+        let (terms, tokens) = (self.path_view().terms, self.cold.ids.peer.tokens());
         let Self { cold, recovery, space, .. } = self;
         let super::cold::Parts { path, ids, .. } = &mut **cold;
         let context = &mut PathContext {
@@ -41,7 +41,7 @@ impl Connection {
         let result = work(path, context);
         self.replace_reset_tokens(cx, &tokens);
         if cfg!(debug_assertions) {
-            self.path.check_invariants(self.path_view());
+            self.cold.path.check_invariants(self.path_view());
         }
         result
     }
@@ -49,7 +49,7 @@ impl Connection {
     /// RFC 9000 9 and 18.2. A server's ban does not cover its preferred address.
     pub(super) fn may_migrate(&self) -> bool {
         let banned = self.client_state().and_then(|client| client.no_migration_at.as_deref());
-        self.side == Side::Client && self.handshake.is_none() && banned != Some(&self.path.route.remote)
+        self.side == Side::Client && self.cold.handshake.is_none() && banned != Some(&self.cold.path.route.remote)
     }
 
     /// Migrates as soon as the connection may, and has an ID for it.
@@ -57,7 +57,7 @@ impl Connection {
         if self.side == Side::Server || self.has_ended() {
             return;
         }
-        if let Some(handshake) = &mut self.handshake {
+        if let Some(handshake) = &mut self.cold.handshake {
             handshake.deferred.migration = Some(local);
         } else {
             self.with_path(cx, |path, cx| path.migrate(cx, path.route.with_source(local).local));
@@ -68,18 +68,18 @@ impl Connection {
     /// If the change has brought a new socket, the connection stays on the `former` socket until it may migrate: for
     /// ever, if the server has disabled migration.
     pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
-        if self.path.route.network().is_some() {
+        if self.cold.path.route.network().is_some() {
             return;
         }
-        let had_via = self.path.route.has_via();
+        let had_via = self.cold.path.route.has_via();
         self.leave_spare_port(cx);
         if former.is_some() && self.is_unanswered() && !self.has_ended() {
-            (self.path.route, self.path.former_socket) = (self.path.route.with_source(None), None);
+            (self.cold.path.route, self.cold.path.former_socket) = (self.cold.path.route.with_source(None), None);
             self.dial_again(cx);
             return self.review_routes(cx);
         }
-        self.path.former_socket = self.path.former_socket.or(former.filter(|_| !had_via));
-        let asks = self.handshake.is_some() || self.may_migrate();
+        self.cold.path.former_socket = self.cold.path.former_socket.or(former.filter(|_| !had_via));
+        let asks = self.cold.handshake.is_some() || self.may_migrate();
         if asks {
             self.migrate(cx, None);
         }
@@ -87,15 +87,15 @@ impl Connection {
     }
 
     pub fn stay_on(&mut self, former: FormerSocket) {
-        self.path.former_socket.get_or_insert(former);
+        self.cold.path.former_socket.get_or_insert(former);
     }
 
     pub fn former_socket(&self) -> Option<FormerSocket> {
-        self.path.former_socket
+        self.cold.path.former_socket
     }
 
     pub fn can_try_new_socket(&self) -> bool {
-        self.has_ended() || self.path.can_try_new_socket(self.path_view())
+        self.has_ended() || self.cold.path.can_try_new_socket(self.path_view())
     }
 
     /// Each of a client's partitions has a port of its own, so a move to another partition is a migration too.
@@ -106,14 +106,14 @@ impl Connection {
     /// Whether a client may listen to `route` (RFC 9000 9).
     pub(super) fn knows_server(&self, route: Route) -> bool {
         let addresses = || self.client_state()?.server_addresses.as_deref();
-        route.remote == self.path.route.remote
+        route.remote == self.cold.path.route.remote
             || addresses().is_some_and(|both| both.contains(&route.remote))
             || self.has_route_to(route.remote)
     }
 
     pub(super) fn try_preferred_address(&mut self, cx: &mut Context, remote: SocketAddr) {
         if self.with_path(cx, |path, cx| path.try_preferred_address(cx, remote))
-            && let dialled = self.path.route.remote
+            && let dialled = self.cold.path.route.remote
             && let Some(client) = self.client_state_mut()
         {
             client.server_addresses = Some(Box::new([dialled, remote]));
@@ -178,10 +178,10 @@ impl Connection {
     /// Returns whether an ACK may share the packet.
     pub(super) fn write_path_frames(&mut self, cx: &mut Context, packet: PathPacket, sink: &mut FrameSink<'_>) -> bool {
         // A client has left its old path. It gives up what was in flight only now, for ACKs that had already arrived.
-        if self.side == Side::Client && self.path.opens_route(packet) {
+        if self.side == Side::Client && self.cold.path.opens_route(packet) {
             self.abandon_old_path(cx, u64::MAX);
         }
-        if self.path.owes_response() {
+        if self.cold.path.owes_response() {
             self.idle.on_path_response_sent();
         }
         self.with_path(cx, |path, cx| path.write_frames(cx, packet, sink))

@@ -43,7 +43,9 @@ fn survey(frames: &[u8]) -> (usize, bool) {
 impl Connection {
     /// Whether a 1-RTT packet that comes by `route` is part of a client's change of path.
     pub fn is_moving(&self, route: Route) -> bool {
-        (self.path.is_changing() || !self.path.is_on(route)) && self.side == Side::Server && self.handshake.is_none()
+        (self.cold.path.is_changing() || !self.cold.path.is_on(route))
+            && self.side == Side::Server
+            && self.cold.handshake.is_none()
     }
 
     /// Opens a 1-RTT packet in place, for [`Self::receive_opened`]. Returns `None` if it is not authentic.
@@ -64,7 +66,7 @@ impl Connection {
         trailer[8..12].copy_from_slice(&(arrival.size as u32).to_ne_bytes());
         trailer[12..].copy_from_slice(&[payload.start as u8, reserved_bits_set.into(), keys_updated.into()]);
         let is_idle = self.is_open() && self.space.sent.is_empty() && self.streams.is_delivered();
-        let is_idle_move = is_bare && is_idle && !self.path.is_changing();
+        let is_idle_move = is_bare && is_idle && !self.cold.path.is_changing();
         Some(OpenedAhead { len: end + TRAILER, is_bare, is_idle_move })
     }
 

@@ -29,7 +29,7 @@ impl Connection {
     /// What [`Self::is_moving`] reads.
     #[inline]
     pub fn prefetch_path(&self) {
-        prefetch(&self.path);
+        prefetch(&self.cold.path);
     }
 
     #[inline(always)]
@@ -66,7 +66,7 @@ impl Connection {
     pub fn prefetch_all_parts(&self) {
         self.prefetch_parts(Use::Packet);
         self.keys.iter().for_each(|keys| keys.prefetch_for_sealing());
-        self.ids.peer.prefetch();
+        self.cold.ids.peer.prefetch();
         self.streams.prefetch_all();
     }
 

@@ -45,7 +45,7 @@ impl Connection {
     #[inline(always)]
     pub(super) fn keep_alive_deadline(&self) -> Instant {
         let (sent, idle, context) = (&self.space.sent, &self.idle, self.idle_context());
-        let may_send = self.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
+        let may_send = self.cold.handshake.is_none() && sent.probes == 0 && self.recovery.may_probe_within_window();
         let is_wanted = || self.config.keep_alive.is_some() || self.streams.is_blocked_by_peer();
         if !may_send {
             Instant::NEVER
@@ -88,14 +88,16 @@ impl Connection {
     #[inline]
     pub(super) fn end_if_path_is_unfit(&mut self, cx: &mut Context) {
         let heard = self.idle.last_received();
-        let doubts =
-            [self.streams.stuck_since(heard), if self.cold.is_pending() { self.path.unproved_since() } else { None }];
+        let doubts = [
+            self.streams.stuck_since(heard),
+            if self.cold.is_pending() { self.cold.path.unproved_since() } else { None },
+        ];
         if let [None, None] = doubts {
             return;
         }
         crate::cpu::usual::cold_path();
         let since = doubts.into_iter().flatten().min();
-        let is_live = || self.streams.is_stuck_on_live_path() || self.path.is_unproved_on_live_path();
+        let is_live = || self.streams.is_stuck_on_live_path() || self.cold.path.is_unproved_on_live_path();
         let patience_max = || if is_live() { 2 * UNFIT_MIN } else { Micros::MAX };
         let patience = || (2 * self.idle.timeout(self.idle_context())).clamp(UNFIT_MIN, patience_max());
         if since.is_some_and(|since| heard - since >= patience()) {
@@ -135,7 +137,7 @@ impl Connection {
 
     /// Asks a silent peer for an answer now, however far the PTO has backed off.
     pub fn probe_silent_peer(&mut self, now: Instant) {
-        self.path.hurry_migration(now);
+        self.cold.path.hurry_migration(now);
         self.retransmission().probe_within_window(now, 2);
     }
 
@@ -149,7 +151,7 @@ impl Connection {
         if self.may_migrate() {
             let is_heard = cx.now < self.idle.unheard_deadline(context);
             let worked_at = if is_heard { cx.acknowledged_at } else { cx.heard_at };
-            let worked_at = if self.path.route.has_via() { Instant::default() } else { worked_at };
+            let worked_at = if self.cold.path.route.has_via() { Instant::default() } else { worked_at };
             if cx.now - worked_at >= SOCKET_SILENCE {
                 self.try_new_port(cx, worked_at.max(suspected_since), out);
             }

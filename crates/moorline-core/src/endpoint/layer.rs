@@ -48,13 +48,13 @@ impl Turn<'_> {
 
     /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.
     pub fn set_request(&mut self, request: Bytes) {
-        if let Some(peer) = &mut self.connection.peer {
+        if let Some(peer) = &mut self.connection.cold.peer {
             Arc::make_mut(peer).request = Some(request);
         }
     }
 
     pub fn layers_request(&self) -> Option<&Bytes> {
-        self.connection.peer.as_ref()?.request.as_ref()
+        self.connection.cold.peer.as_ref()?.request.as_ref()
     }
 
     /// The layer has taken bytes that the application never sees, and so cannot return the credit for.

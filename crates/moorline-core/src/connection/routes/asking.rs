@@ -83,7 +83,7 @@ impl Connection {
             }
             if routes.search.as_mut().is_some_and(|search| std::mem::take(&mut search.may_challenge)) {
                 // Earlier challenges may have cost the server its last ID. New ones go with this.
-                connection.ids.local.rescue();
+                connection.cold.ids.local.rescue();
                 connection.challenge_route(cx, routes, at, false);
             } else if routes.take_trust(at) {
                 connection.challenge_route(cx, routes, at, true);
@@ -121,7 +121,7 @@ impl Connection {
     pub(super) fn stop_asking(&mut self, cx: &mut Context, routes: &mut Routes, is_return: bool) {
         routes.challenges.retain(|challenge| challenge.is_return != is_return);
         routes.found.take_if(|found| found.is_return == is_return);
-        let next = routes.next_network(self.path.route);
+        let next = routes.next_network(self.cold.path.route);
         for (at, other) in routes.others.iter_mut().enumerate() {
             if Some(at) != next && routes.challenges.iter().all(|challenge| challenge.route != other.route) {
                 self.release_id_of(cx, other);

@@ -50,7 +50,7 @@ impl Routes {
 impl Connection {
     /// The route in use has won the race.
     pub(in crate::connection) fn settle_flow(&mut self, cx: &Context) {
-        let (key, winner) = (self.key, self.path.route);
+        let (key, winner) = (self.key, self.cold.path.route);
         let Some(routes) = self.routes_mut() else { return };
         if routes.naming.take().is_some() {
             cx.host.note_server(key, winner.remote);
@@ -69,7 +69,7 @@ impl Connection {
             let misses = &mut lore.server_mut(&flow.target).misses;
             *misses = misses.wrapping_add((*misses == flow.misses).into());
             if !self.established {
-                lore.forget_winner(self.path.route.network());
+                lore.forget_winner(self.cold.path.route.network());
             }
         }
     }
@@ -83,11 +83,11 @@ impl Connection {
 
     /// Follows a change of socket. One that the application has supplied is the only one to be had.
     pub(in crate::connection) fn leave_spare_port(&mut self, cx: &mut Context) {
-        let route = self.path.route;
+        let route = self.cold.path.route;
         if let Some(routes) = self.routes_mut().filter(|it| it.port != 0 && !cx.route_kinds.has_spare_ports) {
             routes.port = 0;
             if !route.is_tcp() {
-                self.path.route = route.by(Via::default());
+                self.cold.path.route = route.by(Via::default());
             }
             self.review_routes(cx);
         }

@@ -160,9 +160,10 @@ impl Connection {
         let udp = cx.route_kinds.udp.then_some(Via { network, is_tcp: false, port });
         let tcp = cx.route_kinds.tcp.then_some(Via { network, is_tcp: true, port: self.key.slot });
         let to = |&remote: &SocketAddr| {
-            let is_apt =
-                |source: &std::net::IpAddr| remote == self.path.route.remote || source.is_ipv4() == remote.is_ipv4();
-            Route { remote, local: self.path.route.source().filter(is_apt) }
+            let is_apt = |source: &std::net::IpAddr| {
+                remote == self.cold.path.route.remote || source.is_ipv4() == remote.is_ipv4()
+            };
+            Route { remote, local: self.cold.path.route.source().filter(is_apt) }
         };
         udp.into_iter().chain(tcp).flat_map(|via| addresses.iter().map(move |it| to(it).by(via))).collect()
     }
@@ -180,7 +181,7 @@ impl Connection {
         }
         if routes.race.take().is_some() {
             // The other may be another server's address, which then answers no challenge.
-            let winner = self.path.route.remote;
+            let winner = self.cold.path.route.remote;
             let other = routes.addresses.iter().copied().find(|it| it.is_ipv4() != winner.is_ipv4());
             routes.addresses = [winner].into_iter().chain(other).collect();
         }
@@ -188,7 +189,7 @@ impl Connection {
     }
 
     fn list_others(&mut self, cx: &mut Context, routes: &mut Routes, networks: &[Network]) {
-        let (in_use, allows_metered) = (self.path.route, routes.allows_metered);
+        let (in_use, allows_metered) = (self.cold.path.route, routes.allows_metered);
         let is_shunned = |route: Route| route.via().network.is_metered() && !allows_metered;
         let place = |route: Route| networks.iter().position(|&network| network == route.via().network);
         let rank = |route: Route| (is_shunned(route), route.is_tcp(), place(route));
@@ -245,7 +246,7 @@ impl Connection {
     }
 
     fn move_to_route(&mut self, cx: &mut Context, routes: &mut Routes, Found { route, rtt, is_return, .. }: Found) {
-        let left = self.path.route;
+        let left = self.cold.path.route;
         let mut id = routes.other_mut(route).and_then(|other| other.id.take());
         if self.with_path(cx, |path, cx| path.migrate_to(cx, route, &mut id)) {
             tracing::debug!(remote = %route.remote, network = ?route.network(), tcp = route.is_tcp(), "changing route");

@@ -32,7 +32,8 @@ impl Naming {
 impl Connection {
     pub(super) fn begin_naming(&mut self, now: Instant, dial: &crate::Dial) -> Option<Box<Naming>> {
         let (host, resolver) = dial.host.clone().filter(|_| dial.needs_lookup())?;
-        let (start, target) = (std::mem::replace(&mut self.handshake.as_mut()?.start, Instant::NEVER), dial.target());
+        let (start, target) =
+            (std::mem::replace(&mut self.cold.handshake.as_mut()?.start, Instant::NEVER), dial.target());
         Some(Box::new(Naming { host, target, resolver, start, asked: 0, failed: 0, failure: None, next_at: now }))
     }
 
@@ -67,7 +68,7 @@ impl Connection {
     }
 
     fn add_addresses(&mut self, cx: &mut Context, routes: &mut Routes, mut addresses: Vec<SocketAddr>) {
-        let (Some(naming), Some(handshake)) = (&routes.naming, &mut self.handshake) else { return };
+        let (Some(naming), Some(handshake)) = (&routes.naming, &mut self.cold.handshake) else { return };
         if !addresses.is_empty() {
             handshake.start = handshake.start.min(cx.now.max(naming.start));
             // A draining server answers, and so would win every race that it led.

@@ -85,7 +85,7 @@ impl Connection {
         if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
             race.entrants = listed.into_iter().map(|route| Entrant { route, refusal: None }).collect();
             match race.is_decided {
-                true => race.at = race.position(self.path.route).unwrap_or(race.entrants.len() - 1),
+                true => race.at = race.position(self.cold.path.route).unwrap_or(race.entrants.len() - 1),
                 false => self.try_entrant(cx, race, 0),
             }
         }
@@ -95,7 +95,7 @@ impl Connection {
         // A flow that has been answered has not gone astray.
         let has_choice = race.entrants.iter().filter(|it| !race.is_decided || !race.is_spare(it)).count() > 1;
         let is_spare_next = race.entrants.get(race.at + 1).is_some_and(|next| race.is_spare(next));
-        match &self.handshake {
+        match &self.cold.handshake {
             Some(handshake) if has_choice && !self.established && !handshake.tls.is_at_pool() => {
                 match race.is_decided {
                     true => self.last_heard().max(race.tried_at) + (STALL << race.doublings).max(3 * race.rtt),
@@ -114,11 +114,11 @@ impl Connection {
     }
 
     fn try_entrant(&mut self, cx: &mut Context, race: &mut Race, at: usize) {
-        let start = self.handshake.as_ref().map_or(cx.now, |handshake| handshake.start);
+        let start = self.cold.handshake.as_ref().map_or(cx.now, |handshake| handshake.start);
         (race.at, race.tried_at, race.entrants[at].refusal) = (at, cx.now.max(start), None);
-        let left = std::mem::replace(&mut self.path.route, race.entrants[at].route);
-        self.path.former_socket = None;
-        if std::mem::take(&mut race.is_decided) || left.network() != self.path.route.network() {
+        let left = std::mem::replace(&mut self.cold.path.route, race.entrants[at].route);
+        self.cold.path.former_socket = None;
+        if std::mem::take(&mut race.is_decided) || left.network() != self.cold.path.route.network() {
             self.dial_again(cx);
         } else {
             self.retransmission().abandon_in_flight(cx.now, Level::Initial);
@@ -127,13 +127,13 @@ impl Connection {
 
     /// The server's Initial or Retry has come by this route.
     pub(in crate::connection) fn on_dial_answered(&mut self, now: Instant, route: Route) {
-        let start = self.handshake.as_ref().map_or(now, |handshake| handshake.start);
+        let start = self.cold.handshake.as_ref().map_or(now, |handshake| handshake.start);
         let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
         let Some(race) = race.filter(|race| !race.is_decided) else { return };
         (race.is_decided, race.tried_at, race.rtt) = (true, now, now - start);
         if let Some(at) = race.position(route).filter(|&at| at != race.at) {
             race.at = at;
-            self.path.route = race.entrants[at].route;
+            self.cold.path.route = race.entrants[at].route;
         }
     }
 

@@ -97,7 +97,7 @@ impl Connection {
         if self.routes().is_none_or(|routes| routes.watch.is_none()) {
             return;
         }
-        let is_in_use = self.path.is_on(route) || covers(route, self.path.route);
+        let is_in_use = self.cold.path.is_on(route) || covers(route, self.cold.path.route);
         let Some(Routes { hearing, search, .. }) = self.routes_mut() else { return };
         if is_in_use {
             // A lone ACK between two ticks must not put off the question after the second.
@@ -114,7 +114,7 @@ impl Connection {
     /// A client has had an ACK with news. Only packets by the route in use are ever in flight.
     #[inline(never)]
     pub(in crate::connection) fn on_server_acknowledged(&mut self, cx: &mut Context, was_in_flight: bool) {
-        if self.path.former_socket.is_none() && !self.path.route.has_via() {
+        if self.cold.path.former_socket.is_none() && !self.cold.path.route.has_via() {
             cx.acknowledged_at = cx.now;
         }
         let is_news = was_in_flight && self.routes().is_some_and(|routes| routes.search.is_some());
@@ -148,7 +148,7 @@ impl Connection {
     }
 
     pub(super) fn search(&mut self, cx: &mut Context, routes: &mut Routes, out: &mut Outbox) {
-        let (now, next) = (cx.now, routes.next_network(self.path.route));
+        let (now, next) = (cx.now, routes.next_network(self.cold.path.route));
         let since = self.missing_since(routes);
         if routes.search.take_if(|search| since > search.since).is_some() {
             self.stop_asking(cx, routes, false);
@@ -169,7 +169,7 @@ impl Connection {
                 self.retransmission().probe_within_window(now, 1);
             }
             // The last ID is for a route that is known to work.
-            let next = next.filter(|&next| routes.others[next].id.is_some() || self.ids.peer.unused() > 1);
+            let next = next.filter(|&next| routes.others[next].id.is_some() || self.cold.ids.peer.unused() > 1);
             next.into_iter().for_each(|next| self.challenge_route(cx, routes, next, false));
         }
     }
@@ -184,7 +184,8 @@ impl Connection {
             None => now + self.route_patience(routes),
         };
         let had_flow = std::mem::take(&mut routes.hearing.unasked) >= STEADY_FLOW && routes.watch.is_some();
-        let pause = routes.hearing.pause.filter(|(via, _)| *via == self.path.route.via()).map_or(0, |(_, pause)| pause);
+        let pause =
+            routes.hearing.pause.filter(|(via, _)| *via == self.cold.path.route.via()).map_or(0, |(_, pause)| pause);
         Search {
             since,
             began: now,
@@ -199,7 +200,7 @@ impl Connection {
     /// The last route is the same one from a new port, for a flow that a NAT or a firewall has given up. It is probed
     /// together with the route in use, and judged at the next call in the silence that has lasted `since` then.
     pub(in crate::connection) fn try_new_port(&mut self, cx: &mut Context, since: Instant, out: &mut Outbox) {
-        let in_use = self.path.route;
+        let in_use = self.cold.path.route;
         if !cx.route_kinds.new_port || in_use.is_tcp() {
             return;
         }
@@ -207,7 +208,7 @@ impl Connection {
             Some(other) if other.answers > 0 && other.probed_at >= since => {
                 if !in_use.has_via() {
                     cx.wants_new_socket = true;
-                } else if connection.ids.peer.unused() > 1 {
+                } else if connection.cold.ids.peer.unused() > 1 {
                     connection.move_to_route(
                         cx,
                         routes,

@@ -75,7 +75,8 @@ impl Connection {
             better.iter_mut().for_each(|other| self.probe_route(cx, other, out));
         }
         if routes.wake_deadline() <= cx.now {
-            let (now, next) = (cx.now, routes.next_network(self.path.route).map(|at| routes.others[at].route.via()));
+            let (now, next) =
+                (cx.now, routes.next_network(self.cold.path.route).map(|at| routes.others[at].route.via()));
             routes.upkeep.wake_at = now + WAKE_INTERVAL;
             let asleep = |other: &&mut Other| Some(other.route.via()) == next && now - other.probed_at >= SECOND;
             routes.others.iter_mut().filter(asleep).for_each(|other| self.probe_route(cx, other, out));

@@ -48,7 +48,7 @@ impl Connection {
         let unsent = self.streams.unsent();
         let ends = drafts.into_iter().map(|draft| self.seal(cx, draft, datagram, (None, Ecn::NotEct), unsent));
         let size = ends.fold(size_min, usize::max);
-        if let Some(handshake) = &mut self.handshake {
+        if let Some(handshake) = &mut self.cold.handshake {
             handshake.last_sent = cx.now;
         }
         // RFC 9001 4.9.1. A close must stay readable at every level.

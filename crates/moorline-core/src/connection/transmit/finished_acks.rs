@@ -22,7 +22,7 @@ impl Connection {
             return;
         }
         // Most are never sent.
-        let (tap, id) = (self.tap.take(), *self.ids.peer.current());
+        let (tap, id) = (self.tap.take(), *self.cold.ids.peer.current());
         let seal = |_| {
             let datagram = &mut [0; SIZE_MAX];
             let draft = self.draft(Level::Handshake, &id, datagram, 0, |this, sink| {
@@ -41,14 +41,14 @@ impl Connection {
     /// Comes before a probe, since the client drops its own keys at HANDSHAKE_DONE.
     #[cold]
     pub(super) fn acknowledge_finished(&mut self, cx: &Context, out: &mut Outbox) {
-        let is_needed = self.space.received.expected() == 0 && self.path.budget() == u64::MAX;
+        let is_needed = self.space.received.expected() == 0 && self.cold.path.budget() == u64::MAX;
         let is_silent = cx.now - self.last_heard() > SILENCE_MIN;
         let Some(frames) = self.server_frames_mut().filter(|_| is_needed) else { return };
         if is_silent {
             frames.on_client_silent();
         }
         if let Some(packet) = frames.take_finished_ack() {
-            out.push(self.path.route, Ecn::NotEct, &packet);
+            out.push(self.cold.path.route, Ecn::NotEct, &packet);
             self.count_sent(cx, 1, packet.len());
         }
     }
