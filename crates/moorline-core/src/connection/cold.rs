@@ -3,7 +3,7 @@
 //! A packet asks one flag whether any of that is pending, and otherwise neither loads this part nor runs its code. No caller
 //! has to keep the flag in step: every mutable access raises it, and the guard lowers it when it finds nothing pending.
 
-use super::handshake::{Handshake, PostHandshake};
+use super::handshake::{ClientState, Handshake, PostHandshake};
 use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
 use super::path::PathManager;
@@ -58,6 +58,12 @@ impl Cold {
     #[inline(always)]
     pub fn is_pending(&self) -> bool {
         is_rare(self.is_pending)
+    }
+
+    /// Nothing in it is ever pending, since each packet of a client looks for itself.
+    #[inline(always)]
+    pub(super) fn client_state_mut(&mut self) -> Option<&mut ClientState> {
+        if let PostHandshake::Client(client) = self.parts.post_handshake.as_deref_mut()? { Some(client) } else { None }
     }
 
     pub fn settle(&mut self) {
