@@ -33,7 +33,7 @@ pub(super) fn finished(suite: Suite, secret: &TrafficSecret, transcript: &[u8]) 
 pub(super) struct AwaitingFinished {
     expected: Finished,
     received: Finished,
-    pub keys: OneRttKeys,
+    pub keys: Box<OneRttKeys>,
     /// 1-RTT CRYPTO data.
     tickets: Vec<u8>,
     pub peer: PeerInfo,

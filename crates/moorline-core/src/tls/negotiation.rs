@@ -196,7 +196,7 @@ impl Negotiation {
         has_said_nothing.then(|| (&self.parameters[..], self.messages.unfinished()))
     }
 
-    pub fn keys_ahead(&self) -> Option<OneRttKeys> {
+    pub fn keys_ahead(&self) -> Option<Box<OneRttKeys>> {
         self.secrets.one_rtt_keys(self.side(), self.suite().ok()?)
     }
 

@@ -48,9 +48,10 @@ impl Collector {
         self.secrets()[0].clone()
     }
 
-    pub(super) fn one_rtt_keys(&self, side: Side, suite: Suite) -> Option<OneRttKeys> {
+    pub(super) fn one_rtt_keys(&self, side: Side, suite: Suite) -> Option<Box<OneRttKeys>> {
         let [.., client, server, exporter] = &*self.secrets();
-        Some(OneRttKeys::new(oriented(side, suite, client.clone()?, server.clone()?), exporter.clone()?))
+        let secrets = oriented(side, suite, client.clone()?, server.clone()?);
+        Some(Box::new(OneRttKeys::new(secrets, exporter.clone()?)))
     }
 
     /// A client keeps its session for tickets, and must not keep the secrets that key updates erase.

@@ -44,7 +44,7 @@ pub struct End {
     pub session: Session,
     pub unsent: Vec<(Level, Vec<u8>)>,
     pub handshake_keys: Option<LevelKeys>,
-    pub keys: Option<OneRttKeys>,
+    pub keys: Option<Box<OneRttKeys>>,
     pub parameters: Option<Vec<u8>>,
     pub peer: Option<PeerInfo>,
 }

@@ -90,7 +90,7 @@ pub struct RawPeer {
     pub outbox: Vec<Datagram>,
     /// What a client's Initials carry.
     pub token: Vec<u8>,
-    pub keys: Option<OneRttKeys>,
+    pub keys: Option<Box<OneRttKeys>>,
     side: Side,
     setup: RawSetup,
     server_tls: Option<ServerTls>,

@@ -35,7 +35,7 @@ impl Tls {
     /// Returns whether this is the session's first time there.
     pub fn leave_for_pool(&mut self, job: &mut TlsJob) -> bool {
         debug_assert!(matches!(self.place, Place::Nowhere), "the job has the session");
-        self.place = Place::AtPool(job.session.take_keys_ahead().map(Box::new));
+        self.place = Place::AtPool(job.session.take_keys_ahead());
         !std::mem::replace(&mut self.has_been_at_pool, true)
     }
 
@@ -46,10 +46,10 @@ impl Tls {
     }
 
     /// The 1-RTT keys of a server that has sent its Finished, and waits for the client's.
-    pub fn take_keys_ahead(&mut self) -> Option<OneRttKeys> {
+    pub fn take_keys_ahead(&mut self) -> Option<Box<OneRttKeys>> {
         match &mut self.place {
             Place::Here(session) => session.take_keys_ahead(),
-            Place::AtPool(keys) => keys.take().map(|keys| *keys),
+            Place::AtPool(keys) => keys.take(),
             Place::Nowhere => None,
         }
     }
