@@ -57,6 +57,12 @@ impl Roles {
         self.entries.iter().find(|entry| entry.stream() == stream).map(|entry| entry.role())
     }
 
+    pub fn prefetch(&self) {
+        if self.entries.spilled() {
+            self.entries.iter().step_by(8).take(8).for_each(|entry| branches::prefetch_read_data::<_, 0>(entry));
+        }
+    }
+
     pub fn first(&self) -> Option<StreamId> {
         self.entries.first().map(|entry| entry.stream())
     }

@@ -75,8 +75,17 @@ impl Connection {
         self.prefetch_buffers(Use::Packet);
     }
 
+    #[inline(never)]
+    fn prefetch_for_bulk(&self) {
+        self.recovery.prefetch_controller();
+        self.streams.prefetch_bulk();
+    }
+
     #[inline(always)]
     pub fn prefetch_buffers(&self, next_use: Use) {
+        if !self.recovery.is_thin() {
+            self.prefetch_for_bulk();
+        }
         match (next_use, &self.handler) {
             (Use::Turn, _) => self.streams.prefetch_buffer(),
             // A panic in the application's hint loses nothing, and so ends nothing.

@@ -48,7 +48,8 @@ impl Batch {
 impl Connection {
     /// Applies what has been posted to `stream` through the queue so far, unless that could pass its writer's sends.
     pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) {
-        if self.streams.is_fed_by_handler(stream) {
+        let may_have_any = cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
+        if may_have_any && self.streams.is_fed_by_handler(stream) {
             self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
         }
     }

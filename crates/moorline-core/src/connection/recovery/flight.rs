@@ -9,9 +9,9 @@ use std::ops::{Deref, DerefMut, Range};
 
 /// What a phone outside a match has in flight.
 const INLINE: usize = 2;
+const SPILLED_MIN: usize = 4;
 /// And one in a match.
-const SPILLED_MIN: usize = 8;
-const PREFETCHED_MAX: usize = 5;
+const PREFETCHED_MAX: usize = 8;
 
 thread_local! {
     static SPARES: Spares<SentPacket, SPILLED_MIN> = const { Spares::new() };
@@ -121,7 +121,13 @@ impl Flight {
     #[inline(always)]
     pub fn prefetch_oldest(&self) {
         if let Places::Spilled(packets) = &self.places {
-            prefetch_after(&packets[..self.mark()], PREFETCHED_MAX * size_of::<SentPacket>());
+            prefetch_after(&packets[..self.mark()], PREFETCHED_MAX / 2 * size_of::<SentPacket>());
+            if self.len() >= PREFETCHED_MAX / 2 {
+                prefetch_after(
+                    &packets[..self.mark() + PREFETCHED_MAX / 2],
+                    PREFETCHED_MAX / 2 * size_of::<SentPacket>(),
+                )
+            };
         }
     }
 

@@ -4,14 +4,15 @@
 //! overlap only if they are asked for together, so a run begins with those of all its records.
 
 use super::{ConnectionTable, Position};
-use crate::connection::Use;
+use crate::connection::{Connection, Use};
+use crate::cpu::usual::{in_general, is_rare};
 use crate::driver::BATCH;
 
 /// A connection takes longer to serve than memory takes to answer, so a short lead is enough.
 const RECORD_AHEAD: usize = 4;
 const PARTS_AHEAD: usize = 2;
 const BUFFERS_AHEAD: usize = 1;
-/// A connection is still in the caches after this many uses of others.
+/// A turn that follows its packet within so many uses of others finds the connection in the caches.
 const WARM_USES: u16 = 256;
 const NOTHING: Position = Position::MAX;
 
@@ -26,11 +27,14 @@ impl ConnectionTable {
             if std::mem::replace(&mut last, position) != position
                 && let Some(position) = position
                 && let entry = &self.entries[position as usize]
-                && self.uses.wrapping_sub(entry.last_use) > WARM_USES
+                && (matches!(next_use, Use::Packet) || self.uses.wrapping_sub(entry.last_use) > WARM_USES)
                 && let Some(connection) = &entry.connection
             {
                 connection.prefetch_page();
                 self.wheel.prefetch(position);
+                if let Use::Turn = next_use {
+                    self.prefetch_position(entry.slot);
+                }
                 *place = position;
             }
         }
@@ -51,12 +55,25 @@ impl ConnectionTable {
     #[inline(always)]
     pub fn look_ahead(&self, next_use: Use, Lead(lead): &Lead, index: usize) {
         self.load_record(lead[index + RECORD_AHEAD]);
-        if let Some(connection) = self.at(lead[index + PARTS_AHEAD]) {
+        if let Some((connection, has_deferred)) = self.with_deferred(lead[index + PARTS_AHEAD]) {
             connection.prefetch_parts(next_use);
+            if has_deferred {
+                in_general(|| connection.prefetch_parts(Use::Packet));
+            }
         }
-        if let Some(connection) = self.at(lead[index + BUFFERS_AHEAD]) {
+        if let Some((connection, has_deferred)) = self.with_deferred(lead[index + BUFFERS_AHEAD]) {
             connection.prefetch_buffers(next_use);
+            if has_deferred {
+                in_general(|| connection.prefetch_buffers(Use::Packet));
+            }
         }
+    }
+
+    /// The connection, and whether its turn begins with datagrams that have waited.
+    #[inline(always)]
+    fn with_deferred(&self, position: Position) -> Option<(&Connection, bool)> {
+        let entry = self.entries.get(position as usize)?;
+        Some((entry.connection.as_deref()?, is_rare(!entry.deferred.is_empty())))
     }
 
     #[inline(always)]
