@@ -63,5 +63,13 @@ never got its backlog. The first review after a deploy now does that on purpose.
 | A window just too small | 128 KiB, with credit for half at a time and a round trip of 60 ms, is 1.09 MB/s before any delay of either end. The member of room 1978 took 0.95 of its room's 1.0, so its lag grows without bound, or the whole room slows to its pace. |
 | Tasks that publish through the `Group` lose their places in a deploy | The successor's tasks are new, and only a `Member` has a name in the record. |
 
+Part of the narrow window's row was ours after all. Of 1,600 rooms held to a busy scene and the longest path, three still reset a reader. Two
+had just over 64 KiB in flight of a window of 128: each burst ended a little past the half that earns credit. A wide window that limits its
+peer and cannot grow now returns credit by quarters. Doing so whether or not it limits the peer failed
+`bytes_that_a_frame_accepts_leave_within_the_deadline_and_fill_the_path`, with 150 ms against 100, and we did not trace why.
+
+All 1,600 now pass, and none needs the excuse below. But the third, room 1770, passes only by chance: with 0.5% loss its member's congestion
+window stayed at 16 to 28 KB, and it was reset after the 9 s of a slow path. Keel does far better at that loss in its grid, and we did not find why not here.
+
 The simulator's rule for rooms had assumed that every reader can keep up. It now allows a reader's reset if the room has said over half
 a window in each round trip for 3 s, and counts those. Of its scenes, only busy rooms on the longest path can.

@@ -341,3 +341,19 @@ fn a_member_keeps_up_with_two_fifths_of_its_window_in_each_round_trip_and_is_res
         assert_eq!(narrow.server.send_end(narrow.stream), end);
     }
 }
+
+/// With credit for halves, a sender whose bursts end just past one gets no more than that in a round trip.
+#[test]
+fn a_wide_window_that_cannot_grow_gives_credit_for_each_quarter() {
+    let fixed = |it: &mut moorline_core::EndpointConfig| {
+        (it.transport.stream_window, it.transport.stream_window_max) = (128_000, 128_000)
+    };
+    let (mut world, raw, _server) = World::with_raw_client(fixed, |_| {});
+    for (burst, next) in [(0..64_000, 192_000), (64_000..96_000, 224_000)] {
+        for offset in burst.step_by(1000) {
+            world[raw].send(&[Frame::Stream { stream: client_stream(0), offset, data: &[0; 1000], fin: false }]);
+        }
+        world.run_for(RTT);
+        assert!(world[raw].has_received(|frame| matches!(frame, Frame::MaxStreamData { limit, .. } if limit == next)));
+    }
+}
