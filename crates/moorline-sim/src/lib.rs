@@ -29,7 +29,7 @@ mod run;
 pub mod script;
 pub mod world;
 
-pub use check::Violation;
+pub use check::{SENDS_ACCEPTED, SENDS_JUDGED, Violation};
 pub use cluster::groups::run_groups;
 pub use cluster::moves::run_moves;
 pub use cluster::run_cluster;

@@ -1,7 +1,9 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::{Report, run_cluster, run_crowd, run_ferry, run_groups, run_moves, run_room, run_seed};
+use moorline_sim::{
+    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_moves, run_room, run_seed,
+};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -111,8 +113,11 @@ fn sweep(out: &mut impl Write, run: Run, seeds: Range<u64>, failures_max: usize)
     });
     let Tally { passed, slowest: (longest, slowest), failures, reached } = tally.into_inner().unwrap();
     writeln!(out, "{:>8} {:>12}  event", "seeds", "times")?;
-    for (event, (seeds, times)) in reached {
+    for (event, (seeds, times)) in &reached {
         writeln!(out, "{seeds:>8} {times:>12}  {event}")?;
+    }
+    if let [Some((_, accepted)), Some((_, judged))] = [SENDS_ACCEPTED, SENDS_JUDGED].map(|event| reached.get(event)) {
+        writeln!(out, "P1's deadline was judged for {}% of {accepted} sends", 100 * judged / accepted)?;
     }
     for (seed, violation) in &failures {
         writeln!(out, "seed {seed} failed: {violation}")?;

@@ -18,6 +18,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
     let events = [
         "judged: a send against P1's deadline",
         "judged: progress of waiting data",
+        "judged: the repair of a loss",
         "judged: an unharmed packet was decrypted",
         "judged: a reset owed after a restart",
         "judged: stream bytes sent again",

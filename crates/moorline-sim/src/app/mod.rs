@@ -17,7 +17,7 @@ use moorline_core::{ConnectionRef, Direction, StreamId, TransportConfig, Turn};
 use rand::Rng;
 use rand::rngs::StdRng;
 use sending::Sending;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 /// Stream codes that differ from each other and from the transport's own.
@@ -32,6 +32,7 @@ const CALL_NS: u64 = 500;
 #[derive(Clone, Debug)]
 pub(crate) struct Habits {
     pub actions: Weighted<Action>,
+    pub tick: Action,
     pub size_max: usize,
     pub reply_share: f64,
     pub partial_read_share: f64,
@@ -78,6 +79,7 @@ struct State {
     /// The streams that it waits to open, by direction.
     opens_wanted: [u32; 2],
     match_stream: Option<StreamId>,
+    requests: BTreeSet<StreamId>,
     drain_manner: draining::Manner,
     replies_left: u32,
     late_calls_left: u32,
@@ -118,6 +120,7 @@ impl App {
                 readings: BTreeMap::new(),
                 opens_wanted: [0; 2],
                 match_stream: None,
+                requests: BTreeSet::new(),
                 drain_manner,
                 replies_left: 40,
                 late_calls_left: 3,
@@ -152,7 +155,8 @@ impl App {
     pub fn tick(&self) {
         let mut state = self.state();
         if state.stage == Stage::Random && !state.is_closed {
-            state.perform(Action::MatchTick, None);
+            let tick = state.habits.tick;
+            state.perform(tick, None);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The ways of writing a stream: in a turn, through a writer on another thread, by posting, and through a group.
 
-use super::{App, RESET_CODE, State};
+use super::{Action, App, RESET_CODE, State};
 use crate::check::{Call, Taken, stream_bytes};
 use bytes::Bytes;
 use moorline_core::{Member, SendError, StreamId, StreamWriter, Turn};
@@ -47,6 +47,10 @@ impl Sending {
     pub fn miss_end(&mut self) -> bool {
         self.has_missed_end = !self.is_done && matches!(self.way, Way::Posts | Way::Group(Some(_)));
         self.has_missed_end
+    }
+
+    pub fn has_bytes_left(&self) -> bool {
+        self.wanted > 0 && !self.is_done
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -178,7 +182,9 @@ impl State {
             let data = stream_bytes(self.end, stream, sending.offset, sending.wanted);
             let mut bytes = Bytes::from_static(data);
             let posted = |result: Result<(), SendError>| (result.map(|()| data.len()), Taken::Posted);
-            let (result, taken) = match (&mut sending.way, turn.as_deref_mut(), self.rng.random_range(0..8)) {
+            // A post now and then would get a starved sender out of its wait.
+            let style = self.rng.random_range(0..8).max(i32::from(self.habits.tick == Action::Requests));
+            let (result, taken) = match (&mut sending.way, turn.as_deref_mut(), style) {
                 (Way::Turn, Some(turn), 0) => posted(turn.post(stream, data)),
                 (Way::Turn, Some(turn), 1..4) => (turn.send_bytes(stream, &mut bytes), Taken::Sent),
                 (Way::Turn, Some(turn), _) => (turn.send(stream, data), Taken::Sent),

@@ -29,6 +29,10 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
+    pub fn has_gap(&self) -> bool {
+        !self.beyond.is_empty()
+    }
+
     pub fn highest(&self) -> u64 {
         self.beyond.values().copied().max().unwrap_or(self.until)
     }

@@ -65,8 +65,8 @@ impl Resends {
     }
 
     pub fn on_ack(&mut self, ack: &Ack<'_>) {
-        let acked = self.large.extract_if(.., |number, _| ack.ranges().any(|range| range.contains(number)));
-        let largest = acked.map(|(_, size)| size).max();
+        let largest_in = |range| self.large.extract_if(range, |_, _| true).map(|(_, size)| size).max();
+        let largest = ack.ranges().filter_map(largest_in).max();
         self.suspect_size.take_if(|size| Some(*size) <= largest);
         // What the last ACK left far behind is no reason for a probe, but may still be declared lost.
         let near = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));

@@ -100,6 +100,7 @@ impl Checker {
             if !party.retired.contains(&issued.sequence) {
                 (party.has_true_reset, party.reset_came_at) = (true, Some(now));
             }
+            party.resets_unread += u32::from(receiver.side == Side::Server);
             if receiver.side == Side::Server && self.latest(receiver, |machine| machine.swamped_until) > now {
                 self.party_mut(receiver).was_reset_behind_noise = true;
             } else {
@@ -132,10 +133,24 @@ impl Checker {
 
     /// A reset cannot pass the noise that is ahead of it in a socket, so its time then runs from the reading.
     pub(super) fn on_datagram_read(&mut self, receiver: End, datagram: &Datagram) {
-        if let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer())
-            && self.party(receiver).was_reset_behind_noise
-        {
+        let Some(issued) = self.reset_in(datagram).filter(|issued| issued.issuer == receiver.peer()) else { return };
+        let party = self.party_mut(receiver);
+        party.resets_unread = party.resets_unread.saturating_sub(1);
+        if party.was_reset_behind_noise {
             self.expect_reset_heeded(receiver, datagram, issued);
+        }
+    }
+
+    /// A pause or slow handshakes can leave noise in a socket long after the last of it came.
+    pub(super) fn on_noise_read(&mut self, host: HostId) {
+        let is_held_up = |&end: &End| {
+            self.host_of(end) == Some(host)
+                && self.party(end).resets_unread > 0
+                && !self.party(end).was_reset_behind_noise
+        };
+        for end in Vec::from_iter(self.ends().filter(is_held_up)) {
+            self.party_mut(end).was_reset_behind_noise = true;
+            self.deadlines.retain(|_, (it, _, deadline)| *it != end || !matches!(deadline, Deadline::HeedsReset(_)));
         }
     }
 

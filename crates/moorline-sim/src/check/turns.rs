@@ -1,7 +1,8 @@
 //! P5: a stream that has bytes and credit gets its turn, however it and its siblings are written.
 //!
-//! `P5 progress` excuses a stream for as long as its siblings fill the path. This bounds how much each of them may send
-//! meanwhile. A turn is at most the room that there is, and a stream may have one before the wait and one during it.
+//! `P5 progress` excuses a stream for as long as its siblings fill the path. This bounds what each of them, and all
+//! together, may send meanwhile. A turn is at most the room that there is, and a stream may have one
+//! before the wait and one during it.
 
 use super::ledger::Flow;
 use super::{Checker, End, Verdict, demand};
@@ -10,9 +11,9 @@ use moorline_core::{Instant, StreamId};
 use std::collections::BTreeMap;
 
 const WINDOWS_MAX: u64 = 3;
-/// Messages go ahead of the line by this much before they leave room for it.
-const MESSAGES_MAX: u64 = 8400;
-/// One turn in this many ignores priority.
+/// What may be accepted beyond the window, as `docs/limits.md` has it.
+const BEYOND_WINDOW: u64 = 12_000;
+/// P5: messages and higher priorities leave the others about an eighth.
 const FAIR_SHARE: u64 = 8;
 
 /// What a stream has seen of its siblings since it last sent, or began to wait.
@@ -20,6 +21,9 @@ const FAIR_SHARE: u64 = 8;
 pub(super) struct Wait {
     since: Instant,
     window_max: u64,
+    /// The streams that waited when it began to, itself included. Later ones have no claim on their eighth.
+    ahead: u64,
+    passed_by_all: u64,
     passed_by: BTreeMap<StreamId, u64>,
 }
 
@@ -59,6 +63,7 @@ impl Checker {
     pub(super) fn judge_turns(&mut self, sender: End, stream: StreamId, fresh: u64) -> Verdict {
         let (now, stalled_until) = (self.now, self.dropped_until(sender));
         let window = self.wire(sender).map_or(0, |wire| wire.window.bytes);
+        let credit = self.terms.connection_window(sender.peer());
         let party = self.party_mut(sender);
         if fresh == 0 || !party.is_open() {
             return Ok(());
@@ -72,14 +77,21 @@ impl Checker {
                 continue;
             }
             let turns_max = if priority > flow.priority { FAIR_SHARE * waiting } else { 1 };
-            let wait = flow.wait.get_or_insert_with(|| Wait { since: now, ..Wait::default() });
+            let wait = flow.wait.get_or_insert_with(|| Wait { since: now, ahead: waiting, ..Wait::default() });
             let passed = wait.passed_by.entry(stream).or_default();
             (*passed, wait.window_max) = (*passed + fresh, wait.window_max.max(window));
             let (since, passed) = (wait.since, *passed);
             demand!(
-                passed <= WINDOWS_MAX * wait.window_max * turns_max + MESSAGES_MAX,
+                passed <= WINDOWS_MAX * wait.window_max * turns_max + BEYOND_WINDOW,
                 "P5 turn",
                 "{sender} has sent {passed} bytes of stream {stream} since {since:?}, and none of stream {id}"
+            );
+            wait.passed_by_all += fresh;
+            let (passed, room) = (wait.passed_by_all, wait.window_max.min(credit));
+            demand!(
+                passed <= (WINDOWS_MAX + FAIR_SHARE * wait.ahead) * room + BEYOND_WINDOW,
+                "P5 eighth",
+                "{sender} has sent {passed} bytes since {since:?}, and none of stream {id}"
             );
             is_tested = true;
         }

@@ -15,6 +15,8 @@ use std::time::Duration;
 /// How long after an overload all must be as it was before.
 pub(super) const RECOVERY: Micros = 2 * SECOND;
 
+pub(super) const NOISE_SOURCE: ([u8; 4], u16) = ([100, 255, 0, 1], 1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
     Storm,
@@ -229,7 +231,7 @@ impl Run {
             let mut bytes = vec![0; NOISE_LEN];
             self.extra.fill_bytes(&mut bytes);
             bytes[0] = 0x40;
-            self.world.inject(delay, Datagram::new(([100, 255, 0, 1], 1).into(), gateway.address(), bytes));
+            self.world.inject(delay, Datagram::new(NOISE_SOURCE.into(), gateway.address(), bytes));
         }
     }
 

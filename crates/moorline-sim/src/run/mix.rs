@@ -85,6 +85,7 @@ impl Mix {
             faults: Weighted::subset(rng, fault_share, Fault::WEIGHTED),
             habits: Habits {
                 actions,
+                tick: Action::MatchTick,
                 size_max: pick(rng, &[40, 40, 1_500, 1_500, 20_000, 20_000, 300_000]),
                 reply_share: if is_silent { 0.0 } else { pick(rng, &[0.0, 0.3, 0.9]) },
                 partial_read_share: pick(rng, &[0.0, 0.0, 0.1]),
@@ -193,6 +194,21 @@ impl Mix {
         (self.habits.actions, self.habits.size_max) = (Weighted(actions.into()), 16);
         (self.config.transport.bidirectional_streams, self.phone_transport.bidirectional_streams) = (128, 128);
         self.call_count = self.call_count.min(150);
+    }
+
+    /// A few downloads, written in every way, meet requests that would fill a small window or a narrow path.
+    pub fn contend(&mut self, rng: &mut StdRng) {
+        let ways = [Action::SwitchToWriter, Action::SwitchToWriter, Action::SwitchToPosts, Action::SwitchToGroup];
+        let actions = [(Action::Open, 1), (Action::Send, 8), (Action::Prioritise, 1), (pick(rng, &ways), 4)];
+        (self.habits.actions, self.habits.tick) = (Weighted(actions.into()), Action::Requests);
+        (self.habits.size_max, self.habits.reply_share) = (300_000, 0.0);
+        (self.dials, self.call_count, self.span, self.tick_interval) = (1, 40, 4 * SECOND, Some(8 * MS));
+        let window = pick(rng, &[1_200, 4_096, 8_000, 32 << 20]);
+        self.terrain.has_narrow_links |= window > 8_000;
+        for transport in [&mut self.config.transport, &mut self.phone_transport] {
+            (transport.connection_window, transport.unidirectional_streams) = (window, 128);
+        }
+        extremes::bound_the_work(self);
     }
 
     /// A third of the faults are drains, and many of the others lose packets.

@@ -123,6 +123,9 @@ impl Run {
         if seed % 23 == 22 {
             mix.drain_often();
         }
+        if seed % 59 == 58 {
+            mix.contend(&mut extra.clone());
+        }
         let mut world = World::new(rng.random());
         let threads = world.threads().clone();
         let recorder = Recorder::new(threads.clone(), mix.terms(), is_traced);

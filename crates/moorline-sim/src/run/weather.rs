@@ -1,8 +1,9 @@
 //! The network of a seeded run: a link and a NAT for each dial, a balancer, and whatever storm is on.
 
+use super::faults::NOISE_SOURCE;
 use super::link::{Link, may_be_padded};
 use crate::addresses::{dial_of, is_public};
-use crate::check::{End, Fate, Observation, Recorder};
+use crate::check::{End, Fate, HostEvent, Observation, Recorder};
 use crate::choice::pick;
 use crate::world::{Bottleneck, Datagram, HostId, MS, Network, SECOND};
 use moorline_core::wire::{DATAGRAM_SIZE_MIN, LOCAL_ID_LEN};
@@ -193,6 +194,8 @@ impl Network for Weather {
     fn on_read(&mut self, datagram: &Datagram) {
         if is_public(datagram.from) && dial_of(datagram.from.ip()) != 0 {
             self.recorder.note(Observation::Read { receiver: End::server(dial_of(datagram.from.ip())), datagram });
+        } else if let Some(host) = datagram.receiver().filter(|_| datagram.from == NOISE_SOURCE.into()) {
+            self.recorder.note(Observation::Host(host, HostEvent::ReadNoise));
         }
     }
 
