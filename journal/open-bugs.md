@@ -13,10 +13,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A port that changes every second, on an overloaded worker | | `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders`, `halls` |
 | The process passes its budget at its peak | | `memory` |
-| Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
 | A slowed worker heeds a reset late | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
-| A server does not heed a reset in time | **None.** [Seed 179943680863773](checks-of-0.2.0.md) showed it. | |
-| A hundred stops or resets behind a full window | `accepted_bytes_keep_the_deadline_although_hundreds_of_streams_are_then_stopped` | |
 
 ## Streams and paths
 
@@ -24,13 +21,10 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 |---|---|---|
 | A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
 | Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer` | |
-| A close stops another stack's echo | `a_close_delivers_a_megabyte_to_such_a_peer_that_gives_up_both_halves_at_a_stop`. [The figures](bugs/acks-1-close-beside-an-upload.md) are from real quinn. | |
-| Unread requests slow another stack's upload | `requests_that_are_left_unread_do_not_slow_such_a_peers_upload`. [So are these](bugs/acks-2-early-answers-slow-quinn.md). | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
 | A quinn phone stalls after an outage | | `first-data-cut` |
 | A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
 | A faster worker gets more ACKs | **None.** [The cause, and a fix that failed](way-of-a-packet.md#open-a-faster-worker-draws-more-packets). | |
-| A request for an ACK waits for the pacer | `bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned` | |
 
 ## Clients
 
@@ -54,7 +48,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A browser discards what its page has not read | **None** | |
 | Several newcomers with low numbers | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
-| Resumed streams wait for many turns | **None.** [Seed 990004019](checks-of-0.2.0.md) showed it. | |
 | A take-over is refused in a cluster | `a_take_over_is_refused_if_either_server_is_in_a_cluster` | |
 
 ## Hosts

@@ -43,6 +43,9 @@ No rule serves both peers, since they look alike until the stop. An application 
 
 With the upload on a stream of its own, as in the finding, 1 MB took 0.5 to 0.8 s, 10 times of 10. At 15% loss 100 KB took 0.4 to 0.7 s, where 0.1.0 failed twice of four times.
 
+**Why it is a limit.** The peer's window opens only if we acknowledge, which needs a stop first. Until then its ACKs come with its probes, which double. At a probe timeout
+of 160 ms, 10 s hold six of them. Even if our window doubles with each, from 12,000 bytes, they acknowledge 756 KB.
+
 **Its kin.** A Moorline peer sends ACKs whatever its window, but its credit waited behind its refused FINs: 20 early answers cost it 50 lost packets. A drain refused even while it waited for
 credit. A close ignored resets, and so would never have given back the streams that it now stops. A stream that a close had stopped also lost the stop's code if its reader then took what had come before.
 

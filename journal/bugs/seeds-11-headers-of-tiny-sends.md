@@ -17,6 +17,7 @@ A writer takes the queued sends' headers off what is on offer. They come off the
 **Cost.** Two atomic additions for each send from another thread, and a count over one word for each 64 streams whenever the room is read. Not measured.
 A lone writer's tiny sends share a frame but are charged until the worker has seen them, so it is refused sooner: by arithmetic, after some 1,500 sends of one byte in a first window.
 
-**Still open.** Stops, resets and FINs cannot be refused, and go ahead of all data. Those that come *after* an acceptance can still take its window: in seed 4040036561, 236 stops took 2,600 bytes of 3,724.
+**Fixed later.** Stops, resets and FINs cannot be refused, and went ahead of all data. Those that come *after* an acceptance could still take its window: in seed 4040036561, 236 stops took 2,600 bytes of 3,724.
 In 4141197555 it was 204 resets that answered the peer's stops. Those two failed among 7,000 seeds with masses, which stand for some 700,000 of all kinds. Before the fix, 2 of 2,000 had missed the deadline.
-A fix would have stops wait behind data, and every change to when stops leave has brought new bugs, so none was tried. `accepted_bytes_keep_the_deadline_although_…` is expected to fail.
+Now, while accepted bytes wait, only eight streams' control frames go ahead of them in a packet, which is what acceptance allows for. A stream's own still
+precede its data, and the stops ahead of an ACK are written apart, as before. `accepted_bytes_keep_the_deadline_although_…` failed without that.

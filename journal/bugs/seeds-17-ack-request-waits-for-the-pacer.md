@@ -1,4 +1,4 @@
-# seeds-17: a request for an ACK waits for the pacer (open)
+# seeds-17: a request for an ACK waits for the pacer
 
 **Found by** the simulator (`P1 deadline`, seed 7709771, which still fails at 93c6948b). A model traced it.
 
@@ -11,11 +11,12 @@
 3. The next packet asks for one, but the pacer holds that packet for 89 ms.
 4. The ACK comes a round trip after that, and the last 365 bytes leave late.
 
-**Test.** `bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned`, in `faults/deadlines.rs`, is expected
-to fail. Keel first sends 400 KB through 8 KB/s. Two packets then leave at once, the third asks after 115 ms, and the last bytes leave after 915 ms,
+**Test.** `bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned`, in `faults/deadlines.rs`, failed
+before. Keel first sends 400 KB through 8 KB/s. Two packets then leave at once, the third asks after 115 ms, and the last bytes leave after 915 ms,
 where 850 are allowed. The same script is in time with `ack_frequency` off.
 
 **What failed.** Three scripts with CUBIC found the sender back in unpaced slow start, since an idle connection's controller is freed. With ticks
 that kept the connection busy, CUBIC still sent seven packets or more at once, one of which asked, and the last bytes left after 798 ms.
 
-**No fix has been tried.** A packet of only IMMEDIATE_ACK could pass the pacer, or the room beyond the window could allow for that wait.
+**Fix.** While a pacer has more than a datagram to send, and nothing in flight has asked for an ACK, the sender asks as if bytes already waited beyond
+the window. That is at most one more ACK in a round trip. Not tried: a packet of only IMMEDIATE_ACK that passes the pacer, or less room beyond the window.

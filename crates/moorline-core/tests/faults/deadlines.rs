@@ -139,9 +139,8 @@ fn hundreds_of_writers_that_each_send_a_few_bytes_keep_the_deadline() {
     expect_in_time(&mut world, &taken);
 }
 
-/// A known issue: a stop cannot be refused, and goes ahead of all data.
+/// A stop cannot be refused.
 #[test]
-#[should_panic(expected = "they left late")]
 fn accepted_bytes_keep_the_deadline_although_hundreds_of_streams_are_then_stopped() {
     let mut world = World::new();
     world.one_way = RTT / 2;
@@ -195,9 +194,8 @@ fn is_in_time_behind_a_paced_flight(rate: u64, ack_frequency: bool) -> bool {
     world.run_until(RTT + 50 * MS, |world| has_left(world, stream, accepted))
 }
 
-/// A known issue: the first two packets ask for no ACK, and the pacer holds the one that does.
+/// The pacer would hold a packet that asked for an ACK only once those bytes had come.
 #[test]
-#[should_panic(expected = "they left late")]
 fn bytes_that_are_accepted_beyond_the_window_keep_the_deadline_although_acks_are_thinned() {
     let rates = [8_000, 12_000];
     assert!(rates.iter().all(|&rate| is_in_time_behind_a_paced_flight(rate, false)), "it is not the thinning");

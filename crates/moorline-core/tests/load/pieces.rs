@@ -59,3 +59,58 @@ fn a_handler_that_waits_for_whole_messages_gets_each_and_is_never_shown_less_tha
     assert!(*read == sent && ends.is_sorted(), "{ends:?}");
     assert!(ends.iter().any(|end| end % MESSAGE_LEN != 0), "no turn was short: {ends:?}");
 }
+
+/// It takes nothing, and each offer costs it a millisecond.
+struct Hoarder(Threads, Arc<Mutex<Vec<StreamId>>>);
+
+impl Handler for Hoarder {
+    fn on_data(&mut self, _: &mut Turn<'_>, stream: StreamId, _: &[u8], _: bool) -> usize {
+        self.0.spend(3_000);
+        self.1.lock().unwrap().push(stream);
+        0
+    }
+}
+
+/// Each handshake takes the worker 300 ms, so the connection's turns are that far apart.
+#[test]
+fn streams_that_are_resumed_together_are_all_offered_although_turns_are_far_apart() {
+    let (mut world, offered) = (World::new(), Arc::<Mutex<Vec<StreamId>>>::default());
+    let (tls, threads, shared) =
+        (world.credentials.server().build().unwrap(), world.threads().clone(), offered.clone());
+    let (sender, servers) = std::sync::mpsc::channel();
+    world.add_server(|setup| {
+        setup.partitions = 1;
+        setup.server = Some((
+            tls,
+            Arc::new(move |turn: &mut Turn<'_>| {
+                _ = sender.send(turn.handle());
+                Hoarder(threads.clone(), shared.clone())
+            }),
+        ));
+    });
+    world.add_client(|_| {});
+    let client = world.dial();
+    world.quieten();
+    let server = servers.try_recv().unwrap();
+    for _ in 0..40 {
+        let stream = world.open(&client);
+        client.connection.post(stream, vec![0; 100].into()).unwrap();
+    }
+    world.run_for(SECOND);
+    assert_eq!(offered.lock().unwrap().len(), 40);
+
+    (world[SERVER].costs, world[SERVER].slowdown) = (Costs { handshake_ns: 1_000_000, ..Costs::GATEWAY }, 300);
+    let mut resumed_at = world.now;
+    for beat in 0..1500 {
+        if beat % 15 == 0 {
+            world.dial();
+        }
+        if offered.lock().unwrap().len() == 40 {
+            let streams = std::mem::take(&mut *offered.lock().unwrap());
+            server.run(|turn| streams.into_iter().for_each(|stream| turn.resume_reading(stream))).unwrap();
+            resumed_at = world.now;
+        }
+        world.run_for(10 * MS);
+        assert!(world.now - resumed_at < 3 * SECOND, "only {} were offered", offered.lock().unwrap().len());
+    }
+}

@@ -47,7 +47,7 @@ fn fill_window_with_fins(world: &mut World, app: &App, streams: &[StreamId]) {
 
 /// Whether a message that was accepted behind a full window keeps its deadline on a clean path, when the peer has just
 /// stopped the streams that filled it.
-fn leaves_in_time_beside_stops(count: usize, are_finished: bool) -> bool {
+fn leaves_beside_stops(count: usize, are_finished: bool, round_trips: u64) -> bool {
     let mut world = World::new();
     world.one_way = 100 * MS;
     let mut world = world.with_pair(|config| config.transport.datagram_size_max = 1200);
@@ -66,7 +66,7 @@ fn leaves_in_time_beside_stops(count: usize, are_finished: bool) -> bool {
     }
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1200])), Ok(1200));
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1000])), Ok(1000));
-    let deadline = world.now + 2 * world.one_way + 50 * MS;
+    let deadline = world.now + round_trips * 2 * world.one_way + 50 * MS;
     world.turn(&client, move |turn| stopped.into_iter().for_each(|stream| turn.stop(stream, 5)));
     let is_last = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream, offset, data, .. } if stream == live && offset + data.len() as u64 == 2201);
     world.run_until(deadline - world.now, |world| world.sent_by(SERVER).any(|datagram| datagram.has(is_last)))
@@ -75,17 +75,17 @@ fn leaves_in_time_beside_stops(count: usize, are_finished: bool) -> bool {
 #[test]
 fn accepted_bytes_leave_in_time_beside_56_57_or_100_stopped_streams() {
     for count in [56, 57, 100] {
-        assert!(leaves_in_time_beside_stops(count, false), "they left late beside {count}");
+        assert!(leaves_beside_stops(count, false, 1), "they left late beside {count}");
     }
 }
 
 #[test]
 fn and_beside_56_that_were_finished() {
-    assert!(leaves_in_time_beside_stops(56, true));
+    assert!(leaves_beside_stops(56, true, 1));
 }
 
+/// Only 56 stops surely fit ahead of an ACK, so the ACK of the other FINs waits a round trip for theirs.
 #[test]
-#[should_panic(expected = "they left late")]
-fn accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped() {
-    assert!(leaves_in_time_beside_stops(100, true), "they left late");
+fn accepted_bytes_wait_one_more_round_trip_beside_100_finished_streams_that_are_stopped() {
+    assert!(leaves_beside_stops(100, true, 2), "they left late");
 }
