@@ -22,6 +22,13 @@ impl Line {
         self.change(id, |place| place.owed = most.min(place.owed + len));
     }
 
+    /// Returns whether the stream was owed anything.
+    pub fn cancel_debt(&mut self, id: StreamId) -> bool {
+        let mut owed = 0;
+        self.change(id, |place| owed = std::mem::take(&mut place.owed));
+        owed > 0
+    }
+
     /// Gives the pool's next piece to the stream that was cheated first, and returns that stream.
     pub fn compensate(&mut self) -> Option<StreamId> {
         let &id = self.cheated.front()?;
