@@ -27,3 +27,11 @@ copied 25 ms and added 15, and is now P1's 50. The 56 stops stay, since `docs/co
 
 `outbox-fills-with-envelopes` once made a worker that only forwarded spin. We guessed that seeds no longer reached that, and added seeds of uploads by a detour, in vain.
 Envelopes now go to the outbox for answers, and nothing waits for room in that one. So the bug only grows a buffer, which no rule sees. `an_outbox_that_keeps_nothing_is_not_full` replaces the patch.
+
+## What the new seeds found
+
+Of 8,000 seeds with contention, five failed.
+
+- One was [a debt behind repairs](bugs/debt-behind-repairs.md).
+- Three broke `P5 eighth` in a connection window of 1,200 bytes. Debts were paid by priority, and the sevenfold debt to a higher stream took the whole window each time. They now go by age.
+- One was the checker's. `P5 turn` forgot a large window after 2 s, while bytes that had been accepted under it were still leaving over a slow path. It now also waits until that many have left.

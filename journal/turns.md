@@ -71,3 +71,16 @@ The rest take 4 to 9 s.
 Room for a poller must lie unused until its next poll. The pool is half of the messages' margin, 2 KiB or an eighth of a small connection window, and a piece
 with its header is at least 42 bytes. So 48 pollers move for each poll, and 300 that poll every 0.9 s need 5.6 s. The five crowds that wait 3 s are such.
 In the worst, under a window of 8,000 bytes, the sum gives 11 s, and one stream waited for all 15.
+
+## On real threads
+
+Four tokio writers share one loopback connection for 3 s. Two of them are on a runtime that another task keeps blocking. One run each, on a busy machine:
+
+| It blocks for | MB of each prompt writer | MB of each late one | The longest wait |
+|---|---|---|---|
+| Never | 340, 342 | 384, 387 | 27 ms |
+| 5 ms | 430, 403 | 101, 133 | 64 ms |
+| 20 ms | 412, 375 | 26, 36 | 144 ms |
+| 60 ms | 651, 683 | 8, 10 | 126 ms |
+
+A late writer can take at most a window each time that it runs, so it is slowed, but never stalled.

@@ -31,19 +31,25 @@ pub(super) struct Wait {
 pub(super) struct PeakWindow {
     bytes: u64,
     at: Instant,
+    /// The most of them that can be left.
+    unsent: u64,
 }
 
 impl Default for PeakWindow {
     fn default() -> Self {
-        Self { bytes: 12_000, at: Instant::default() }
+        Self { bytes: 12_000, at: Instant::default(), unsent: 0 }
     }
 }
 
 impl PeakWindow {
     pub fn note(&mut self, now: Instant, bytes: u64) {
-        if bytes >= self.bytes || now - self.at > 2 * SECOND {
-            *self = Self { bytes, at: now };
+        if bytes >= self.bytes || (now - self.at > 2 * SECOND && self.unsent == 0) {
+            *self = Self { bytes, at: now, unsent: bytes + BEYOND_WINDOW };
         }
+    }
+
+    pub fn on_sent(&mut self, fresh: u64) {
+        self.unsent = self.unsent.saturating_sub(fresh);
     }
 }
 

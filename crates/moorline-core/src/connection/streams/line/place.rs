@@ -79,8 +79,9 @@ impl Place {
     /// Its rank and ticket, if it waits.
     pub fn rank(&self, id: StreamId) -> Option<(Rank, u64)> {
         let State::Waiting { level, end, ticket, .. } = self.state else { return None };
-        let level = if self.owed > 0 { Level::Top } else { level };
-        Some((Rank { level, priority: Reverse(self.priority), end, id }, ticket))
+        // Debts are paid by age alone. Those to a higher priority could take all of a small window.
+        let (level, priority, end) = if self.owed > 0 { (Level::Top, 0, ticket) } else { (level, self.priority, end) };
+        Some((Rank { level, priority: Reverse(priority), end, id }, ticket))
     }
 
     pub fn waiting_size(&self) -> Option<Size> {
