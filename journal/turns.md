@@ -27,9 +27,9 @@ which also has the variants below. The prototype is `journal/prototypes/turns/tu
 |---|---|---|---|---|
 | Of 2,184 mixes: the stream waits 3 s | 6 | 241 | 0 | 0 |
 | It has the higher priority, and waits 0.6 s | 1 | 123 | 0 | 0 |
-| One of its siblings waits 3 s | 21 | | 20 | 3 |
-| A tick beside downloads gets under 90% of its bytes, at higher, equal and lower priority | 0, 22, 55 | | 0, 13, 61 | 0, 13, 46 |
-| The same beside messages, posts and pollers | 5, 78, 136 | | 0, 113, 150 | 0, 113, 143 |
+| One of its siblings waits 3 s | 21 | | 20 | 4 |
+| A tick beside downloads gets under 90% of its bytes, at higher, equal and lower priority | 0, 22, 55 | | 0, 13, 61 | 0, 13, 47 |
+| The same beside messages, posts and pollers | 5, 78, 136 | | 0, 113, 150 | 0, 114, 141 |
 | Of 48 crowds of up to 300 pollers: a stream waits 3 s | 13 | 36 | 4 | 5 |
 | Two equal writers at 1 Gbit/s, MB in a second | 127 and 2.4 | | 65 and 65 | 65 and 65 |
 | Beside a prompt writer at 100 Mbit/s, one that is 5 ms late, MB of 12 | 1.0 | | 0.8 | 5.6 |

@@ -18,5 +18,5 @@ where 850 are allowed. The same script is in time with `ack_frequency` off.
 **What failed.** Three scripts with CUBIC found the sender back in unpaced slow start, since an idle connection's controller is freed. With ticks
 that kept the connection busy, CUBIC still sent seven packets or more at once, one of which asked, and the last bytes left after 798 ms.
 
-**Fix.** While a pacer has more than a datagram to send, and nothing in flight has asked for an ACK, the sender asks as if bytes already waited beyond
-the window. That is at most one more ACK in a round trip. Not tried: a packet of only IMMEDIATE_ACK that passes the pacer, or less room beyond the window.
+**Fix.** While a slow pacer has more than a datagram to send, and nothing in flight has asked for an ACK, the sender asks as if bytes already waited beyond
+the window. That is at most one more ACK in a round trip. Doing so at any pace made a sender with frames of 50 ms miss its deadline. Not tried: a packet of only IMMEDIATE_ACK that passes the pacer, or less room beyond the window.

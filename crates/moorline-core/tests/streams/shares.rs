@@ -254,8 +254,8 @@ fn a_poller_of_higher_priority_has_more_than_each_stream_of_messages_that_fill_t
 #[test]
 fn small_posts_that_are_behind_leave_a_modest_tick_its_share() {
     let got = race(2000, &equals(&[(4, Way::Posts(1000, 16)), (1, Way::Posts(2000, 100)), (4, BULK)]));
-    // That is all that it offers.
-    assert!(got[4].bytes >= 100_000, "{got:?}");
+    // At no time are more than two of its posts on their way.
+    assert!(got[4].behind_max <= 4000, "{got:?}");
 }
 
 #[test]

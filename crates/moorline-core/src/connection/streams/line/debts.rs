@@ -2,7 +2,7 @@
 //! Late streams have a pool of their own, or prompt ones would always have emptied it first.
 
 use super::super::allowance::FRAME_HEADER_LEN;
-use super::place::{BULK_COST, Place};
+use super::place::{BULK_COST, Place, State};
 use super::{FAIR_SHARE, Line, PIECE_MIN, SMALL_WRITE_MAX};
 use crate::StreamId;
 
@@ -22,11 +22,20 @@ impl Line {
         self.change(id, |place| place.owed = most.min(place.owed + len));
     }
 
-    /// Returns whether the stream was owed anything.
+    /// Returns whether the stream was owed anything. If so it counts as served, and waits anew.
     pub fn cancel_debt(&mut self, id: StreamId) -> bool {
-        let mut owed = 0;
-        self.change(id, |place| owed = std::mem::take(&mut place.owed));
-        owed > 0
+        if self.places.get(&id).is_none_or(|place| place.owed == 0) {
+            return false;
+        }
+        let next = self.tickets;
+        self.tickets += 1;
+        self.change(id, |place| {
+            place.owed = 0;
+            if let State::Waiting { ticket, .. } = &mut place.state {
+                *ticket = next;
+            }
+        });
+        true
     }
 
     /// Gives the pool's next piece to the stream that was cheated first, and returns that stream.
