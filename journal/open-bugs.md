@@ -14,6 +14,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Quiet phones beside a surge or loud rooms | | `bystanders`, `halls` |
 | The process passes its budget at its peak | | `memory` |
 | A slowed worker heeds a reset late | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
+| Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
 
 ## Streams and paths
 

@@ -84,6 +84,12 @@ fn and_beside_56_that_were_finished() {
     assert!(leaves_beside_stops(56, true, 1));
 }
 
+#[test]
+#[should_panic(expected = "they left late")]
+fn accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped() {
+    assert!(leaves_beside_stops(100, true, 1), "they left late");
+}
+
 /// Only 56 stops surely fit ahead of an ACK, so the ACK of the other FINs waits a round trip for theirs.
 #[test]
 fn accepted_bytes_wait_one_more_round_trip_beside_100_finished_streams_that_are_stopped() {
