@@ -163,6 +163,16 @@ fn a_route_that_works_only_upwards_does_not_use_up_the_servers_ids() {
 }
 
 #[test]
+fn nor_does_one_that_answers_probes_but_loses_the_answers_to_challenges() {
+    let mut game = Match::new(Some(WATCH));
+    game.world.lose(|datagram| is_on(datagram, WIFI) || !is_up(datagram) && !datagram.is_long());
+    game.play(24 * SECOND);
+    set_wifi(&mut game.world, |_| Fate::Lose);
+    game.play(5 * SECOND);
+    assert!(game.play(SECOND) < 2 * TICK);
+}
+
+#[test]
 fn an_idle_phone_sends_nothing_by_cellular() {
     let mut world = two_networks();
     let (client, server) = world.connect();

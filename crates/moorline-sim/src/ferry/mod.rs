@@ -32,6 +32,8 @@ const FAULTS: usize = 11;
 enum Kind {
     /// The phone is set to use only TCP.
     TcpOnly,
+    /// The same with one address, on a network that never fails. It can only dial its tunnel again.
+    OneRoute,
     OneNetwork,
     /// It has Wi-Fi and a metered cellular network, and may move to either.
     Roams,
@@ -42,10 +44,14 @@ enum Kind {
 }
 
 impl Kind {
+    fn has_udp(self) -> bool {
+        !matches!(self, Self::TcpOnly | Self::OneRoute)
+    }
+
     /// The IDs of the networks that it may move between, best first.
     fn networks(self) -> &'static [u64] {
         match self {
-            Self::TcpOnly | Self::OneNetwork => &[0],
+            Self::TcpOnly | Self::OneRoute | Self::OneNetwork => &[0],
             Self::Roams | Self::InMatch => const { &[WIFI.id(), CELLULAR.id()] },
             Self::Downloads => const { &[WIFI.id()] },
         }
@@ -125,7 +131,7 @@ impl Run {
         (machine.has_ipv6, machine.sees_local_address) = (true, self.rng.random());
         machine.configure_workers(now, |worker| {
             let tunnels = Box::new(PhoneTunnels(self.links.clone(), host));
-            worker.with_auto_rebind(true).with_tunnels(tunnels, kind != Kind::TcpOnly)
+            worker.with_auto_rebind(true).with_tunnels(tunnels, kind.has_udp())
         });
         if kind.networks() != [0] {
             machine.endpoint.set_networks(&[WIFI, CELLULAR]).expect("they differ");
@@ -135,7 +141,9 @@ impl Run {
         self.journal.open().phones.entry(host).or_default();
         let tls = Site::credentials().client().alpn([alpn]).build().expect("it is sound");
         let mut dial = Dial::new(tls, pick(&mut self.rng, &[FLEET, FLEET_V6]), Credentials::NAME);
-        dial.other_addresses = vec![FLEET_V6, FLEET];
+        if kind != Kind::OneRoute {
+            dial.other_addresses = vec![FLEET_V6, FLEET];
+        }
         let connection =
             machine.endpoint.dial(dial, Box::new(Phone(self.journal.clone(), host))).expect("it is the first");
         let watch = Watch {
@@ -232,6 +240,8 @@ impl Run {
         let usable = pick(&mut self.rng, &Condition::USABLE);
         let phones = [
             (TcpOnly, usable),
+            (OneRoute, Good),
+            (OneRoute, Good),
             (OneNetwork, BlocksUdp),
             (OneNetwork, usable),
             (Roams, pick(&mut self.rng, &Condition::USABLE)),
@@ -248,7 +258,7 @@ impl Run {
         self.expect(SECOND - 10 * MS, "P4 handshake", is_connected)?;
         for ((kind, condition), (host, ..)) in phones.into_iter().zip(&self.phones) {
             let is_tcp = self.journal.open().phones[host].route.is_some_and(|route| route.is_tcp());
-            let needs_tcp = kind == TcpOnly || condition == BlocksUdp;
+            let needs_tcp = !kind.has_udp() || condition == BlocksUdp;
             demand!(needs_tcp == is_tcp, "choice of route", "{host:?} is wrong about a network that is {condition:?}");
         }
         let broken = pick(&mut self.rng, &Condition::BROKEN);
@@ -259,7 +269,7 @@ impl Run {
 
     /// Sets each network that a phone may use, or one of them, to one of these conditions.
     fn set_networks(&mut self, conditions: &[Condition], is_only_one: bool) {
-        for &(host, kind, _) in &self.phones {
+        for &(host, kind, _) in self.phones.iter().filter(|phone| phone.1 != Kind::OneRoute) {
             let one = [pick(&mut self.rng, kind.networks())];
             for &network in if is_only_one { &one } else { kind.networks() } {
                 let condition = pick(&mut self.rng, conditions);
@@ -272,7 +282,7 @@ impl Run {
     fn expect_best_routes(&mut self) -> Verdict {
         let kinds = std::collections::BTreeMap::from_iter(self.phones.iter().map(|it| (it.0, it.1)));
         self.expect(60 * SECOND, "return to the best route", |host, phone| {
-            let best = (kinds[&host].networks()[0], kinds[&host] == Kind::TcpOnly);
+            let best = (kinds[&host].networks()[0], !kinds[&host].has_udp());
             phone.route.is_some_and(|route| (route.network().unwrap_or_default().id(), route.is_tcp()) == best)
         })
     }

@@ -11,6 +11,8 @@ use crate::{Ecn, Instant, Micros, Outbox, Route, wire};
 use rand::Rng;
 
 const CHALLENGES_MAX: usize = 8;
+/// How many of our IDs a server holds beside the one in use.
+const SERVERS_SPARES: u32 = 3;
 
 /// A route that is not in use.
 pub(super) struct Other {
@@ -81,9 +83,11 @@ impl Connection {
             if at == routes.others.len() || routes.found.is_some() {
                 return;
             }
-            if routes.search.as_mut().is_some_and(|search| std::mem::take(&mut search.may_challenge)) {
+            if let Some(number) = routes.search.as_mut().and_then(|search| search.follow_up(cx.now)) {
                 // Earlier challenges may have cost the server its last ID. New ones go with this.
-                connection.cold.ids.local.rescue();
+                if number % SERVERS_SPARES == 0 {
+                    connection.cold.ids.local.rescue();
+                }
                 connection.challenge_route(cx, routes, at, false);
             } else if routes.take_trust(at) {
                 connection.challenge_route(cx, routes, at, true);

@@ -66,8 +66,18 @@ pub(super) struct Search {
     /// When the next network is challenged, and when all routes are probed.
     challenge_at: Instant,
     probe_at: Instant,
-    /// Each round of probes earns one more challenge.
-    pub may_challenge: bool,
+    /// How many answers to those have been followed by a challenge, and when the next may be.
+    followed_up: u32,
+    follow_up_at: Instant,
+}
+
+impl Search {
+    /// Returns the number of the next challenge, if one may leave now. They back off, since each can cost an ID.
+    pub fn follow_up(&mut self, now: Instant) -> Option<u32> {
+        let number = Some(self.followed_up).filter(|_| self.follow_up_at <= now)?;
+        (self.followed_up, self.follow_up_at) = (number + 1, now + (STAGGER << number.min(4)) / 2);
+        Some(number)
+    }
 }
 
 impl Routes {
@@ -158,8 +168,7 @@ impl Connection {
         }
         let Some(search) = &mut routes.search else { return };
         if search.probe_at <= now {
-            (search.probe_at, search.may_challenge) =
-                (now + ((now - search.began) / 4).clamp(STAGGER, PROBE_INTERVAL_MAX), true);
+            search.probe_at = now + ((now - search.began) / 4).clamp(STAGGER, PROBE_INTERVAL_MAX);
             routes.others.iter_mut().for_each(|other| self.probe_route(cx, other, out));
             self.owes_ping |= self.space.sent.is_empty();
         }
@@ -193,7 +202,8 @@ impl Connection {
             may_move_at: answer_due.max(since + pause),
             challenge_at: if had_flow { now } else { answer_due },
             probe_at: answer_due.max(now + STAGGER),
-            may_challenge: false,
+            followed_up: 0,
+            follow_up_at: answer_due.max(now + STAGGER),
         }
     }
 
