@@ -53,6 +53,10 @@ on dead Wi-Fi could not even log in.
 | A dead tunnel was asked for 5 s, and one outlived its connection. | Only tunnels that had just been sent to were reviewed, all with one patience. | All are reviewed whenever the worker is awake, and one that is not in use gets 1 s. |
 | A gap of 209 ms, in a scripted test. | The watch counted from the last packet, which was a lone ACK 43 ms after the last tick. | It counts from the last packet with more than an ACK. |
 
+The planted bugs `metered-unasked` and `no-return` are caught at seed 0. `new-tunnel-untold` was no longer caught, since a phone now escapes by its other IP version, so two phones have a single route, and seed 48 catches it.
+200 seeds did not miss the challenge's new IDs, so that is no planted bug. A scripted test was written for them instead: a route answers probes, and loses the answers to challenges for 24 s.
+It failed, because a challenge every 250 ms had used up all reissues in the first seconds. A search's challenges now back off to 2 s, and every third brings IDs.
+
 Two failures were the scenario's own: a gateway that has restarted can be handed live connections, and a quiet phone learns of a dead network only by its keep-alive.
 
 A stalled server answers both routes at once, so a faster second network would win. An answer that is later than its route's known round trip therefore waits as long again, at most a PTO.
@@ -71,6 +75,9 @@ A stalled server answers both routes at once, so a faster second network would w
 | With none | 818, 851 | 768, 821 |
 
 With UDP blocked from the start, a new process had its room's welcome after 509 ms (535 at worst), or 767 (778) for a name with both IP versions.
+
+In the simulator, 20 matches of 10 minutes had no false move at 5% loss, and 3 at 10%. With no watch they had none at either.
+Of 200 deaths of Wi-Fi that had lost 0, 1 and 5% before, the p99 gap was 166, 198 and 237 ms: after a recent question the watch asks Wi-Fi alone first.
 
 ## What is left
 

@@ -83,7 +83,7 @@ pub(crate) struct Carrier {
     pub notices: Vec<(Route, Notice)>,
     next_dial: Instant,
     reviewed_at: Instant,
-    /// Every tunnel was in use then and owed nothing, and none has been sent to since.
+    /// Every tunnel was in use then and owed nothing, and none has carried anything since.
     is_settled: bool,
 }
 
@@ -174,6 +174,8 @@ impl Carrier {
             }
             TunnelEvent::Datagram(datagram) => {
                 (crossing.failures, crossing.unanswered_since, crossing.is_last_word_ours) = (0, Instant::NEVER, false);
+                // It may be a reset.
+                self.is_settled = false;
                 self.received.push((route, datagram));
             }
             TunnelEvent::Ended(reason) => self.end(now, route, reason, rng),
