@@ -51,6 +51,7 @@ on dead Wi-Fi could not even log in.
 | A search ended by itself. | An answer by the other IP version counted as the route in use. | Compare the server's address too. |
 | No search for 6 s. | An ACK that a stalled tunnel had held for 2 s timed the new route. | Only the route in use times it. |
 | A dead tunnel was asked for 5 s, and one outlived its connection. | Only tunnels that had just been sent to were reviewed, all with one patience. | All are reviewed whenever the worker is awake, and one that is not in use gets 1 s. |
+| A worker sent without end (1 seed in 1,500). | Those new IDs filled a small packet, whose response then never left. | Only a padded packet takes them, and only the newest. |
 | A gap of 209 ms, in a scripted test. | The watch counted from the last packet, which was a lone ACK 43 ms after the last tick. | It counts from the last packet with more than an ACK. |
 
 The planted bugs `metered-unasked` and `no-return` are caught at seed 0. `new-tunnel-untold` was no longer caught, since a phone now escapes by its other IP version, so two phones have a single route, and seed 48 catches it.

@@ -367,3 +367,22 @@ fn a_phone_survives_any_run_of_networks_that_go_before_their_first_answer() {
         server.log().paths.last().is_some_and(|route| route.remote == world[CLIENT].address)
     });
 }
+
+#[test]
+fn a_clients_new_ids_leave_room_for_its_response_however_little_it_may_send() {
+    for pings in 0..20 {
+        let (mut world, raw, client) =
+            World::with_raw_server(|_| {}, |raw| raw.parameters.active_connection_id_limit = 4);
+        world.issue_ids(raw, &Vec::from_iter((1..8).map(|sequence| (sequence, 0))));
+        world[CLIENT].sees_local_address = true;
+        let home = world[CLIENT].address;
+        world.turn(&client, |turn| turn.migrate(Some(ELSEWHERE)));
+        world.run_for(RTT);
+        (world[raw].acks, world[raw].remote) = (false, home);
+        world[raw].send(&[0, 1, 2, 3].map(Frame::RetireConnectionId));
+        let frames = [Frame::PathChallenge(7)];
+        world[raw].send(&[&frames[..], &vec![Frame::Ping; pings]].concat());
+        world.run_for(RTT);
+        assert!(world.frames().any(|frame| frame == Frame::PathResponse(7)));
+    }
+}
