@@ -13,15 +13,15 @@ use std::mem::offset_of;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-/// The route and the IDs in use come first, where they end the record.
+/// A client's own state, the route and the IDs in use come first, where they end the record.
 #[repr(C)]
 pub(crate) struct Parts {
+    pub(super) post_handshake: Option<Box<PostHandshake>>,
     pub(super) path: PathManager,
     pub(super) ids: ConnectionIds,
     pub(super) lifecycle: Lifecycle,
     /// `None` once the handshake is confirmed.
     pub(super) handshake: Option<Box<Handshake>>,
-    pub(super) post_handshake: Option<Box<PostHandshake>>,
     /// The partition that it should move to.
     pub(super) destination: Option<u16>,
     pub peer: Option<Arc<Peer>>,

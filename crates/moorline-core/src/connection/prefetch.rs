@@ -40,6 +40,7 @@ impl Connection {
         }
         if self.cold.is_pending() || self.side == Side::Client {
             prefetch(&self.cold);
+            self.cold.post_handshake.as_deref().into_iter().for_each(prefetch);
         }
         self.recovery.prefetch();
         self.space.received.prefetch();
@@ -83,6 +84,9 @@ impl Connection {
 
     #[inline(always)]
     pub fn prefetch_buffers(&self, next_use: Use) {
+        if self.side == Side::Client {
+            self.prefetch_routes();
+        }
         if !self.recovery.is_thin() {
             self.prefetch_for_bulk();
         }

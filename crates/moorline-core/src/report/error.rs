@@ -58,6 +58,7 @@ impl Code {
     }
 
     /// An error with this code.
+    #[cold]
     pub fn because(self, reason: impl Into<Cow<'static, str>>) -> TransportError {
         TransportError { code: self, reason: reason.into() }
     }

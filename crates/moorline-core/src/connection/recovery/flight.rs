@@ -140,11 +140,11 @@ impl Flight {
     /// The packets with these `numbers` leave flight, and are added to the `sums`.
     #[inline(always)]
     pub fn leave(&mut self, numbers: Range<u64>, mut sums: Sums) -> Sums {
-        if is_rare(self.first().is_some_and(|oldest| oldest.number < numbers.start)) {
+        let (packets, mut left) = (&**self, self.left);
+        if is_rare(packets.first().is_some_and(|oldest| oldest.number < numbers.start)) {
             return self.leave_from_behind_gap(numbers, sums);
         }
-        let mut left = self.left;
-        for packet in self.iter().take_while(|packet| packet.number < numbers.end) {
+        for packet in packets.iter().take_while(|packet| packet.number < numbers.end) {
             (left, sums) = (left + 1, sums.with(packet));
         }
         self.left = left;

@@ -101,6 +101,10 @@ impl Connection {
         self.client_state()?.routes.as_deref()
     }
 
+    pub(super) fn prefetch_routes(&self) {
+        self.routes().into_iter().for_each(crate::cpu::prefetch::prefetch);
+    }
+
     fn routes_mut(&mut self) -> Option<&mut Routes> {
         self.client_state_mut()?.routes.as_deref_mut()
     }

@@ -12,8 +12,7 @@ use crate::driver::BATCH;
 const RECORD_AHEAD: usize = 4;
 const PARTS_AHEAD: usize = 2;
 const BUFFERS_AHEAD: usize = 1;
-/// A turn that follows its packet within so many uses of others finds the connection in the caches.
-const WARM_USES: u16 = 256;
+
 const NOTHING: Position = Position::MAX;
 
 /// What is to be loaded for each of up to [`BATCH`] uses.
@@ -27,7 +26,6 @@ impl ConnectionTable {
             if std::mem::replace(&mut last, position) != position
                 && let Some(position) = position
                 && let entry = &self.entries[position as usize]
-                && (matches!(next_use, Use::Packet) || self.uses.wrapping_sub(entry.last_use) > WARM_USES)
                 && let Some(connection) = &entry.connection
             {
                 connection.prefetch_page();
