@@ -237,6 +237,18 @@ fn a_game_that_sends_in_every_frame_finds_that_its_path_has_narrowed() {
 }
 
 #[test]
+fn a_game_that_sends_only_a_stream_finds_that_its_path_has_narrowed() {
+    let (mut world, client, server) = after_upload();
+    let stream = world.open(&client);
+    world.lose(|datagram| datagram.bytes.len() > 1252);
+    for _ in 0..SECOND / (16 * MS) {
+        world.turn(&client, move |turn| turn.post(stream, &[0; 1300]).unwrap());
+        world.run_for(16 * MS);
+    }
+    assert!(server.read_len(stream) > 0);
+}
+
+#[test]
 fn a_link_that_refuses_large_datagrams_is_not_taken_for_a_broken_socket() {
     let (mut world, client, server) = after_upload();
     world.let_client_rebind();
