@@ -13,15 +13,15 @@ use std::mem::offset_of;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-/// A client's own state, the route and the IDs in use come first, where they end the record.
+/// Its start ends the record: the route and the IDs in use, and three pointers that compilers load before they test the flag.
 #[repr(C)]
 pub(crate) struct Parts {
-    pub(super) post_handshake: Option<Box<PostHandshake>>,
-    pub(super) path: PathManager,
-    pub(super) ids: ConnectionIds,
     pub(super) lifecycle: Lifecycle,
     /// `None` once the handshake is confirmed.
     pub(super) handshake: Option<Box<Handshake>>,
+    pub(super) post_handshake: Option<Box<PostHandshake>>,
+    pub(super) path: PathManager,
+    pub(super) ids: ConnectionIds,
     /// The partition that it should move to.
     pub(super) destination: Option<u16>,
     pub peer: Option<Arc<Peer>>,

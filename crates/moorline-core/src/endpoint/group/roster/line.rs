@@ -65,6 +65,7 @@ fn pay(earned: &mut Option<i64>, len: u64, kept: u64) -> bool {
 
 impl Roster {
     pub fn await_room(&mut self, publisher: Publisher<'_>, len: usize) {
+        self.has_had_line = true;
         let Line { waiting, lens, .. } = &mut self.crowd.get_or_insert_default().line;
         // A task comes for the place that its member had in a predecessor's line.
         if let Publisher::Task(waker, Some(index)) = publisher
@@ -104,6 +105,7 @@ impl Roster {
     /// Gives the member the place that it had in a predecessor's line. Its handler or its task will come for it.
     pub(super) fn restore_to_line(&mut self, index: Index, effects: &mut Effects) {
         if !std::mem::replace(&mut self.entry(index).awaits_room, true) {
+            self.has_had_line = true;
             self.crowd.get_or_insert_default().line.waiting.push_back(Waiter::Member(index));
             self.watch(effects);
         }
@@ -197,7 +199,7 @@ impl Roster {
     /// Whether this is the publisher's first message since it was woken.
     #[inline]
     pub fn takes_turn(&mut self, publisher: Publisher<'_>, len: usize) -> bool {
-        let Some(crowd) = &mut self.crowd else { return false };
+        let Some(crowd) = self.crowd.as_mut().filter(|_| self.has_had_line) else { return false };
         let Line { woken, promised, earned, paid, .. } = &mut crowd.line;
         let mut came = |index: Index| {
             if let Some((paid, earned)) = paid.remove(&index).zip(earned.as_mut()) {
