@@ -1,6 +1,6 @@
 //! The Ethernet, IP and UDP headers that the kernel would have written.
 
-use internet_checksum::checksum;
+use super::checksum::{fold, of_bytes, sum};
 use moorline_core::Ecn;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
@@ -22,7 +22,7 @@ pub(super) fn packet_len(source: IpAddr, payload: usize) -> usize {
 }
 
 /// Returns the frame's length. The two addresses are of one family.
-#[inline]
+#[inline(always)]
 pub(super) fn write(
     frame: &mut [u8],
     macs: &Macs,
@@ -60,8 +60,7 @@ pub(super) fn write(
         }
         _ => unreachable!("no route joins two families"),
     };
-    let (ports, of_payload) =
-        (u32::from(from.port()) << 16 | u32::from(to.port()), !u16::from_be_bytes(checksum(payload)));
+    let (ports, of_payload) = (u32::from(from.port()) << 16 | u32::from(to.port()), of_bytes(payload));
     // The length is in the pseudo-header too. A checksum of zero would mean that there is none (RFC 768).
     let udp_sum = match !fold(addresses + sum(&[UDP.into(), 2 * udp_len, ports, of_payload.into()])) {
         0 => 0xffff,
@@ -76,18 +75,6 @@ pub(super) fn write(
 #[inline]
 fn words(address: Ipv6Addr) -> [u32; 4] {
     [96, 64, 32, 0].map(|shift| (address.to_bits() >> shift) as u32)
-}
-
-#[inline]
-fn sum(words: &[u32]) -> u64 {
-    words.iter().copied().map(u64::from).sum()
-}
-
-/// To 16 bits, in ones' complement (RFC 1071).
-#[inline]
-fn fold(sum: u64) -> u16 {
-    let half = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
-    (half.wrapping_add(half.rotate_left(16)) >> 16) as u16
 }
 
 #[inline]
@@ -106,6 +93,7 @@ fn put_ip_header(frame: &mut [u8], ether_type: libc::c_int, header: &[u32]) -> u
 mod tests {
     use super::*;
     use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
+    use internet_checksum::checksum;
 
     /// Two bytes take every value, so one of these payloads sums to zero.
     #[test]

@@ -1,7 +1,7 @@
 //! The checks that the kernel's IP and UDP layers would have made of a received packet.
 
+use crate::xdp::checksum::{fold, of_bytes, sum};
 use crate::xdp::frame::{IPV4_LEN, IPV6_LEN, UDP, UDP_LEN};
-use internet_checksum::{Checksum, checksum};
 use moorline_core::Ecn;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -19,23 +19,21 @@ pub struct Packet<'a> {
 pub fn parse(bytes: &[u8], has_joined: bool) -> Option<Packet<'_>> {
     let number = |bytes: &[u8], at: usize| u16::from_be_bytes([bytes[at], bytes[at + 1]]);
     let (source, local, addresses, ecn, udp): (IpAddr, IpAddr, _, _, _) = if bytes.first()? >> 4 == 4 {
-        let ip = bytes.first_chunk::<IPV4_LEN>().filter(|ip| checksum(*ip) == [0; 2])?;
+        let ip = bytes.first_chunk::<IPV4_LEN>().filter(|ip| of_bytes(*ip) == 0xffff)?;
         let [from, to] = [0, 1].map(|index| Ipv4Addr::from(ip[12..].as_chunks().0[index]));
-        (from.into(), to.into(), &ip[12..], ip[1], bytes.get(IPV4_LEN..number(ip, 2).into())?)
+        (from.into(), to.into(), of_bytes(&ip[12..]), ip[1], bytes.get(IPV4_LEN..number(ip, 2).into())?)
     } else {
         let ip = bytes.first_chunk::<IPV6_LEN>()?;
         let [from, to] = [0, 1].map(|index| Ipv6Addr::from(ip[8..].as_chunks::<16>().0[index]));
-        (from.into(), to.into(), &ip[8..], ip[1] >> 4, bytes[IPV6_LEN..].get(..number(ip, 4).into())?)
+        (from.into(), to.into(), of_bytes(&ip[8..]), ip[1] >> 4, bytes[IPV6_LEN..].get(..number(ip, 4).into())?)
     };
     let header = udp.first_chunk::<UDP_LEN>()?;
     let udp = udp.get(..number(header, 4).into())?;
-    let mut sum = Checksum::new();
-    sum.add_bytes(addresses);
-    sum.add_bytes(&[0, UDP, header[4], header[5]]);
+    let pseudo_header = sum(&[addresses.into(), UDP.into(), udp.len() as u32]);
     // A sender on this machine leaves only the pseudo-header's sum, for a device to finish.
-    let is_unfinished = number(header, 6) == !u16::from_be_bytes(sum.checksum());
-    sum.add_bytes(udp);
-    let is_whole = if number(header, 6) == 0 { source.is_ipv4() } else { sum.checksum() == [0; 2] || is_unfinished };
+    let is_unfinished = number(header, 6) == fold(pseudo_header);
+    let adds_up = fold(pseudo_header + u64::from(of_bytes(udp))) == 0xffff;
+    let is_whole = if number(header, 6) == 0 { source.is_ipv4() } else { adds_up || is_unfinished };
     ((is_whole || has_joined) && can_be_a_peer(source)).then_some(Packet {
         remote: SocketAddr::new(source, number(header, 0)),
         local,
