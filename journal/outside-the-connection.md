@@ -39,3 +39,50 @@ No sample was in IP IDs' hashing or in control messages: with a bound address an
 **Our wrong guess was that exits to the host empty the TLB.** A chase through 2,048 pages took 15 ticks a page, and 20 after two timers had been programmed.
 
 The switches are in "Try switches for prefetches, padding and the outbox".
+
+## Small changes, by count
+
+Each is too small for whole runs to show.
+
+| commit | instructions, by callgrind |
+|---|---|
+| "Sum a frame's bytes eight at a time at every length" | A packet received past UDP: about 1,040 to 385. A frame sent: 663 to 580. The library's sums had been 1% of `mix-requests`' CPU |
+| "Seal no spare ACKs of a Finished that a 1-RTT packet came with" | Twelve seals a handshake had taken 36,000. If that 1-RTT packet is damaged and the path is then cut, a quinn phone again [waits for its own probe](bugs/README.md) |
+| "Hand the outbox to the datapath in one plain pass", and "Find a frame's route in line, and its queue once for a run" | Not counted apart. `SendQueue::send` fell from 25 ns a message to 16 |
+
+**Packets are not built in AF_XDP's frames.** The copy that this would save is 13 ns a message, by its caller in a profile, and the outbox could no longer be held, stolen or sent by the socket.
+
+## Cold code
+
+Means of five runs of `harbor.toml` at 20,000 phones, on a host that made the guest wait. They scatter by 3%.
+
+| build | µs a message | user µs |
+|---|---|---|
+| `cargo build --release` | 7.89 | 4.38 |
+| For `x86-64-v3` | 7.90 | 4.44 |
+| At `opt-level` 2 | 7.79 | 4.29 |
+| **Guided** | **7.02** | **3.70** |
+| Guided, with cold blocks split off, hot sections kept together and ExtTSP's order of blocks | 7.13 | 3.74 |
+| Guided, and then BOLT 22 | It refused the program: "parent function not found" | |
+
+So the guide's gain is inside functions. Where they lie, and on what pages, does not matter. We did not put a profile in the repository: it would go stale with each commit and each toolchain, and reach no user of the library.
+
+## Ciphers and handshakes
+
+Ciphers take about 0.7 µs a message: 0.4 in ring, 0.1 for masks, 0.1 for loading keys and 0.1 in copies, half of which are ring's moves of a new key schedule. [No library batches](ciphers.md), and nothing was changed.
+
+| tried | result | |
+|---|---|---|
+| A worker does not pause for handshakes' datagrams | On loopback a handshake took 0.37 ms for 0.63, and a visit 378, 369, 372 µs for 324, 321, 311 | Not kept. That pause is why a visit is slower than quiche's, and a quarter of a millisecond is not worth 17% of the CPU |
+| `--gather-handshakes`, at 27,000 phones and 90% busy | 7.72, 7.32, 7.33, 7.45 µs for 7.91, 7.55, 7.56, 7.30. Handshakes took 3.8 ms for 2.4 | It stays off |
+
+## The tail of `mix-rooms`
+
+Its p99.9 of over 100 ms **did not come back on a quiet host**. Two workers held 34,000 phones in three runs of 30 s, with a p99 of 9.8, 7.7 and 9.1 ms and a p99.9 of 17, 12 and 15. They used 1.55 cores.
+The guest waited 3 s for its host, against 57 s before. We then stopped a gateway twice for 25 ms. Its p99.9 was 35 and 28 ms, and `harbor.toml`'s 36 and 43, so rooms do not magnify a stall.
+What leaves a fifth of the core idle is still [the bursts of large rooms](the-tail.md#the-schedulers-part).
+
+## Twelve workers beside twelve processes
+
+`moorline phones` on loopback, `harbor.toml` with 108,000 phones in all, alternating. One gateway of 12 workers took 11.42, 10.99 and 11.04 µs a message. Twelve gateways took 11.12, 10.90 and 10.79.
+That is **2% more**, where 5% is allowed. The workers were 44% busy, since the phones had only 19 cores. The difference is mostly in turns, mail and fetching members.
