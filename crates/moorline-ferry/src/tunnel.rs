@@ -2,18 +2,17 @@
 
 use crate::places::Place;
 use crate::{PATH, Shared, proxies};
-use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
+use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use moorline_core::driver::canonical;
 use moorline_core::ferry::DATAGRAM_SIZE_MAX;
 use socket2::SockRef;
-use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
 use tokio_tungstenite::tungstenite::http::StatusCode;
@@ -71,13 +70,11 @@ impl Tunnel<'_> {
         let (mut sink, mut messages) = opened.inspect_err(|_| _ = metrics.handshakes_failed.inc())?.split();
         let udp = self.open_udp().inspect_err(|_| _ = metrics.socket_errors.inc())?;
         metrics.tunnels_opened.inc();
-        let parts = [
-            self.carry_up(&mut messages, &udp).boxed(),
-            self.carry_down(&udp, &mut sink).boxed(),
-            dismissed.map(|_| Ok(())).boxed(),
-        ];
-        // Unlike `select!`, this polls only the part that was woken.
-        let outcome = FuturesUnordered::from_iter(parts).select_next_some().await;
+        let outcome = tokio::select! {
+            outcome = self.carry_up(&mut messages, &udp) => outcome,
+            outcome = self.carry_down(&udp, &mut sink) => outcome,
+            _ = dismissed => Ok(()),
+        };
         // QUIC repairs whatever is lost, so a phone that does not read is not waited for.
         sink.close().now_or_never();
         outcome
@@ -149,22 +146,15 @@ impl Tunnel<'_> {
 
     /// The timeout covers a phone that does not read, and a stranger whom the gateway does not answer.
     async fn carry_down(&self, udp: &UdpSocket, sink: &mut SplitSink<Socket, Message>) -> Result<()> {
-        let idle_timeout = self.shared.config.idle_timeout;
-        let mut idle = std::pin::pin!(sleep(idle_timeout));
         loop {
             let batch = async {
-                poll_fn(|cx| udp.poll_recv_ready(cx)).await?;
+                udp.readable().await?;
                 for message in (0..BATCH).map_while(|_| self.receive(udp)) {
                     sink.feed(message).await?;
                 }
                 sink.flush().await
             };
-            tokio::select! {
-                biased;
-                sent = batch => sent?,
-                () = &mut idle => return Err(Error::Io(ErrorKind::TimedOut.into())),
-            }
-            Instant::now().checked_add(idle_timeout).into_iter().for_each(|end| idle.as_mut().reset(end));
+            timeout(self.shared.config.idle_timeout, batch).await.map_err(io::Error::from)??;
         }
     }
 
