@@ -61,6 +61,6 @@ All are from `--profile quick`, on a machine whose load was 27 to 41 on 32 cores
 
 The phones found every promise kept, but called the run invalid for their own lag, so the delay budget is unmeasured. The kernel has 70% of the ferry's time, and
 two of its functions that suggest wake-ups have 22%. "Have a ferry's worker pause before it sleeps" tries 300 µs of batching. It is taken out again, since it adds delay
-and its gain is unmeasured. `testbed/ferry/cost` compares the two on a quiet machine.
+and its gain is unmeasured. `testbed/ferry/cost` compares the two on a quiet machine, and [a pause won](ferry-cost.md).
 
 The C library is built without the feature `tcp`, so it depends on no WebSocket code. Its size was not measured.

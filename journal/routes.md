@@ -66,6 +66,9 @@ A stalled server answers both routes at once, so a faster second network would w
 
 `python3 testbed/routes` plays `moorline connect` processes in rooms of two, over emulated links. The cellular radio never sleeps there. No phone was used, and binding to a network is untested on Android and iOS.
 
+On a quiet machine, three runs of 100 phones with dead Wi-Fi and a watch had a p99 gap of 170, 168 and 168 ms down, and 180, 180 and 181 ms up. The worst was 185 ms.
+An idle phone sent nothing by cellular in 25 s. Ten phones made no move in five stalls of the gateway, or in a minute each at 5% loss.
+
 | 8 phones, on a busy machine | The gap down, in ms: median, worst | Up |
 |---|---|---|
 | Dead Wi-Fi, with a watch of 65 ms | 169, 187 | 152, 194 |
