@@ -25,6 +25,8 @@ the download took those turns itself. It also did nothing for bytes that were ac
 So a port is of use for its life less one and a half round trips, and from 667 ms that is nothing. At 800 ms and more, one packet in a second or two gets through, and a stream waits
 up to a minute for its share of eight.
 
+Letting an unproved address have data as soon as its budget covers 200 bytes, and not a full packet, gained nothing: 5.0 to 7.4 s against 4.3 to 7.4 at 600 ms, and 47 to 70 s against 32 to 88 at 800 ms.
+
 **Tests.** `moorline-core/tests/faults/changing_ports.rs`. Before the fix, the same scenes gave the gaps above and the false ending.
 `an_answer_that_a_long_close_leaves_unacknowledged_is_not_taken_for_a_narrow_path`, in `unanswered.rs`, fails without its fix.
 `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` is expected to fail.
