@@ -17,8 +17,6 @@ pub struct Dial {
     /// Further addresses of the server, such as its name's others. Each is tried 250 ms after the one before it, or at once
     /// after a refusal, so alternate the IP versions. The connection's first route is the one that answered first.
     pub other_addresses: Vec<SocketAddr>,
-    /// The first routes of earlier connections. Each is tried first on its network, if it is among this dial's.
-    pub winners: Vec<Route>,
     /// The name that the server's certificate must bear.
     pub server_name: String,
     /// The partition that will own it. By default they take turns.
@@ -40,7 +38,6 @@ impl Dial {
             tls,
             route: route.into(),
             other_addresses: Vec::new(),
-            winners: Vec::new(),
             server_name: server_name.to_owned(),
             partition: None,
             transport: None,

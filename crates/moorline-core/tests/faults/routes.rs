@@ -216,9 +216,9 @@ fn a_quiet_connection_follows_the_list_of_networks() {
     assert!(world[CLIENT].endpoint.set_networks(&[WIFI, Network::metered(WIFI.id())]).is_err());
 }
 
-fn dial(world: &mut World, addresses: &[SocketAddr], winners: &[SocketAddr]) -> (App, Micros) {
+fn dial(world: &mut World, addresses: &[SocketAddr]) -> (App, Micros) {
     let (mut dial, began) = (Dial::new(world.client_tls(), addresses[0], NAME), world.now);
-    (dial.other_addresses, dial.winners) = (addresses.into(), winners.iter().map(|&it| it.into()).collect());
+    dial.other_addresses = addresses.into();
     let client = world.dial_through(CLIENT, dial, |recorder| recorder);
     world.expect(11 * SECOND, |_| client.error().is_some() || client.log().established);
     (client, world.now - began)
@@ -227,14 +227,14 @@ fn dial(world: &mut World, addresses: &[SocketAddr], winners: &[SocketAddr]) -> 
 #[test]
 fn a_dial_tries_each_address_250_ms_after_the_last_or_at_once_after_a_refusal() {
     let [refused, silent] = ["[2001:db8::1]:443", "192.0.2.1:443"].map(|it| it.parse().unwrap());
-    for (first, has_won, wait) in [(refused, false, 0), (silent, false, 250 * MS), (silent, true, 0)] {
+    for (first, wait) in [(refused, 0), (silent, 250 * MS)] {
         let mut world = World::pair(|_| {});
         let server = world[SERVER].address;
-        let (client, took) = dial(&mut world, &[first, server], &[server][..has_won.into()]);
+        let (client, took) = dial(&mut world, &[first, server]);
         assert!((wait + RTT..wait + RTT + 5 * MS).contains(&took), "{took} µs after {first}");
         assert_eq!(world.turn(&client, |turn| turn.route().remote), server);
     }
-    let (client, took) = dial(&mut World::pair(|_| {}), &[refused, "[2001:db8::2]:443".parse().unwrap()], &[]);
+    let (client, took) = dial(&mut World::pair(|_| {}), &[refused, "[2001:db8::2]:443".parse().unwrap()]);
     assert!(took < MS && matches!(client.error(), Some(ConnectionError::Unreachable { .. })));
 }
 
@@ -245,7 +245,7 @@ fn a_slow_route_wins_the_race_after_later_ones_were_tried_with_the_same_hello() 
         world.one_way = 200 * MS;
         world[SERVER].set_admission(admission);
         let addresses = [world[SERVER].address, "192.0.2.1:443".parse().unwrap()];
-        let (client, took) = dial(&mut world, &addresses, &[]);
+        let (client, took) = dial(&mut world, &addresses);
         assert!(client.log().established && took < 810 * MS, "{took} µs");
         let [first, second] = addresses.map(|to| &world.wire.iter().find(|it| it.to == to).unwrap().bytes[1..40]);
         assert_eq!(first, second);

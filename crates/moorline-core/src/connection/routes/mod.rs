@@ -127,7 +127,7 @@ impl Connection {
             flow: Some(flow),
             naming: self.begin_naming(cx.now, dial),
             dial: cx.route_kinds.tcp.then(|| Box::new(dial.clone())),
-            race: Some(Race::new(dial.winners.clone(), spare_port)),
+            race: Some(Race::new(spare_port)),
             ..Routes::default()
         });
         if !dial.needs_lookup() {

@@ -40,8 +40,8 @@ pub(super) struct Race {
 }
 
 impl Race {
-    pub fn new(winners: Vec<Route>, spare_port: Option<u32>) -> Box<Self> {
-        Box::new(Self { winners, spare_port, ..Self::default() })
+    pub fn new(spare_port: Option<u32>) -> Box<Self> {
+        Box::new(Self { spare_port, ..Self::default() })
     }
 
     fn is_spare(&self, entrant: &Entrant) -> bool {
