@@ -32,7 +32,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | A client that is stepped 30 times a second | `a_sender_with_frames_gets_most_of_what_a_punctual_one_does` | |
-| An idle connection keeps probing | `an_idle_connection_goes_quiet_on_a_round_trip_of_two_seconds` | |
 | A failover leaves a server over a queue | `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` | |
 | Matches take over 3 s to meet again | | `parted-matches` |
 | An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |

@@ -140,9 +140,8 @@ fn a_timer_that_was_due_just_before_the_idle_timeout_is_not_served_after_it() {
     assert!(client.log().timers.is_empty(), "the timer was served");
 }
 
-/// A known issue: the first probe timeout is 1.5 s at most, so each probe leaves before the last one's ACK has come.
+/// The first probe timeout is 1.5 s at most, so a probe leaves before the ACK has come.
 #[test]
-#[should_panic(expected = "it never goes quiet")]
 fn an_idle_connection_goes_quiet_on_a_round_trip_of_two_seconds() {
     let (mut world, client, _) = World::connected(|config| config.transport.keep_alive = None);
     world.set_link(|_| Fate::Delay(SECOND));

@@ -59,7 +59,15 @@ impl Recovery {
     fn deadline_in_flight(&self, sent: &SentPackets) -> Instant {
         // The loss timer replaces the PTO (RFC 9002 6.2.1), unless a wrong estimate has put it far off.
         let period = if sent.loss_time == Instant::NEVER { self.pto_period(true) } else { Micros::MAX };
-        sent.loss_time.min(sent.last_eliciting + period.min(self.probe_interval_max()))
+        let is_capped = period > self.probe_interval_max() && !self.awaits_only_pings(sent);
+        sent.loss_time.min(sent.last_eliciting + if is_capped { self.probe_interval_max() } else { period })
+    }
+
+    /// Nothing in flight would be repaired, and an ACK has come since the last of it left. On a round trip beyond the cap,
+    /// each probe would otherwise draw the next.
+    #[cold]
+    fn awaits_only_pings(&self, sent: &SentPackets) -> bool {
+        self.unacknowledged_ms.is_none() && sent.iter().all(|packet| packet.frames.is_empty())
     }
 
     /// The same during the handshake, and for which space. `active_at` is when a datagram last came or left.
