@@ -3,53 +3,53 @@
 //! Each connection judges for itself, so that no peer can switch batches off for the others.
 
 use super::sent::SentPacket;
-use crate::Instant;
+use crate::{Instant, MILLISECOND};
 
-/// Rounds in which a batch is lost, with none arriving between them, after which datagrams leave singly.
-const LOST_ROUNDS_MAX: u8 = 2;
+/// Round trips in which a batch is lost, with none arriving between them, after which datagrams leave singly.
+const ROUNDS_UNPROVED: u8 = 2;
+/// The same once a batch has arrived.
+const ROUNDS_PROVED: u8 = 4;
 /// Some 20 MB, after which a wrong guess ends. Trying again costs a round of loss.
 const SINGLES_AFTER_LOSS: u16 = 16_384;
 /// A handshake cannot wait for two rounds, and so guesses at its first probe. This covers a flight.
 const SINGLES_IN_HANDSHAKE: u16 = 16;
 
 #[derive(Debug)]
-pub(crate) enum Gso {
-    On {
-        lost_rounds: u8,
-        /// The low bits of the time at which the last large packet to arrive had left.
-        last_batch: u16,
-    },
-    /// Until so many more large packets have arrived.
-    Off(u16),
+pub(crate) struct Gso {
+    /// Datagrams leave singly at 0.
+    rounds_left: u8,
+    /// A hash of the time at which the last large packet to arrive had left.
+    last_batch: u8,
+    /// The millisecond in which the last round was counted. At 0 rounds: how many more large packets are to arrive singly.
+    mark: u16,
 }
 
 impl Gso {
-    pub(super) const NEW: Self = Self::On { lost_rounds: 0, last_batch: 0 };
+    pub(super) const NEW: Self = Self { rounds_left: ROUNDS_UNPROVED, last_batch: u8::MAX, mark: 0 };
 
     pub(super) fn on_handshake_probe(&mut self) {
-        *self = Self::Off(SINGLES_IN_HANDSHAKE);
+        (self.rounds_left, self.mark) = (0, SINGLES_IN_HANDSHAKE);
     }
 
     #[inline(always)]
     pub(super) fn on_large_packet_acked(&mut self, sent: Instant) {
-        let batch = sent.0 as u16;
-        match self {
-            Self::On { lost_rounds, last_batch } if *last_batch == batch => *lost_rounds = 0,
-            Self::On { last_batch, .. } => *last_batch = batch,
-            Self::Off(0) => *self = Self::NEW,
-            Self::Off(left) => *left -= 1,
+        let batch = (sent.0 % 251) as u8;
+        match (self.rounds_left, self.mark) {
+            (0, 0) => *self = Self::NEW,
+            (0, _) => self.mark -= 1,
+            _ if self.last_batch == batch => self.rounds_left = ROUNDS_PROVED,
+            _ => self.last_batch = batch,
         }
     }
 
-    pub(super) fn on_lost(&mut self, lost: &[SentPacket], large_size_min: u16) {
+    /// One burst of loss is found in several steps, so only a batch that left after the last round makes another.
+    pub(super) fn on_lost(&mut self, now: Instant, lost: &[SentPacket], large_size_min: u16) {
+        let now_ms = (now.0 / MILLISECOND) as u16;
+        let is_new = |sent: Instant| (now - sent) / MILLISECOND <= now_ms.wrapping_sub(self.mark).into();
         let is_batch = |pair: &[SentPacket]| pair[0].size >= large_size_min && pair[0].time == pair[1].time;
-        if let Self::On { lost_rounds, .. } = self
-            && lost.windows(2).any(is_batch)
-        {
-            *lost_rounds += 1;
-            if *lost_rounds == LOST_ROUNDS_MAX {
-                *self = Self::Off(SINGLES_AFTER_LOSS);
-            }
+        if self.rounds_left > 0 && lost.windows(2).any(|pair| is_batch(pair) && is_new(pair[0].time)) {
+            self.rounds_left -= 1;
+            self.mark = if self.rounds_left == 0 { SINGLES_AFTER_LOSS } else { now_ms };
         }
     }
 }
@@ -58,6 +58,6 @@ impl super::Recovery {
     /// Probes never do, since only their ACKs can show what was lost.
     #[inline]
     pub fn may_batch(&self) -> bool {
-        matches!(self.mtu.gso, Gso::On { .. }) && !self.is_backed_off()
+        self.mtu.gso.rounds_left > 0 && !self.is_backed_off()
     }
 }
