@@ -9,7 +9,7 @@
 **Fix.** It is judged by what arrives (`recovery/gso.rs`).
 
 - Nothing is batched while a PTO is unanswered, or for a flight after a handshake's probe.
-- Two rounds of loss that each hold a batch, with no batch arriving between them, make the next 16,384 large packets leave singly.
+- Two round trips that each lose a batch, with no batch arriving between them, make the next 16,384 large packets leave singly. It takes four once a batch has arrived.
 - A batch that draws EPERM is sent again singly, that once. It no longer ends a dial as `Unreachable`.
 
 | Not chosen | Why |
@@ -19,6 +19,20 @@
 | A flag in each sent packet | Two packets with the same time of sending say as much, for no byte. |
 | Try again at each of housekeeping's visits | A broken host would lose a round every 10 s on every connection, however little it sent. |
 | A flag for the gateway | Nobody could guess that it was needed. |
+
+**Wrong guesses.** The first version, "Send singly where a host drops batches of datagrams", counted each call of loss detection as a round. One burst of loss is found in several
+calls, so it switched batches off for most lossy downloads, which costs CPU. These are the times that it did so in ten simulated downloads of 15 s, with no fault in the host:
+
+| Path | 10 Mbit/s, 60 ms: first | now | 100 Mbit/s, 20 ms: first | now |
+|---|---|---|---|---|
+| 1% loss | 0 | 0 | 0 | 0 |
+| 5% loss | 2 | 0 | 1 | 0 |
+| 2% in bursts of 8 | 8 | 0 | about 45 | 0 |
+| 5% in bursts of 20 | 9 | 0 | about 50 | 0 |
+| A policer | 10 | 0 | not counted | 0 |
+| Four flows at once through a buffer of 5 ms | 40 | 21 | about 75 | 0 |
+
+The buffer that still draws 21 holds four packets, so that path does drop batches.
 
 **Cost.** Four bytes, found in `Mtu`'s padding. A turn of one packet runs none of it, and nor does the ACK of a small packet.
 

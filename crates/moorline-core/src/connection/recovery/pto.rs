@@ -59,8 +59,9 @@ impl Recovery {
     fn deadline_in_flight(&self, sent: &SentPackets) -> Instant {
         // The loss timer replaces the PTO (RFC 9002 6.2.1), unless a wrong estimate has put it far off.
         let period = if sent.loss_time == Instant::NEVER { self.pto_period(true) } else { Micros::MAX };
-        let is_capped = period > self.probe_interval_max() && !self.awaits_only_pings(sent);
-        sent.loss_time.min(sent.last_eliciting + if is_capped { self.probe_interval_max() } else { period })
+        let cap = self.probe_interval_max();
+        let is_uncapped = period >= cap && self.awaits_only_pings(sent);
+        sent.loss_time.min(sent.last_eliciting + if is_uncapped { self.pto().max(cap) } else { period.min(cap) })
     }
 
     /// Nothing in flight would be repaired, and an ACK has come since the last of it left. On a round trip beyond the cap,
