@@ -11,6 +11,7 @@ use crate::connection::Context;
 use crate::driver::{Clock, EndpointSetup};
 use crate::endpoint::Mail;
 use crate::keys::{BEAT_PREFIX, Identity, Keyring, LINK_OVERHEAD, Lane};
+use crate::partition::MoveSteps;
 use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
 use crate::{
     Admission, ConfigError, Endpoint, EndpointConfig, Handler, Incoming, Instant, Metric, Micros, Outbox, Partition,
@@ -80,6 +81,8 @@ pub(crate) trait Part: Send {
     /// Does a bounded share of the links' work, ahead of the players', and all of the clerk's. `beats` is for datagrams
     /// to machines that may be off.
     fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox);
+
+    fn move_steps(&self) -> &'static MoveSteps;
 
     fn deadline(&self) -> Instant;
 
@@ -203,6 +206,10 @@ impl Share {
 }
 
 impl Part for Share {
+    fn move_steps(&self) -> &'static MoveSteps {
+        &MoveSteps::ALL
+    }
+
     fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool {
         let Some(lane) = Lane::of(datagram) else { return false };
         let Some(message) = cx.keys.open_beat(datagram) else {

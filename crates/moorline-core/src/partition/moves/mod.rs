@@ -34,7 +34,28 @@ pub(super) struct Moving {
     has_wished: bool,
 }
 
+/// The ways into moves. Only a cluster names them, so a program that is only a client links no move and no record.
+pub(crate) struct MoveSteps {
+    pub(super) go_on: fn(&mut Partition),
+    pub(super) on_note: fn(&mut Partition, Note),
+    pub(super) give_back: fn(&mut Partition),
+}
+
+impl MoveSteps {
+    pub const ALL: Self = Self {
+        go_on: Partition::continue_moves,
+        on_note: Partition::on_moves_note,
+        give_back: Partition::give_back_departures,
+    };
+}
+
 impl Partition {
+    pub(super) fn in_cluster(&mut self, work: impl FnOnce(&MoveSteps, &mut Self)) {
+        if let Some(cluster) = &self.cluster {
+            work(cluster.move_steps(), self);
+        }
+    }
+
     fn with_moves<R>(&mut self, work: impl FnOnce(&mut Self, &Cluster, &Moves) -> R) -> Option<R> {
         self.moves()?;
         let cluster = self.endpoint.cluster()?.clone();
@@ -64,7 +85,7 @@ impl Partition {
         self.moving.next_review = self.moving.next_review.min(self.cx.now + REVIEW_EVERY);
     }
 
-    pub(super) fn continue_moves(&mut self) {
+    fn continue_moves(&mut self) {
         self.continue_evacuation();
         self.send_invitations();
         if self.cx.now >= self.moving.next_review {
@@ -91,7 +112,7 @@ impl Partition {
         };
     }
 
-    pub(super) fn on_moves_note(&mut self, note: Note) {
+    fn on_moves_note(&mut self, note: Note) {
         self.review_soon();
         self.with_moves(|this, cluster, moves| match note {
             Note::Event(event) => {
