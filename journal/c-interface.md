@@ -60,3 +60,27 @@ address sanitizer. All passed, with a worst delay of 9.2 ms. What was awkward:
 | A dead port took 9 s, with no setting | `handshake_timeout_ms` |
 | A path in `trust_pem`, a refused ALPN, a rebind's address in use, and a gateway's, gave errors without the remedy | Each names it |
 | The default ALPN and keep-alive, and a rebind's form, were not in the header | They are |
+
+## Growing it
+
+The config and the stats begin with their size, and simply grew. 0.1.0's event has no size, and its programs pass uninitialised memory.
+
+| Option | Outcome |
+|---|---|
+| A macro that adds `sizeof` to each call of `moorline_client_poll` | It breaks a program that loads the library itself and keeps the function in a member of that name. |
+| Infer the event's size from the config's | A binding in another language may declare one structure anew and not the other, and would have its memory overwritten. |
+| **A second function that is told the size** | `moorline_client_poll` writes 32 bytes for ever. |
+
+`check` builds `match.c` against 0.1.0's own header, and a program with guard bytes behind each structure.
+
+The failover's settings are in the client's config, since a structure of their own would have needed a second `moorline_connect_any`.
+
+| The shared library, x86-64 Linux, profile `phone` | Bytes |
+|---|---|
+| 0.1.0 | 2,977,888 |
+| With names, routes and TCP | 4,273,968 |
+| The same without the feature `tcp` | 4,054,944 |
+| With TCP, once only a cluster named the code of moves and records | 3,714,736 |
+
+We had blamed the WebSocket library, but TCP is only 0.22 MB, so it is on by default. A client had been linking what only a gateway in a cluster can run.
+Of what is left, the connection's and the partition's own code is the largest part.

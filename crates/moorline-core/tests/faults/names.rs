@@ -135,3 +135,32 @@ fn a_failover_outlasts_its_name_servers_and_follows_the_name_to_a_new_address() 
     let moved = world[CLIENT].accepted().remove(1);
     assert_eq!(world.turn(&moved, |turn| turn.route()).remote, second);
 }
+
+#[test]
+fn a_failover_backs_off_from_a_name_that_fails_at_once() {
+    let (mut world, names, _) = scene();
+    let phone = &world[CLIENT];
+    phone.endpoint.dial_any(vec![names.plan(&world)], FailoverConfig::default(), phone.service.clone()).unwrap();
+    let mut lookups = 0;
+    for _ in 0..6000 {
+        world.run_for(10 * MS);
+        lookups += names.take_kept().len();
+    }
+    assert!((8..30).contains(&lookups), "{lookups} in a minute");
+}
+
+#[test]
+fn a_slow_answer_is_awaited_although_the_last_one_has_no_route_on_this_network() {
+    let (mut world, names, [first, _]) = scene();
+    names.set(Some(&[NO_ROUTE.parse().unwrap()]));
+    names.connect(&mut world, MS).unwrap_err();
+    names.set(None);
+    for answer in [vec![], vec![NO_ROUTE.parse().unwrap()], vec![first]] {
+        let (app, works) = (names.dial(&mut world), answer == [first]);
+        world.run_for(3 * SECOND);
+        assert_eq!(app.error(), None);
+        names.take_kept().remove(0).answer(Ok(answer));
+        world.run_for(3 * RTT);
+        assert_eq!([app.error().is_none(), app.log().confirmed], [works; 2]);
+    }
+}

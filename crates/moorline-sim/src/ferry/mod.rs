@@ -144,6 +144,10 @@ impl Run {
         if kind != Kind::OneRoute {
             dial.other_addresses = vec![FLEET_V6, FLEET];
         }
+        if kind != Kind::OneRoute && host.0.is_multiple_of(3) {
+            let resolver = |lookup: moorline_core::Lookup| lookup.answer(Ok(vec![FLEET, FLEET_V6]));
+            dial = Dial::to_host(dial.tls, Credentials::NAME, FLEET.port(), std::sync::Arc::new(resolver));
+        }
         let connection =
             machine.endpoint.dial(dial, Box::new(Phone(self.journal.clone(), host))).expect("it is the first");
         let watch = Watch {

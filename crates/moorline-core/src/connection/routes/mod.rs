@@ -125,7 +125,7 @@ impl Connection {
         let mut routes = Box::new(Routes {
             port,
             flow: Some(flow),
-            naming: self.begin_naming(cx.now, dial),
+            naming: self.begin_naming(dial),
             dial: cx.route_kinds.tcp.then(|| Box::new(dial.clone())),
             race: Some(Race::new(spare_port)),
             ..Routes::default()

@@ -15,9 +15,9 @@ pub(super) struct Naming {
     resolver: Arc<dyn Resolver>,
     /// When the first packet would have left.
     start: Instant,
-    /// How many networks have been asked, and how many of those have failed.
+    /// How many networks have been asked, and how many of those have answered.
     asked: usize,
-    failed: usize,
+    answered: usize,
     failure: Option<String>,
     next_at: Instant,
 }
@@ -30,11 +30,11 @@ impl Naming {
 }
 
 impl Connection {
-    pub(super) fn begin_naming(&mut self, now: Instant, dial: &crate::Dial) -> Option<Box<Naming>> {
+    pub(super) fn begin_naming(&mut self, dial: &crate::Dial) -> Option<Box<Naming>> {
         let (host, resolver) = dial.host.clone().filter(|_| dial.needs_lookup())?;
         let (start, target) =
             (std::mem::replace(&mut self.cold.handshake.as_mut()?.start, Instant::NEVER), dial.target());
-        Some(Box::new(Naming { host, target, resolver, start, asked: 0, failed: 0, failure: None, next_at: now }))
+        Some(Box::new(Naming { host, target, resolver, start, asked: 0, answered: 0, failure: None, next_at: start }))
     }
 
     pub(super) fn naming_deadline(&self, routes: &Routes) -> Instant {
@@ -59,9 +59,9 @@ impl Connection {
     pub fn on_lookup_answered(&mut self, cx: &mut Context, answer: Result<Vec<SocketAddr>, String>) {
         self.with_routes(|connection, routes| {
             let Some(naming) = routes.naming.as_mut().filter(|_| !connection.has_ended()) else { return };
+            naming.answered += 1;
             if let Err(reason) = &answer {
-                (naming.failed, naming.failure) = (naming.failed + 1, Some(reason.clone()));
-                naming.next_at = cx.now;
+                (naming.failure, naming.next_at) = (Some(reason.clone()), cx.now);
             }
             connection.add_addresses(cx, routes, answer.unwrap_or_default());
         });
@@ -77,9 +77,21 @@ impl Connection {
             routes.add_addresses(&addresses);
             routes.favour_winners(cx);
             self.list_routes(cx, routes);
-        } else if routes.addresses.is_empty() && naming.failed == naming.asked && naming.next_at == Instant::NEVER {
+        } else if routes.addresses.is_empty() && naming.answered == naming.asked && naming.next_at == Instant::NEVER {
             self.end_silently(cx, naming.error());
         }
+    }
+
+    /// The system has refused every address so far. Returns whether the dial waits for an answer that may have others.
+    pub(super) fn await_more_addresses(&mut self, cx: &mut Context) -> bool {
+        let networks = cx.host.networks().len();
+        let is_owed = |naming: &Naming| naming.answered < naming.asked.max(networks);
+        let Some(routes) = self.routes_mut().filter(|it| it.naming.as_deref().is_some_and(is_owed)) else {
+            return false;
+        };
+        routes.addresses.clear();
+        self.review_routes(cx);
+        true
     }
 
     /// Why a dial has failed if its time is up now.

@@ -85,6 +85,7 @@ impl Connection {
         if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
             race.entrants = listed.into_iter().map(|route| Entrant { route, refusal: None }).collect();
             match race.is_decided {
+                _ if race.entrants.is_empty() => {}
                 true => race.at = race.position(self.cold.path.route).unwrap_or(race.entrants.len() - 1),
                 false => self.try_entrant(cx, race, 0),
             }
@@ -147,7 +148,9 @@ impl Connection {
         if let Some(mut reasons) = entrants.map(|it| it.refusal.as_deref()).collect::<Option<Vec<_>>>() {
             reasons.dedup();
             let reason = reasons.join("; ");
-            self.end_silently(cx, ConnectionError::Unreachable { reason });
+            if !self.await_more_addresses(cx) {
+                self.end_silently(cx, ConnectionError::Unreachable { reason });
+            }
         }
     }
 }
