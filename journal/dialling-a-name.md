@@ -15,7 +15,7 @@ The core knows only a `Resolver` that answers from any thread. The library's is 
 would miss the system's cache, its VPN and its NAT64 addresses, and add to a phone's library. The price is that A and AAAA come together, and that a call cannot be cancelled:
 `moorline_shutdown` waits for it.
 
-Only Android lets a program ask a given network's name servers. That code has not been run. Elsewhere a dead Wi-Fi that is still the default takes the look-up with it, so
+Only Android lets a program ask a given network's name servers. That code is type-checked, and has not been run. Elsewhere a dead Wi-Fi that is still the default takes the look-up with it, so
 the last answer joins the race after 500 ms, or at once after a failure. Using it at once was rejected: a gateway that was taken out of the name would keep winning.
 In the first version a last answer with no route on the new network ended the dial while the new one was on its way. The dial now waits for that.
 A client's very first dial on such a Wi-Fi still fails.

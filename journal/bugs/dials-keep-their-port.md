@@ -23,3 +23,5 @@ Dials leave from a socket that is named by that count. A dial with no answer aft
 
 **Tests.** `faults/dead_flows.rs` has a balancer that never forgets a flow. All 50 failovers are back within 1 s of a drain or a shutdown, and within 3 s of a kill.
 Its first test was an expected failure before. `a_failover_to_a_name_comes_back_from_a_new_port_…` has real sockets.
+
+**On real processes**, once each on a busy machine: 50 of the C library's failovers behind an nftables DNAT rule were all back 537 ms after a SIGTERM, and 1,648 ms after a SIGKILL.

@@ -39,3 +39,5 @@ The buffer that still draws 21 holds four packets, so that path does drop batche
 **Tests.** Four in `faults/dropped_batches.rs`, which all failed before. The simulator's hosts gained the fault. On a round trip of 20 ms, 2 MB take 173 ms with batches, the same with EPERM,
 and 1,415 ms with silent drops. We had guessed under 1,173, and the test's first draft said so. Finding the fault takes about 100 ms, but its losses end slow start.
 We did not undo that cut, since real congestion can look the same. A handshake on such a host still costs a PTO, about a second, and two if both flights are batches.
+
+**On real processes**, once each, with nftables dropping UDP of over 1,500 bytes both ways: `moorline connect` echoed 2 MB in 2.6 s, and in 0.15 s with EPERM.
