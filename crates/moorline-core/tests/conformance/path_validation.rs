@@ -130,3 +130,26 @@ fn a_challenge_is_padded_whenever_the_amplification_limit_allows() {
         assert_eq!(challenge == 1200, 3 * received >= 1200, "{challenge} bytes for {received}");
     }
 }
+
+#[test]
+fn a_clients_unacknowledged_ids_leave_room_for_its_answer_to_a_small_challenge_on_another_path() {
+    for padding in 0..40 {
+        let (mut world, raw, client) = World::with_raw_server(|_| {}, |_| {});
+        world.issue_ids(raw, &[(1, 0), (2, 0), (3, 0)]);
+        let home = world[CLIENT].address.ip();
+        world.turn(&client, move |turn| turn.migrate(Some(home)));
+        world.quieten();
+        let away = std::net::SocketAddr::new(world.new_address().ip(), world[CLIENT].address.port());
+        (world[CLIENT].other_address, world[CLIENT].sees_local_address, world[raw].acks) = (Some(away), true, false);
+        world[raw].send(&[Frame::RetireConnectionId(1)]);
+        world.run_for(RTT);
+        world[raw].send(&[Frame::RetireConnectionId(2), Frame::RetireConnectionId(3)]);
+        world.run_for(RTT);
+        let payload = [RawPeer::encode(&[Frame::PathChallenge(5)]), vec![0; padding]].concat();
+        let challenge = world[raw].seal(Level::OneRtt, &payload);
+        world.deliver(Datagram { to: away, ..challenge });
+        world.run_for(RTT);
+        let answers = Vec::from_iter(world.wire.iter().filter(|it| it.from == away));
+        assert!(matches!(answers[..], [answer] if answer.has(|frame| frame == Frame::PathResponse(5))), "{padding}");
+    }
+}

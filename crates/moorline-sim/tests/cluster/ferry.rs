@@ -16,8 +16,3 @@ fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     }
     assert_eq!(run_ferry(3), reports[3]);
 }
-
-#[test]
-fn a_phone_answers_a_small_challenge_on_another_route_without_spinning() {
-    assert_eq!(run_ferry(280).violation, None);
-}
