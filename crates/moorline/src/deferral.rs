@@ -1,5 +1,6 @@
 //! A host's waker may step the worker at once, so it must not be called under a lock that the worker takes.
 
+use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
 use std::task::Waker;
@@ -7,7 +8,7 @@ use std::task::Waker;
 thread_local! {
     /// How many [`Deferral`]s this thread holds, and whether any wake-up waits for them.
     static HELD: Cell<(u32, bool)> = const { Cell::new((0, false)) };
-    static DEFERRED: RefCell<Vec<Waker>> = const { RefCell::new(Vec::new()) };
+    static DEFERRED: RefCell<SmallVec<[Waker; 1]>> = RefCell::default();
 }
 
 /// While a thread holds one, its calls of [`wake`] wait.
@@ -35,10 +36,10 @@ impl Drop for Deferral {
 
 pub(crate) fn wake(waker: Waker) {
     let (count, _) = HELD.get();
+    let mut waker = Some(waker);
     // A thread that is ending may have no list any more.
-    if count > 0 && DEFERRED.try_with(|deferred| deferred.borrow_mut().push(waker.clone())).is_ok() {
+    if count > 0 && DEFERRED.try_with(|deferred| deferred.borrow_mut().extend(waker.take())).is_ok() {
         HELD.set((count, true));
-    } else {
-        waker.wake();
     }
+    waker.into_iter().for_each(Waker::wake);
 }
