@@ -61,10 +61,6 @@ impl<A: Sync> FaultAhead<A> {
     }
 
     fn serve(&self) {
-        let knob = |name| std::env::var(name).map_or(0, |it| it.parse::<u64>().unwrap());
-        let attributes = [48, 0, knob("NICE"), knob("SLICE") * 1000, 0, 0];
-        // SAFETY: it is a `sched_attr`.
-        assert_eq!(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }, 0);
         loop {
             thread::park();
             let pages = self.requests.iter().map(|page| page.swap(0, Relaxed)).filter(|&page| page != 0);

@@ -298,9 +298,7 @@ impl Delegation {
             IS_IN_TASK.set(true);
             let next = self.driver.step();
             IS_IN_TASK.set(false);
-            static A: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ACKFIRST").is_ok());
             match next {
-                Next::Again if *A && !self.driver.is_between_rounds() => {}
                 // The tasks that were woken run first, so that their replies carry the ACK.
                 Next::Again if self.driver.received() != received || self.driver.is_between_rounds() => {
                     self.wake_up.since.store(now().0, Relaxed);

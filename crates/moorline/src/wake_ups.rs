@@ -87,11 +87,7 @@ impl Gathering {
             let is_awaited = std::mem::replace(&mut bag.is_awaited, true);
             drop(bag);
             self.has_sent = true;
-            static Y: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("YIELD").is_ok());
             courier.dispatch.get().filter(|_| !is_awaited).inspect(|dispatch| dispatch(courier.clone()));
-            if *Y && next == Next::Again {
-                std::thread::yield_now();
-            }
         }
         if matches!(next, Next::Sleep(_) | Next::Stopped) {
             self.has_crowd = false;
