@@ -11,6 +11,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 
+/// With fewer connections, a task is woken at once, so that it can work while the step goes on.
+pub(crate) const CROWD: usize = 16;
+
 thread_local! {
     /// `None` unless this thread is in a step that gathers.
     static GATHERED: RefCell<Option<Vec<Waker>>> = const { RefCell::new(None) };
@@ -61,39 +64,52 @@ fn wake_all(wakers: &mut Vec<Waker>) {
 /// The worker's side.
 #[derive(Default)]
 pub(crate) struct Gathering {
-    /// The worker pauses between rounds or has no rest at all, and so is soon back.
-    has_crowd: bool,
     /// The courier may still have wakers.
     has_sent: bool,
     wakers: Vec<Waker>,
 }
 
 impl Gathering {
-    pub fn step(&mut self, courier: &Arc<Courier>, begins_round: bool, step: impl FnOnce() -> Next) -> Next {
-        if !self.has_crowd {
-            let next = step();
-            self.has_crowd = matches!(next, Next::Pause(_)) && courier.dispatch.get().is_some();
-            return next;
-        }
+    /// `has_crowd` must not depend on how the worker rests. Waking tasks one by one can leave it no rest at all.
+    pub fn step(
+        &mut self,
+        courier: &Arc<Courier>,
+        begins_round: bool,
+        has_crowd: bool,
+        step: impl FnOnce() -> Next,
+    ) -> Next {
         if begins_round {
             self.take_back(courier);
         }
-        let outer = GATHERED.replace(Some(std::mem::take(&mut self.wakers)));
-        let next = step();
-        self.wakers = GATHERED.replace(outer).unwrap_or_default();
-        if !self.wakers.is_empty() {
-            let mut bag = lock(&courier.bag);
-            bag.wakers.append(&mut self.wakers);
-            let is_awaited = std::mem::replace(&mut bag.is_awaited, true);
-            drop(bag);
-            self.has_sent = true;
-            courier.dispatch.get().filter(|_| !is_awaited).inspect(|dispatch| dispatch(courier.clone()));
-        }
+        let next = match courier.dispatch.get().filter(|_| has_crowd) {
+            Some(dispatch) => {
+                let outer = GATHERED.replace(Some(std::mem::take(&mut self.wakers)));
+                let next = step();
+                self.wakers = GATHERED.replace(outer).unwrap_or_default();
+                self.send(courier, dispatch);
+                next
+            }
+            None => step(),
+        };
         if matches!(next, Next::Sleep(_) | Next::Stopped) {
-            self.has_crowd = false;
             self.take_back(courier);
         }
         next
+    }
+
+    fn send(&mut self, courier: &Arc<Courier>, dispatch: &Dispatch) {
+        // Starting the courier is a wake-up too.
+        if self.wakers.len() <= 1 {
+            return wake_all(&mut self.wakers);
+        }
+        let mut bag = lock(&courier.bag);
+        bag.wakers.append(&mut self.wakers);
+        let is_awaited = std::mem::replace(&mut bag.is_awaited, true);
+        drop(bag);
+        self.has_sent = true;
+        if !is_awaited {
+            dispatch(courier.clone());
+        }
     }
 
     fn take_back(&mut self, courier: &Courier) {
@@ -119,23 +135,54 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_task_is_woken_by_the_courier_or_else_before_the_workers_next_round_or_sleep() {
-        let (courier, mut gathering, wakes) =
-            (Arc::<Courier>::default(), Gathering::default(), Arc::<Wakes>::default());
-        let mut step = |begins_round, next| {
-            _ = gathering.step(&courier, begins_round, || {
-                wake(wakes.clone().into());
+    #[derive(Default)]
+    struct Worker {
+        courier: Arc<Courier>,
+        gathering: Gathering,
+        wakes: Arc<Wakes>,
+    }
+
+    impl Worker {
+        fn with_courier() -> Self {
+            let worker = Self::default();
+            worker.courier.dispatch.get_or_init(|| Box::new(drop));
+            worker
+        }
+
+        /// Returns how many tasks have been woken so far.
+        fn step(&mut self, begins_round: bool, has_crowd: bool, tasks: u32, next: Next) -> u32 {
+            _ = self.gathering.step(&self.courier, begins_round, has_crowd, || {
+                (0..tasks).for_each(|_| wake(self.wakes.clone().into()));
                 next
             });
-            wakes.0.load(Relaxed)
-        };
-        let pause = Next::Pause(Instant(0));
-        assert_eq!([step(true, pause), step(true, pause)], [1, 2], "there is no courier");
-        courier.dispatch.get_or_init(|| Box::new(drop));
-        assert_eq!([step(true, pause), step(true, Next::Again), step(false, pause)], [3, 3, 3]);
-        courier.deliver();
-        assert_eq!(wakes.0.load(Relaxed), 5);
-        assert_eq!([step(true, pause), step(true, pause), step(true, Next::Sleep(Instant::NEVER))], [5, 6, 8]);
+            self.wakes.0.load(Relaxed)
+        }
+    }
+
+    const PAUSE: Next = Next::Pause(Instant(0));
+    const SLEEP: Next = Next::Sleep(Instant::NEVER);
+
+    #[test]
+    fn a_task_is_woken_by_the_courier_or_else_before_the_workers_next_round_or_sleep() {
+        assert_eq!(Worker::default().step(true, true, 2, PAUSE), 2, "there is no courier");
+        let mut worker = Worker::with_courier();
+        assert_eq!([worker.step(true, true, 2, Next::Again), worker.step(false, true, 2, PAUSE)], [0, 0]);
+        worker.courier.deliver();
+        assert_eq!(worker.wakes.0.load(Relaxed), 4);
+        assert_eq!([PAUSE, PAUSE, SLEEP].map(|next| worker.step(true, true, 2, next)), [4, 6, 10]);
+        assert_eq!(worker.step(true, true, 2, Next::Again), 10);
+        assert_eq!(worker.step(false, false, 0, SLEEP), 12, "the crowd has left");
+    }
+
+    #[test]
+    fn a_worker_that_has_had_no_rest_since_its_sleep_gathers() {
+        let mut worker = Worker::with_courier();
+        assert_eq!([SLEEP, Next::Again].map(|next| worker.step(true, true, 2, next)), [2, 2]);
+    }
+
+    #[test]
+    fn a_lone_task_or_those_of_a_few_connections_need_no_courier() {
+        let mut worker = Worker::with_courier();
+        assert_eq!([worker.step(true, true, 1, Next::Again), worker.step(false, false, 2, Next::Again)], [1, 3]);
     }
 }
