@@ -2,7 +2,7 @@
 
 [evacuation.md](evacuation.md) missed three rows of the cluster's table, and guessed at why. **Every run before [the last section](#on-a-machine-of-its-own) was on a
 32-core machine that others kept at a load of 50 to 130**, with builds of the `quick` profile. The referee called all of its runs
-invalid for its own lag. Counts can be trusted, and delays only roughly. Each row is one run.
+invalid for its own lag. [Later work](replacements-traced.md) traced the misses. Counts can be trusted, and delays only roughly. Each row is one run.
 
 ## A cold start of 400
 
