@@ -30,6 +30,8 @@ pub(super) struct FanOut {
     sweeping: [VecDeque<Sweep>; Class::ALL.len()],
     /// For each class, whether its last slice went to them. Sweeps and connections take turns.
     had_last_slice: [bool; Class::ALL.len()],
+    /// For each class, the turns that connections had in their last slice.
+    pub others_turns: [usize; Class::ALL.len()],
     /// Empty between visits, and kept for its capacity.
     due: Vec<(Key, Subscription)>,
     visit: Visit,
@@ -91,7 +93,9 @@ impl Partition {
 
     /// Gives a class's sweeps a slice.
     pub(super) fn serve_sweeps(&mut self, class: Class, out: &mut Outbox) {
-        let mut left = BATCH;
+        // A member's turn counts as much as a connection's, however dear they are.
+        let others = self.connections.scheduler.waiting_since(class).map(|_| self.fan_out.others_turns[class as usize]);
+        let mut left = others.map_or(BATCH, |turns| turns.clamp(1, BATCH));
         while left > 0
             && let Some(mut sweep) = self.fan_out.sweeping[class as usize].pop_front_if(|_| !out.is_full())
         {

@@ -13,6 +13,8 @@ pub(super) struct Speed {
     time: f32,
     period_start: Instant,
     done_before: u64,
+    /// Until then any period is a better guide than none.
+    has_coped: bool,
     /// The worst of this period.
     pub pressure: Pressure,
 }
@@ -20,7 +22,7 @@ pub(super) struct Speed {
 impl Default for Speed {
     fn default() -> Self {
         let (work, time) = (SLICE as f32, SLICE as f32);
-        Self { work, time, period_start: Instant::NEVER, done_before: 0, pressure: Pressure::Calm }
+        Self { work, time, period_start: Instant::NEVER, done_before: 0, has_coped: false, pressure: Pressure::Calm }
     }
 }
 
@@ -34,7 +36,9 @@ impl Speed {
         let elapsed = (now - std::mem::replace(&mut self.period_start, now)) as f32;
         let work = (done - std::mem::replace(&mut self.done_before, done)) as f32;
         let kept = HABIT_TIME as f32 / (HABIT_TIME as f32 + elapsed);
-        if std::mem::take(&mut self.pressure) < Pressure::Pressed && work > 0.0 {
+        let copes = std::mem::take(&mut self.pressure) < Pressure::Pressed;
+        if (copes || !self.has_coped) && work > 0.0 {
+            self.has_coped = copes;
             self.work = self.work * kept + work;
             self.time = self.time * kept + elapsed * busy_permille as f32 / 1000.0;
         }
