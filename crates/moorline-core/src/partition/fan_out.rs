@@ -95,7 +95,7 @@ impl Partition {
     pub(super) fn serve_sweeps(&mut self, class: Class, out: &mut Outbox) {
         // A member's turn counts as much as a connection's, however dear they are.
         let others = self.connections.scheduler.waiting_since(class).map(|_| self.fan_out.others_turns[class as usize]);
-        let mut left = others.map_or(BATCH, |turns| turns.clamp(crate::knob(7).max(1) as usize, BATCH));
+        let mut left = others.map_or(BATCH, |turns| turns.clamp(1, BATCH));
         while left > 0
             && let Some(mut sweep) = self.fan_out.sweeping[class as usize].pop_front_if(|_| !out.is_full())
         {

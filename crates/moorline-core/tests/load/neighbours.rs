@@ -41,6 +41,36 @@ fn a_match_that_begins_during_a_surge_is_on_time_if_the_application_states_its_a
     assert!(players.record().established == 10 && delay < 10 * MS, "{delay} µs");
 }
 
+/// 100 regulars take a third of the worker, and a quiz asks for three times all of it.
+fn quiz() -> (World, Crowd) {
+    let mut world = gateway(10);
+    let (contestants, regulars) = (dial_crowd(&mut world, 1200, 0.4), dial_crowd(&mut world, 100, 40.0));
+    world.run_for(4 * SECOND);
+    contestants.record().per_second = 25.0;
+    world.run_for(2 * SECOND);
+    regulars.take_delay(1.0);
+    (world, regulars)
+}
+
+#[test]
+fn players_who_connect_during_a_surge_are_on_time_unaided() {
+    let (mut world, _) = quiz();
+    let players = dial_crowd(&mut world, 4, 20.0);
+    players.record().request = Request::Room(4);
+    world.run_for(5 * SECOND);
+    let delay = players.take_delay(0.99);
+    assert!(players.record().established == 4 && delay < 50 * MS, "{delay} µs");
+}
+
+#[test]
+fn a_surge_of_newcomers_is_not_lent_the_regulars_time() {
+    let (mut world, regulars) = quiz();
+    let newcomers = dial_crowd(&mut world, 200, 50.0);
+    world.run_for(5 * SECOND);
+    let (delay, newcomers_delay) = (regulars.take_delay(0.9), newcomers.take_delay(0.5));
+    assert!(delay < 50 * MS && newcomers_delay > 200 * MS, "{delay} and {newcomers_delay} µs");
+}
+
 #[test]
 fn a_stated_allowance_also_holds_a_flow_below_its_habit() {
     let (mut world, players, talkers) = evening();

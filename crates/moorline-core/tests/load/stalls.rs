@@ -69,24 +69,29 @@ fn expect_no_stall(talkers: &Crowd) {
 }
 
 #[test]
-fn streams_keep_moving_at_six_times_the_workers_capacity() {
-    let mut world = gateway(40);
-    let talkers = dial_crowd(&mut world, 400, 1.0);
-    talkers.record().per_second = 40.0;
-    world.run_for(20 * SECOND);
-    expect_no_stall(&talkers);
+fn streams_keep_moving_and_nothing_is_dropped_at_six_and_ten_times_the_workers_capacity() {
+    for per_second in [40.0, 62.0] {
+        let mut world = gateway(40);
+        let talkers = dial_crowd(&mut world, 400, 1.0);
+        talkers.record().per_second = per_second;
+        world.run_for(20 * SECOND);
+        expect_no_stall(&talkers);
+        assert_eq!(world[SERVER].count(Metric::DroppedOverload), 0);
+    }
 }
 
 #[test]
 fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
-    let mut world = gateway(10);
-    let talkers = dial_crowd(&mut world, 1200, 5.5);
-    world.run_for(4 * SECOND);
-    for (is_paused, span) in [(true, 84 * MS), (false, 16 * MS)].repeat(200) {
-        world[SERVER].paused = is_paused;
-        world.run_for(span);
+    for (phones, per_second) in [(1200, 5.5), (1500, 4.0)] {
+        let mut world = gateway(10);
+        let talkers = dial_crowd(&mut world, phones, per_second);
+        world.run_for(4 * SECOND);
+        for (is_paused, span) in [(true, 84 * MS), (false, 16 * MS)].repeat(200) {
+            world[SERVER].paused = is_paused;
+            world.run_for(span);
+        }
+        expect_no_stall(&talkers);
     }
-    expect_no_stall(&talkers);
 }
 
 /// The worker is slowed so that each phone is as 125.

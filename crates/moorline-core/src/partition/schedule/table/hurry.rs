@@ -54,7 +54,7 @@ impl ConnectionTable {
             return;
         }
         (entry.hurried_at, self.hurries.last) = (now, now);
-        if crate::knob(4) == 0 { entry.hurry(&mut self.scheduler, position); } else {entry.hurried_at = Instant::default()}
+        entry.hurry(&mut self.scheduler, position);
     }
 
     pub(super) fn schedule_answers(&mut self, now: Instant) {
