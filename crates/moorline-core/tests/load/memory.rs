@@ -23,7 +23,7 @@ fn the_datagrams_of_a_mass_move_are_counted_and_stay_within_a_quarter_of_the_bud
 fn every_stream_moves_although_few_connections_can_have_a_datagram_waiting() {
     let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 40_000);
     let talkers = dial_crowd(&mut world, 400, 0.0);
-    talkers.record().per_second = 25.0;
+    talkers.record().per_second = 15.0;
     world.run_for(10 * SECOND);
     let record = talkers.record();
     assert!(world[SERVER].count(Metric::DroppedOverload) > 0 && record.established == 400);

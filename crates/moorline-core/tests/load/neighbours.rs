@@ -55,7 +55,7 @@ fn quiz() -> (World, Crowd) {
 #[test]
 fn players_who_connect_during_a_surge_are_on_time_unaided() {
     let (mut world, _) = quiz();
-    let players = dial_crowd(&mut world, 4, 20.0);
+    let players = dial_crowd(&mut world, 4, 60.0);
     players.record().request = Request::Room(4);
     world.run_for(5 * SECOND);
     let delay = players.take_delay(0.99);

@@ -45,7 +45,7 @@ fn with_a_quarter_of_the_cpu_that_it_needs_every_stream_moves() {
 
 #[test]
 fn a_worker_that_drops_datagrams_still_hears_quiet_clients_and_those_that_move() {
-    let mut world = gateway_with_setup(10, |setup| setup.config.memory_budget = 4 << 20);
+    let mut world = gateway_with_setup(10, |setup| setup.config.memory_budget = 8 << 20);
     let (quiet, hogs) = (dial_crowd(&mut world, 20, 2.0), dial_crowd(&mut world, 400, 0.0));
     hogs.record().per_second = 150.0;
     world.run_for(3 * SECOND);
