@@ -177,3 +177,25 @@ fn only_a_busy_worker_that_may_confirm_lazily_asks_for_no_ack_of_an_answer_while
     assert!(!asks(true, 900, 100));
     assert!(asks(false, 900, 100) && asks(true, 100, 100) && asks(true, 900, 4));
 }
+
+#[test]
+fn a_calm_worker_thins_a_newcomers_acks_early_only_while_its_other_newcomers_lose_nothing() {
+    let mut world = World::new();
+    world.add_server(|setup| setup.partitions = 1);
+    world.add_client(|_| {});
+    let visit = |world: &mut World, packets, losses| {
+        let (_, server) = world.connect();
+        let stream = world.open(&server);
+        world.wire.clear();
+        world.treat(losses, Fate::Lose, |datagram| datagram.has(is_data));
+        tick(world, &server, stream, 20, packets, 5 * MS);
+        world.run_for(SECOND);
+        world.frames().any(|frame| matches!(frame, Frame::AckFrequency { threshold: 2.., .. }))
+    };
+    visit(&mut world, 10_000, 0);
+    assert!(!visit(&mut world, 30, 0), "one connection has spoken for all");
+    (0..70).for_each(|_| _ = visit(&mut world, 150, 0));
+    assert!(visit(&mut world, 30, 0));
+    visit(&mut world, 30, 1);
+    assert!(!visit(&mut world, 30, 0));
+}
