@@ -153,13 +153,14 @@ fn a_thin_connection_shrinks_its_window_under_heavy_loss_but_not_under_light() {
 }
 
 #[test]
-fn only_a_busy_worker_that_may_confirm_lazily_asks_for_no_ack_of_an_answer_while_streams_are_plenty() {
-    let asks = |is_lazy: bool, busy_permille, streams: u32| {
+fn only_a_worker_with_clean_paths_that_may_confirm_lazily_asks_for_no_ack_of_an_answer_while_streams_are_plenty() {
+    let asks = |is_lazy: bool, are_clean: bool, streams: u32| {
         let (mut world, client, server) = World::connected(|config| {
             (config.transport.confirm_answers_lazily, config.transport.bidirectional_streams) = (is_lazy, streams);
         });
+        world[SERVER].partitions().filter(|_| are_clean).for_each(|partition| partition.assume_clean_paths());
         let mut request = || {
-            let load = moorline_core::driver::Load { busy_permille, ..Default::default() };
+            let load = moorline_core::driver::Load { busy_permille: 900, ..Default::default() };
             let stream = world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap();
             world.write(&client, stream, pattern(10), true);
             world.run_for(RTT);
@@ -174,8 +175,8 @@ fn only_a_busy_worker_that_may_confirm_lazily_asks_for_no_ack_of_an_answer_while
         world.expect(500 * MS, |_| server.send_end(last) == Some(Ok(())));
         has_asked
     };
-    assert!(!asks(true, 900, 100));
-    assert!(asks(false, 900, 100) && asks(true, 100, 100) && asks(true, 900, 4));
+    assert!(!asks(true, true, 100));
+    assert!(asks(false, true, 100) && asks(true, false, 100) && asks(true, true, 4));
 }
 
 #[test]

@@ -162,6 +162,11 @@ impl Run {
 
     fn play(&mut self) -> Verdict {
         self.start_hosts();
+        if self.mix.config.transport.confirm_answers_lazily {
+            for gateway in (0..self.mix.gateways as u8).map(HostId) {
+                self.world[gateway].partitions().for_each(|partition| partition.assume_clean_paths());
+            }
+        }
         self.plan();
         let calls_end = self.world.now() + self.mix.span;
         let end = |run: &Self| if run.mix.lets_faults_last { calls_end.max(run.faults_end) } else { calls_end };

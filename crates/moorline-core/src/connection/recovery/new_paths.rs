@@ -14,13 +14,20 @@ pub(crate) struct NewPaths {
 }
 
 impl NewPaths {
+    /// Seven losses in a row end any trust.
+    const PROVED: Self = Self { balance: 8 * PACKETS_PER_LOSS };
+
+    pub fn assume_clean(&mut self) {
+        *self = Self::PROVED;
+    }
+
     /// Takes the outcome of an ACK, up to packet number `largest`, on a connection that had lost nothing before.
     #[inline(always)]
     pub fn observe(&mut self, largest: u64, acked: usize, any_lost: bool) {
         if any_lost {
             self.balance = self.balance.saturating_sub(PACKETS_PER_LOSS);
         } else if largest < CLEAN_PACKETS_AT_FIRST.into() {
-            self.balance = (self.balance + acked as u32).min(8 * PACKETS_PER_LOSS);
+            self.balance = (self.balance + acked as u32).min(Self::PROVED.balance);
         }
     }
 
