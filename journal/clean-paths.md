@@ -1,0 +1,55 @@
+# A partition's connections prove their paths together
+
+## The problem
+
+ACKs were [thinned early](acks-and-repeats.md#thinning-more-on-a-busy-worker) only on a worker that was 65% busy. So [a faster worker drew more packets](way-of-a-packet.md#open-a-faster-worker-draws-more-packets)
+from the same phones: 0.58 a message on `mix-rooms`, against 0.1.0's 0.34. Each received packet costs about 3 µs by AF_XDP, and twice that on sockets.
+
+The load was only a stand-in. What thinning risks is that a path's first loss makes one message late by up to 500 ms. A connection proves its path in 192 packets, and most end before they have sent so many.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A lower mark of load | Tried twice before. The next gain in speed would bring the problem back. |
+| Six packets of probation for all | With 12, ticks' p99.9 on `cellular.toml` had been 145 ms, against 67 with a long probation. |
+| Six on paths under 8 ms | Not built. It would mend the benchmark alone, and make a short lossy path worse. |
+| Count all of a partition's packets and losses | Not built. A few wired downloads would speak for a crowd of phones, and one bad phone against all. |
+| **Count each connection's first 192 packets, and its first loss** | Chosen. That is the rate of the very harm. |
+| The same, with no probation at all | 0.453 packets a message against 0.460, and 0.225 against 0.230. Not worth a third case. |
+
+A packet that arrives earns 1, and a first loss costs 4,096, so the late messages stay a quarter of what p99.9 allows. Paths count as clean from 8,192. The balance stops at 32,768, so seven losses end any trust.
+A client never has enough connections for it. Seeds have few too, so two in five start with a full balance.
+
+**A busy worker still thins early, as 0.1.0's did.** Phones on real cellular networks will seldom count as clean, and that rule is what protects their gateway's capacity.
+There the load still decides, but decides little: at 2% loss a short probation had saved under 2% of the packets. Between those two, at about 0.1% loss, a faster worker can still draw more ACKs, and repair sooner.
+
+## An answer's FIN
+
+`confirm_answers_lazily` saved a packet in four on a busy worker, and was off in the gateway because a lost answer would be late. It now goes by the same evidence and never by the load, so the gateway turns it on, and its flag is gone.
+The library's default stays off: only the application knows whether it waits for an answer's outcome.
+
+## What each gains
+
+One worker on the wire with `xdp-both`, thin LTO, two runs each of one build with switches. The worker was under 65% busy in all.
+
+| | | µs a message | packets in | bytes a phone |
+|---|---|---|---|---|
+| `mix-rooms`, 10,000 | Before | 7.42, 7.48 | 0.57 | 4,752 |
+| | Early thinning, for 250 ms | 7.11, 7.32 | 0.39 | 5,030 |
+| | **For 500 ms** | 6.87, 6.79 | 0.26 | 5,158 |
+| `mix-requests`, 10,000 | Before | 15.98, 15.04 | 2.20 | 4,528 |
+| | With lazy FINs too, for 250 ms | 13.65, 13.88 | 1.50 | 4,614 |
+| | **For 500 ms** | 13.63, 13.41 | 1.35 | 4,850 |
+| `mix-large`, 7,000 | Before | 31.83, 32.61 | 3.35 | 6,482 |
+| | With lazy FINs too, for 250 ms | 31.77, 31.16 | 3.01 | 7,382 |
+| | **For 500 ms** | 30.62, 31.22 | 2.85 | 7,682 |
+
+The first run of `mix-rooms` was invalid. On `harbor.toml` at 15,000 phones, packets in fell from 0.55 to 0.46.
+
+**The price is memory**, since what was sent is kept until its ACK: 7 to 19% more than just before. A busy worker already paid most of that.
+
+## What is left
+
+A census of `harbor.toml` from qlogs, for each delivered message: 0.125 lone ACKs in and 0.034 out. By the workload's arithmetic most of the first answer a quiet phone's only packet in a second, which a long path asks for anyway.
+A delay of over a second would save about 0.025, on short paths only, and was not built.
