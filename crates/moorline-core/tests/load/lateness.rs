@@ -30,17 +30,17 @@ fn a_heavy_connection_heeds_a_reset_without_waiting_for_its_turn() {
 #[test]
 fn at_a_full_socket_those_who_fill_it_wait_and_nothing_is_lost() {
     let mut world = gateway(1);
-    let (players, talkers) = (dial_crowd(&mut world, 10, 40.0), dial_crowd(&mut world, 400, 4.0));
+    let (players, talkers) = (dial_crowd(&mut world, 10, 40.0), dial_crowd(&mut world, 1200, 1.3));
     world[SERVER].send_interval = 100;
     world.run_for(4 * SECOND);
-    talkers.record().per_second = 100.0;
+    talkers.record().per_second = 35.0;
     world.run_for(2 * SECOND);
     players.take_delay(1.0);
     talkers.take_delay(1.0);
     world.run_for(2 * SECOND);
     let (delay, talkers_delay) = (players.take_delay(0.99), talkers.take_delay(0.5));
     // The socket's own queue is 10 ms long, and one outbox waits for it.
-    assert!(delay < 20 * MS && talkers_delay > 3 * delay, "{delay} and {talkers_delay} µs");
+    assert!(delay < 20 * MS && talkers_delay > 100 * MS, "{delay} and {talkers_delay} µs");
     assert_eq!(world[SERVER].count(Metric::SocketErrors), 0);
 }
 

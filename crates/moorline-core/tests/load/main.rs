@@ -11,6 +11,7 @@ mod memory;
 mod neighbours;
 mod overload;
 mod pieces;
+mod requests;
 mod restart;
 mod siblings;
 mod stalls;

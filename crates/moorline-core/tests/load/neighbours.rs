@@ -67,8 +67,8 @@ fn a_surge_of_newcomers_is_not_lent_the_regulars_time() {
     let (mut world, regulars) = quiz();
     let newcomers = dial_crowd(&mut world, 200, 50.0);
     world.run_for(5 * SECOND);
-    let (delay, newcomers_delay) = (regulars.take_delay(0.9), newcomers.take_delay(0.5));
-    assert!(delay < 50 * MS && newcomers_delay > 200 * MS, "{delay} and {newcomers_delay} µs");
+    let (delay, unanswered) = (regulars.take_delay(0.9), newcomers.record().unanswered);
+    assert!(delay < 50 * MS && unanswered > 500, "{delay} µs, and {unanswered} wait");
 }
 
 #[test]

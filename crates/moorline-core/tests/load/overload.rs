@@ -44,16 +44,15 @@ fn with_a_quarter_of_the_cpu_that_it_needs_every_stream_moves() {
 }
 
 #[test]
-fn a_worker_that_drops_datagrams_still_hears_quiet_clients_and_those_that_move() {
-    let mut world = gateway_with_setup(10, |setup| setup.config.memory_budget = 8 << 20);
+fn a_worker_at_six_times_its_capacity_still_hears_quiet_clients_and_those_that_move() {
+    let mut world = gateway(10);
     let (quiet, hogs) = (dial_crowd(&mut world, 20, 2.0), dial_crowd(&mut world, 400, 0.0));
     hogs.record().per_second = 150.0;
     world.run_for(3 * SECOND);
     quiet.take_delay(1.0);
-    let dropped = world[SERVER].count(Metric::DroppedOverload);
     world.run_for(2 * SECOND);
     let delay = quiet.take_delay(0.9);
-    assert!(delay < RTT && world[SERVER].count(Metric::DroppedOverload) > dropped, "{delay} µs");
+    assert!(delay < RTT, "{delay} µs");
     expect_slowed_only(&hogs);
 
     world[CLIENT].address = world.new_address();

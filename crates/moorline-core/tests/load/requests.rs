@@ -99,3 +99,12 @@ pub fn delays(per_second: f64, seed: u64) -> Vec<Micros> {
     delays.sort_unstable();
     delays
 }
+
+/// Twice what the worker can answer leaves as many seconds of requests waiting as the surge took, in any order of service.
+#[test]
+fn a_backlog_of_requests_does_not_make_each_dearer() {
+    for (per_second, most) in [(12.0, 3 * SECOND), (24.0, 12 * SECOND)] {
+        let longest = delays(per_second, 0).pop().unwrap();
+        assert!(longest < most, "{longest} µs at {per_second} a second");
+    }
+}

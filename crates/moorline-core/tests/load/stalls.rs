@@ -112,7 +112,6 @@ fn a_message_behind_the_probes_of_a_mass_move_waits_for_one_round_only() {
 }
 
 #[test]
-#[should_panic(expected = "a stream stalled")]
 fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
     expect_no_stall_when_all_move(1000);
 }
