@@ -65,10 +65,10 @@ fn players_who_connect_during_a_surge_are_on_time_unaided() {
 #[test]
 fn a_surge_of_newcomers_is_not_lent_the_regulars_time() {
     let (mut world, regulars) = quiz();
-    let newcomers = dial_crowd(&mut world, 200, 50.0);
+    let newcomers = dial_crowd(&mut world, 200, 25.0);
     world.run_for(5 * SECOND);
-    let (delay, unanswered) = (regulars.take_delay(0.9), newcomers.record().unanswered);
-    assert!(delay < 50 * MS && unanswered > 500, "{delay} µs, and {unanswered} wait");
+    let (delay, newcomers_delay) = (regulars.take_delay(0.9), newcomers.take_delay(0.99));
+    assert!(delay < 50 * MS && newcomers_delay > 500 * MS, "{delay} and {newcomers_delay} µs");
 }
 
 #[test]
