@@ -8,6 +8,7 @@ use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
 use super::path::PathManager;
 use super::peer::Peer;
+use super::receive_rate::ReceiveRate;
 use crate::cpu::usual::is_rare;
 use std::mem::offset_of;
 use std::ops::{Deref, DerefMut};
@@ -25,15 +26,17 @@ pub(crate) struct Parts {
     /// The partition that it should move to.
     pub(super) destination: Option<u16>,
     pub peer: Option<Arc<Peer>>,
+    pub(super) receive_rate: Option<Box<ReceiveRate>>,
 }
 
 impl Parts {
     /// Confirmed, open, on a validated path that is not changing, and with nothing of its own to send or to hear of.
     fn is_at_rest(&self) -> bool {
-        let Self { path, ids, lifecycle, handshake, post_handshake, destination, peer: _ } = self;
+        let Self { path, ids, lifecycle, handshake, post_handshake, destination, peer: _, receive_rate } = self;
         handshake.is_none()
             && lifecycle.is_undisturbed()
             && destination.is_none()
+            && receive_rate.is_none()
             && path.is_at_rest()
             && ids.is_at_rest()
             && !matches!(post_handshake.as_deref(), Some(PostHandshake::Server(_)))

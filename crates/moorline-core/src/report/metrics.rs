@@ -57,7 +57,7 @@ metrics! {
     UnreliableQueueFull "unreliable_datagrams_dropped_total{cause=\"queue_full\"}" "Unreliable datagrams from other threads that found too many waiting for the path.",
     UnreliableBacklog "unreliable_datagrams_dropped_total{cause=\"backlog\"}" "Unreliable datagrams from other threads that found too many waiting for the worker.",
     UnreliableClosed "unreliable_datagrams_dropped_total{cause=\"closed\"}" "Unreliable datagrams that had not left when their connection ended.",
-    UnreliableUnread "unreliable_datagrams_dropped_total{cause=\"unread\"}" "Unreliable datagrams that arrived during this end's close, or made way for newer ones before they were read.",
+    UnreliableUnread "unreliable_datagrams_dropped_total{cause=\"unread\"}" "Unreliable datagrams that arrived during this end's close or beyond a receive rate, or made way for newer ones before they were read.",
     SocketErrors "socket_errors_total" "Failed socket calls.",
     OffloadFallbacks "offload_fallbacks_total" "Socket options given up because the kernel refused them.",
     XdpSent "xdp_datagrams_sent_total" "Datagrams sent by AF_XDP.",

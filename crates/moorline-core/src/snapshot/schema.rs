@@ -46,7 +46,10 @@ schema! {
         20 is_placed: bool,
         /// The peer takes a DRAINING frame. Only we send that, so a reader may ignore this.
         21 peer_knows_drains: bool,
+        22 receive_rate: Option<ReceiveRate>,
     }
+
+    message ReceiveRate { 1 bytes_per_second: u32, 2 full_at: Time, }
 
     /// What the two ends have agreed on beyond RFC 9000.
     choice Extension {

@@ -237,7 +237,7 @@ forms! {
         let Self {
             extensions: _, now: _, is_established, closing, keys, space, recovery, streams, path, ids, idle, datagrams,
             peer_datagram_frame_max, handshake, confirmation, peer, owes_ping, application_timer, keep_alive_us, is_placed,
-            peer_knows_drains: _,
+            peer_knows_drains: _, receive_rate: _,
         } = it;
         out.record(|out| {
             out.put(keep_alive_us).put(is_placed).put(is_established).put(closing.as_ref().unwrap_or(&Closing::default()));
@@ -249,6 +249,7 @@ forms! {
         now: from.origin.0.0,
         keep_alive_us: from.get()?,
         is_placed: from.get()?,
+        receive_rate: None,
         is_established: from.get()?,
         closing: Some(from.get::<Closing<'_>>()?).filter(|it| !it.is_default()),
         keys: from.get()?,

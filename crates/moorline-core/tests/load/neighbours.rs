@@ -42,19 +42,20 @@ fn a_match_that_begins_during_a_surge_is_on_time_if_the_application_states_its_a
 }
 
 /// 100 regulars take a third of the worker, and a quiz asks for three times all of it.
-fn quiz() -> (World, Crowd) {
+fn quiz() -> (World, Crowd, Crowd) {
     let mut world = gateway(10);
+    let idle = dial_crowd(&mut world, 4, 0.0);
     let (contestants, regulars) = (dial_crowd(&mut world, 1200, 0.4), dial_crowd(&mut world, 100, 40.0));
     world.run_for(4 * SECOND);
     contestants.record().per_second = 25.0;
     world.run_for(2 * SECOND);
     regulars.take_delay(1.0);
-    (world, regulars)
+    (world, regulars, idle)
 }
 
 #[test]
 fn players_who_connect_during_a_surge_are_on_time_unaided() {
-    let (mut world, _) = quiz();
+    let (mut world, ..) = quiz();
     let players = dial_crowd(&mut world, 4, 60.0);
     players.record().request = Request::Room(4);
     world.run_for(5 * SECOND);
@@ -63,8 +64,18 @@ fn players_who_connect_during_a_surge_are_on_time_unaided() {
 }
 
 #[test]
+fn so_are_those_who_were_idle_and_join_a_room() {
+    let (mut world, _, players) = quiz();
+    players.record().request = Request::Room(4);
+    players.record().per_second = 60.0;
+    world.run_for(5 * SECOND);
+    let delay = players.take_delay(0.99);
+    assert!(delay < 50 * MS, "{delay} µs");
+}
+
+#[test]
 fn a_surge_of_newcomers_is_not_lent_the_regulars_time() {
-    let (mut world, regulars) = quiz();
+    let (mut world, regulars, _) = quiz();
     let newcomers = dial_crowd(&mut world, 200, 25.0);
     world.run_for(5 * SECOND);
     let (delay, newcomers_delay) = (regulars.take_delay(0.9), newcomers.take_delay(0.99));

@@ -21,6 +21,7 @@ mod priority;
 #[path = "../properties/snapshots.rs"]
 mod properties;
 mod race;
+mod receive_rate;
 mod room;
 mod shares;
 mod snapshots;

@@ -7,7 +7,7 @@ use moorline_core::snapshot::{Clock, VERSION, VERSIONS, Writer};
 
 const LEN: usize = 300_000;
 
-fn reload(world: &mut World, version: u32) -> Vec<(Instant, Vec<u8>)> {
+pub fn reload(world: &mut World, version: u32) -> Vec<(Instant, Vec<u8>)> {
     let (now, mut records) = (world.now, Vec::new());
     world[SERVER].configure_workers(now, |mut worker| {
         records.extend(worker.partition_mut().reload_all_in(version, now).into_iter().map(|record| (now, record)));

@@ -200,3 +200,14 @@ fn plain_threads_need_no_runtime() {
     let mut empty = retry(|| server.try_accept_uni().unwrap());
     assert_eq!(pollster::block_on(empty.recv()), Ok(None));
 }
+
+#[tokio::test]
+async fn a_receive_rate_slows_a_reader_and_loses_nothing() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    let began = std::time::Instant::now();
+    server.set_receive_rate(Some(50_000));
+    tokio::spawn(echo(server));
+    check_echo(&client, 110_000).await;
+    assert!(began.elapsed() > Duration::from_secs(1));
+}
