@@ -76,7 +76,8 @@ fn so_are_those_who_were_idle_and_join_a_room() {
 #[test]
 fn a_surge_of_newcomers_is_not_lent_the_regulars_time() {
     let (mut world, regulars, _) = quiz();
-    let newcomers = dial_crowd(&mut world, 200, 25.0);
+    let newcomers = dial_crowd(&mut world, 60, 0.0);
+    newcomers.record().per_second = 100.0;
     world.run_for(5 * SECOND);
     let (delay, newcomers_delay) = (regulars.take_delay(0.9), newcomers.take_delay(0.99));
     assert!(delay < 50 * MS && newcomers_delay > 500 * MS, "{delay} and {newcomers_delay} µs");
