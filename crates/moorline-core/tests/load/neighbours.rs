@@ -80,7 +80,7 @@ fn a_surge_of_newcomers_is_not_lent_the_regulars_time() {
     newcomers.record().per_second = 100.0;
     world.run_for(5 * SECOND);
     let (delay, newcomers_delay) = (regulars.take_delay(0.9), newcomers.take_delay(0.99));
-    assert!(delay < 50 * MS && newcomers_delay > 500 * MS, "{delay} and {newcomers_delay} µs");
+    assert!(delay < 28 * MS && newcomers_delay > 500 * MS, "{delay} and {newcomers_delay} µs");
 }
 
 #[test]

@@ -91,8 +91,11 @@ fn short_messages_pass_a_long_one_and_do_not_starve_it() {
     let (mut world, _, phones, _charge) = long_log(55);
     let (long, mut passed) = (vec![0; 250_000], 0);
     while phones[1].member().publish(&long).is_err() {
-        while phones[2].member().publish(&[0; 2000]).is_ok() {
-            passed += 2000;
+        // Each passes once for each review, which would limit a single one more than its share does.
+        for phone in &phones[2..5] {
+            while phone.member().publish(&[0; 2000]).is_ok() {
+                passed += 2000;
+            }
         }
         world.run_for(10 * MS);
     }
