@@ -110,3 +110,21 @@ That scene is smaller than the aim, on purpose. As if for 103,000 to 115,000 pho
 The simulator charges for opening a packet when it is acted on, so it does not see the cost that the first failure above came from.
 
 `tests/load/memory.rs` checks the limit, the count, and that streams move when there is next to no memory. Without the limit they held 3.7 MB of a budget of 200 KB, and without the datagram for each turn a stream waited 9.7 s. `streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once` is still expected to fail.
+
+## Later: under 3 s in the simulator
+
+The scripted test has 37,500 messages a second to the workload's 11,000, and reading takes 60% of its first 3 s. Longest wait in seconds, over three or four shifted starts:
+
+| | Wait |
+|---|---|
+| Before | 3.8 to 4.3 |
+| No idle move while anybody is late | 4.3 to 4.8 |
+| That, and frames ride in the padding of the server's path packets, or of both ends' | 3.7 to 4.3, and 3.5 to 3.8 |
+| Both ends', and no class has a share while a more favoured one waits longer | 3.4 |
+| Without the padding, but with [slices that count their sends, and runs that match them](backlogs.md#the-narrow-tests) | 2.9 to 3.3 |
+| **And light flows get a third of a round, not half** | **2.6 to 2.9** |
+
+A mover with a message is charged for its probes and becomes rising. So the streams that were owed something waited 2 s in that queue, while others passed them as light and heavy flows.
+Riding in the padding saves one packet in five, but it changes every migration, so it was left out ("Try ways to keep waiting datagrams…" has it).
+
+On real sockets, giving light flows half of a round doubled the socket's drops, from 260,000 to about 600,000, and an echo that is lost twice waits for two probes. Hence the third.

@@ -8,8 +8,8 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 | Issue | Tests | Cases |
 |---|---|---|
-| Streams wait at eight times capacity, or under a quota | `streams_keep_moving_while_a_quota_…` passes, but [fails 6 of 32 shifted starts](cost-of-the-loop.md#on-a-quiet-machine) | `quota` |
-| 125,000 phones change network | `streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once` | `all-move` |
+| Streams wait under a quota | | `quota` |
+| 125,000 phones change network | | `all-move` |
 | A port that changes every second, on an overloaded worker | | `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders`, `halls` |
 | The process passes its budget at its peak | | `memory` |

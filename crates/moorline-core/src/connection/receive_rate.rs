@@ -51,11 +51,13 @@ impl Connection {
     /// A close must not pass what is not yet offered.
     #[inline(always)]
     pub(super) fn wants_pieces(&self, cx: &Context) -> bool {
-        (is_rare(cx.is_turn_short) || (self.cold.is_pending() && self.cold.receive_rate.is_some())) && self.cold.lifecycle.is_undisturbed()
+        (is_rare(cx.is_turn_short) || (self.cold.is_pending() && self.cold.receive_rate.is_some()))
+            && self.cold.lifecycle.is_undisturbed()
     }
 
     fn rate_in_force(&self) -> Option<&ReceiveRate> {
-        (self.streams.offers_pieces && self.cold.lifecycle.is_undisturbed()).then(|| self.cold.receive_rate.as_deref())?
+        (self.streams.offers_pieces && self.cold.lifecycle.is_undisturbed())
+            .then(|| self.cold.receive_rate.as_deref())?
     }
 
     /// How many new bytes the application may be shown now, if there is a limit.

@@ -1,0 +1,85 @@
+# A heavy sender's backlog: kept as stream bytes, and dropped only as a last resort
+
+## The problem
+
+Past capacity a worker read a connection's datagrams, kept those of the first 250 ms or less, and dropped up to two thirds. Each gap cost a stream another round, so three rounds of 0.9 s met P5's 3 s
+by luck. Requests on new streams waited 7 to 15 s at twice the capacity. Three load tests failed when their start was shifted by microseconds.
+
+Figures are from the scenes of `tests/load` in virtual time, as ranges over 2 to 16 shifted starts, unless they say "real". The variants are in the commits whose subjects begin with "Try", up to
+"Try skipping only once a turn has something to offer".
+
+## What credit can do, and what it cannot
+
+The plan was to slow heavy senders with less credit. **Credit that has been given cannot be taken back, and it counts bytes.** A stream starts with 32 KiB, which is 1,365 messages of 24 bytes: 55 s of a talker at
+four times the capacity. A phone starts with 128 streams, which is 8 s of the quiz. No grant that we withhold is felt before the surge is over, so we built none.
+
+What works is to let the backlog use that credit. A turn opens all that waits, the handler gets what it has time for, and the rest stays in its stream. Nothing is repeated, every stream moves in every round,
+and a sender that keeps it up runs into its window. That removed the span, the spare last datagram, the rule for repairs, the left-over state, the stale state and the round trip that each entry kept.
+The same path gives applications [a limit for each player](receive-rate.md).
+
+| Longest wait, s (share dropped) | Before | Nothing dropped | Final |
+|---|---|---|---|
+| 400 talkers at 4 times the capacity | 1.9 (57%) | 1.0 | **1.0** |
+| At 6.4 times | 2.0 (67%) | 1.2 to 1.3 | **1.2 to 1.3** |
+| At 8 and 10 times | 2.3 to 3.1 (55%) | 1.2 to 1.4 | **1.3** |
+| 1,200 phones under a quota | 2.6 to 3.9 (33%) | 1.9 | **2.4 to 2.5** |
+| 1,500 phones | 3.1 to 5.0 (29%) | 2.2 | **2.6 to 2.8** |
+| Four scenes of loud halls | 2.0 to 8.2 (1 to 15%) | 2.2 to 3.3 | **2.1 to 2.9** |
+
+The final code drops nothing in these scenes. Under the quota it is slower than the middle column because of the second fix below, which takes a long run away from the longest queue.
+
+## Where keeping everything failed
+
+1. **Opening alone can be more than the worker.** With a twelfth of a core, reading and opening took 95% of it, and rounds grew to 3 s: 4 of 30 seeds of that crowd starved. Only loss makes a peer of any stack
+   put twenty messages into one packet. So when even the shortest turns miss their pace, a turn *skims*: it drops the rest of its small datagrams.
+   - Keeping only the newest of the rest gave 3.1 to 3.6 s with four opened first. With the last three, which let the peer see every loss at once, it gave 2.1 to 3.4.
+   - The first eight may all be probes, and the turn then moved nothing: 2.9 to 3.9 s. Dropping only once the turn has bytes to offer gave 2.5 to 2.8.
+   - Skimming after eight datagrams dropped only a ninth of a real worker's. Late repairs were skimmed again, and streams waited three rounds. So a turn now skims by the time that opening has taken.
+   - Marking waiting datagrams with ECN changed nothing, since ECN is off by default.
+2. **A stall in mid-round left the socket unread for a second period** of a quota, and it overflowed. Reading again before the next class took the starving seeds from 2 of 100 to none. Cutting that class's run instead made it 5.
+3. **One call with a whole backlog** held up light flows: 10.3 ms at p99 beside hogs, from 2.3. A backlog is now always offered in pieces, for up to 2 ms. With 0.5 ms, recovery from four times the capacity took over 8 s.
+4. **The backlog takes memory.** Pieces used to stop at half of the budget, which made rounds long just then. They now go on, and a heavy connection with a backlog hears one datagram a turn.
+
+   | 400 talkers: budget, messages a second | Before | Pieces stop | And the newest datagram stays | And even shares of the memory | Pieces go on | **And one datagram a turn** |
+   |---|---|---|---|---|---|---|
+   | 8 MiB, 40 | 5.2 to 6.0 | 6.5 | 6.5 | 6.5 | 1.7 | **1.7** |
+   | 2 MiB, 25 | 7.2 to 7.4 | 7.5 to 8.0 | 8.8 to 9.3 | 9.4 to 9.9 | 5.4 to 7.3 | **3.1 to 3.6** |
+   | 40 KB, 15 | 3.2 to 3.4 | 3.0 to 3.1 | 3.2 to 4.0 | 3.4 to 4.2 | 3.2 to 3.3 | **1.8 to 2.3** |
+
+   With 2 MiB and 40 a second, streams or connections were ended for memory in every variant. A budget of 5 KB a phone is too small for such a surge.
+
+## Why requests on new streams waited 7 to 15 s
+
+**Part is arithmetic.** Each request is a stream, so a phone's backlog counts as a stream's wait. Offered 187,000 a second for 7 s and serving 100,000, the last waits 6 s in the best order. The scheduler shares evenly
+between phones, so one that asks three times the mean waits until nearly all the others are done. Fewer streams at once would only move that wait into the phone.
+
+**The rest was a collapse,** which real runs met about every second time: 9 s or 16 to 25 s. A class that fell behind its pace had its turns cut to 2,400 bytes. A turn is shared among all streams that are owed something,
+so 128 streams got 19 bytes each, for a call of the handler and a frame each. Turns stayed as long, 150 µs, and carried a twentieth, so the pace never recovered. A turn may now send 500 bytes for each stream.
+
+| Longest request, s, at 12, 16 and 24 a second | | | |
+|---|---|---|---|
+| Before | 3.2 to 3.8 | 7.6 | 23.5 |
+| Nothing dropped | 1.4 to 8.1 | 23.1 to 23.4 | 44.6 to 44.9 |
+| And waiting memory as tight as 32 MiB is for 12,000 phones | 6.6 to 7.0 | 8.6 to 9.2 | 13.7 to 14.4 |
+| **Nothing dropped, and 500 bytes a stream** | 1.3 to 2.1 | 5.2 to 5.6 | 9.1 to 9.2 |
+
+So waiting datagrams may now take 128 MiB of a worker, still within its part of a quarter of the budget.
+
+## The narrow tests
+
+Each had a cause of its own.
+
+| Test | Limit | Before | After | Cause |
+|---|---|---|---|---|
+| A quota | 3 s | 2.6 to 3.9, and 3.1 to 5.0 with 1,500 phones | See above | Drops. And the least turn gave a handler a message's price of time, which a second piece overshot threefold. It is now half. |
+| Dear handlers, p90 | 15 ms | 13 to 17, and 188 to 257 at 45 µs a message | 4 to 9, and 3 to 5 | **Time was never really charged.** Debt may grow only with the time since the last charge, and the charge for a turn's time came in the same instant as that for its messages. Two long turns in a row now make a flow heavy. |
+| Loud rooms, p99 | 25 ms | 8 to 29, and up to 43 with thinner ACKs | 4 to 15 | A slice's clock does not see its sends, so slices took 3.5 ms. A late worker's slice is now also bounded by its price at the measured speed. Cutting allowances sooner gave up to 24, and raising them later nothing. |
+
+The slowed workers of those tests also showed three ways in which a class missed its share. A class that has waited a second could not match others' long turns. A sweep's slice had 64 turns to the connections' one.
+Light flows sent 52 KB a turn while heavy ones were cut to two datagrams. With any of the three left, one hall of 400 stalled for 3.1 to 5 s in some shifts, as it had for up to 8.2 s before.
+A worker that had never coped also never learnt its speed.
+
+## The cost
+
+A peer that loses nothing keeps sending one packet for each message: 12,400 a second at four times the capacity, where loss had made it 7,200. So the worker reads more and answers less, and a backlog takes longer
+to clear. After 20 s at four times the capacity that is 4 to 5 s for 400 slow talkers, against 1.9 to 2.4. A hundred fast ones are still normal within 2 s.
