@@ -23,8 +23,6 @@ pub(crate) struct Parts {
     pub(super) post_handshake: Option<Box<PostHandshake>>,
     pub(super) path: PathManager,
     pub(super) ids: ConnectionIds,
-    /// The partition that it should move to.
-    pub(super) destination: Option<u16>,
     pub peer: Option<Arc<Peer>>,
     pub(super) receive_rate: Option<Box<ReceiveRate>>,
 }
@@ -32,10 +30,9 @@ pub(crate) struct Parts {
 impl Parts {
     /// Confirmed, open, on a validated path that is not changing, and with nothing of its own to send or to hear of.
     fn is_at_rest(&self) -> bool {
-        let Self { path, ids, lifecycle, handshake, post_handshake, destination, peer: _, receive_rate } = self;
+        let Self { path, ids, lifecycle, handshake, post_handshake, peer: _, receive_rate } = self;
         handshake.is_none()
             && lifecycle.is_undisturbed()
-            && destination.is_none()
             && receive_rate.is_none()
             && path.is_at_rest()
             && ids.is_at_rest()
@@ -46,6 +43,8 @@ impl Parts {
 #[repr(C)]
 pub(crate) struct Cold {
     is_pending: bool,
+    /// The partition that it should move to. It takes no room here.
+    destination: Option<u16>,
     parts: Parts,
 }
 
@@ -54,7 +53,7 @@ impl Cold {
     pub const HOT_LEN: usize = offset_of!(Self, parts.ids) + ConnectionIds::HOT_LEN;
 
     pub fn new(parts: Parts) -> Self {
-        Self { is_pending: true, parts }
+        Self { is_pending: true, destination: None, parts }
     }
 
     /// If not, all its parts are at rest.
@@ -69,8 +68,17 @@ impl Cold {
         if let PostHandshake::Client(client) = self.parts.post_handshake.as_deref_mut()? { Some(client) } else { None }
     }
 
+    pub fn destination(&self) -> Option<u16> {
+        self.destination
+    }
+
+    pub fn replace_destination(&mut self, partition: Option<u16>) -> Option<u16> {
+        self.is_pending = true;
+        std::mem::replace(&mut self.destination, partition)
+    }
+
     pub fn settle(&mut self) {
-        self.is_pending = !self.parts.is_at_rest();
+        self.is_pending = self.destination.is_some() || !self.parts.is_at_rest();
     }
 }
 
