@@ -16,11 +16,17 @@ pub fn bind_to_network(socket: &Socket, address: SocketAddr, network: Network) -
 fn bind(socket: &Socket, address: SocketAddr, id: u64) -> io::Result<()> {
     let index =
         u32::try_from(id).map_err(|_| io::Error::new(io::ErrorKind::InvalidInput, "it is no interface index"))?;
-    // Linux binds to any index, whether an interface has it or not.
+    // By name, since Linux binds to an index that no interface has, and emulators lack that newer option.
     #[cfg(target_os = "linux")]
-    rustix::net::netdevice::index_to_name(socket, index)?;
-    let index = std::num::NonZeroU32::new(index);
-    if address.is_ipv6() { socket.bind_device_by_index_v6(index) } else { socket.bind_device_by_index_v4(index) }
+    {
+        _ = address;
+        socket.bind_device(Some(rustix::net::netdevice::index_to_name(socket, index)?.as_bytes()))
+    }
+    #[cfg(target_vendor = "apple")]
+    {
+        let index = std::num::NonZeroU32::new(index);
+        if address.is_ipv6() { socket.bind_device_by_index_v6(index) } else { socket.bind_device_by_index_v4(index) }
+    }
 }
 
 #[cfg(target_os = "android")]
