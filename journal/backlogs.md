@@ -63,7 +63,7 @@ so 128 streams got 19 bytes each, for a call of the handler and a frame each. Tu
 | And waiting memory as tight as 32 MiB is for 12,000 phones | 6.6 to 7.0 | 8.6 to 9.2 | 13.7 to 14.4 |
 | **Nothing dropped, and 500 bytes a stream** | 1.3 to 2.1 | 5.2 to 5.6 | 9.1 to 9.2 |
 
-So waiting datagrams may now take 128 MiB of a worker, still within its part of a quarter of the budget.
+So we let waiting datagrams take 128 MiB of a worker. **Real sockets showed that to be wrong** (below), and it is 32 again.
 
 ## The narrow tests
 
@@ -83,3 +83,35 @@ A worker that had never coped also never learnt its speed.
 
 A peer that loses nothing keeps sending one packet for each message: 12,400 a second at four times the capacity, where loss had made it 7,200. So the worker reads more and answers less, and a backlog takes longer
 to clear. After 20 s at four times the capacity that is 4 to 5 s for 400 slow talkers, against 1.9 to 2.4. A hundred fast ones are still normal within 2 s.
+
+## On real sockets
+
+An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker for each case, all cases side by side, old and new in turn. They are the loads of `testbed/known`, played by a script that also reads the gateway's counters.
+"New" also has that day's other changes, among them thinner ACKs and fair queueing of streams. The generator called every run of `all-move`, and most of `bystanders`, invalid for its own lag.
+
+| | Old | New |
+|---|---|---|
+| `bystanders`: the players' p99, ms | 6,681, 176, 3,310 | **59, 28, 38** |
+| The quiz's own longest request, s | 16.1, 9.0, 12.6 | 9.1, 9.2, 10.0 |
+| Refusals, and peak MiB | 116, 0, 0, and 470, 272, 384 | 136, 152, 253, and 550, 558, 580 |
+| `halls`: longest wait, s | 4.2, 3.9, 4.3 | 3.1, 3.9, 3.1 |
+| Its datagrams dropped after reading | 35% | 4 to 5% |
+| `quota`: longest wait, s | 18.0, 9.4, 14.5 | 11.2, 14.6, 9.7 |
+| `hopping`: longest wait, s | 3.6, 2.2, 3.0 | 3.6, 2.8, 1.8 |
+| `all-move`: longest wait, s | 6.4, 4.0, 3.8 | 5.0, 5.4, 4.8 |
+| Its socket's drops, thousands, and growth of memory | 739, 394, 463, and 17 to 19% | 688, 652, 743, and 15% |
+| Players beside loud rooms: p99, ms | 27, 41, 142 | 39, 124, 66 |
+
+**Only the newcomers' aim was met, in two runs of three. No case of the 3 s bound was.** The simulator is kinder than a real worker: its turns have no cold memory, and its socket is not scaled down with its speed.
+
+Two changes followed, and were not measured on that machine.
+
+- With 128 MiB waiting, heavy rounds passed 1.5 s and newcomers were refused. The players' generator reported a broken promise in all three runs. RCNOTE
+  Side by side on a busy machine, 32 MiB had no refusal and a peak of 395 MiB, against 285 and 659.
+- Light flows get no more than their slice while the socket is behind. In an earlier run on the quiet machine, `all-move` without that share lost 279,000 at the socket, and with it 594,000.
+
+**Under the quota** a round took 1.7 to 2.6 s: 12,000 turns from 160 ms a second, of which reading and refusals take about half. A relayed message needs two rounds, so no order of service meets 3 s.
+The longest waits were three rounds or more. Skimming a repair explains some, but they were as long with nothing dropped, and that is not traced.
+
+**What we would try next.** A moved phone sends twelve packets in its first 1.5 s, and its move costs the gateway five. Fewer of either is the only way we see to 3 s. And a Moorline phone could be told to send
+fewer, fuller packets, which would do what loss did for the cost of reading.

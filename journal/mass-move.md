@@ -127,4 +127,4 @@ The scripted test has 37,500 messages a second to the workload's 11,000, and rea
 A mover with a message is charged for its probes and becomes rising. So the streams that were owed something waited 2 s in that queue, while others passed them as light and heavy flows.
 Riding in the padding saves one packet in five, but it changes every migration, so it was left out ("Try ways to keep waiting datagrams…" has it).
 
-On real sockets, giving light flows half of a round doubled the socket's drops, from 260,000 to about 600,000, and an echo that is lost twice waits for two probes. Hence the third.
+On real sockets, giving light flows half of a round doubled the socket's drops, from 260,000 to about 600,000, and an echo that is lost twice waits for two probes. Hence the third, and none while the socket is behind. [On real sockets the wait is still over 3 s.](backlogs.md#on-real-sockets)

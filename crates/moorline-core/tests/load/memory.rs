@@ -21,9 +21,19 @@ fn the_datagrams_of_a_mass_move_are_counted_and_stay_within_a_quarter_of_the_bud
 
 #[test]
 fn every_stream_moves_although_few_connections_can_have_a_datagram_waiting() {
+    expect_no_stall_on_a_tiny_budget(15.0);
+}
+
+#[test]
+#[should_panic(expected = "µs")]
+fn every_stream_moves_at_four_times_capacity_on_a_tiny_budget() {
+    expect_no_stall_on_a_tiny_budget(25.0);
+}
+
+fn expect_no_stall_on_a_tiny_budget(per_second: f64) {
     let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 40_000);
     let talkers = dial_crowd(&mut world, 400, 0.0);
-    talkers.record().per_second = 15.0;
+    talkers.record().per_second = per_second;
     world.run_for(10 * SECOND);
     let record = talkers.record();
     assert!(world[SERVER].count(Metric::DroppedOverload) > 0 && record.established == 400);

@@ -32,6 +32,17 @@ fn at_four_times_capacity_every_stream_moves_and_all_is_normal_two_seconds_later
 }
 
 #[test]
+#[should_panic(expected = "µs")]
+fn hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity() {
+    let mut world = gateway(40);
+    let talkers = dial_crowd(&mut world, 400, 1.0);
+    talkers.record().per_second = 25.0;
+    world.run_for(20 * SECOND);
+    talkers.record().per_second = 1.0;
+    expect_normal(&mut world, &talkers, 2 * SECOND);
+}
+
+#[test]
 fn with_a_quarter_of_the_cpu_that_it_needs_every_stream_moves() {
     let mut world = gateway(10);
     let (quiet, players) = (dial_crowd(&mut world, 200, 0.5), dial_crowd(&mut world, 100, 20.0));
