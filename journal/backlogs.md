@@ -106,7 +106,7 @@ An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker for each case
 
 Two changes followed, and were not measured on that machine.
 
-- With 128 MiB waiting, heavy rounds passed 1.5 s and newcomers were refused. The players' generator reported a broken promise in all three runs. RCNOTE
+- With 128 MiB waiting, heavy rounds passed 1.5 s and newcomers were refused. The players' generator reported a broken promise in all three runs. We did not record which. Its rule that accepting must not stop for 2 s while messages are on time would fit, and runs on a busy machine did not repeat it.
   Side by side on a busy machine, 32 MiB had no refusal and a peak of 395 MiB, against 285 and 659.
 - Light flows get no more than their slice while the socket is behind. In an earlier run on the quiet machine, `all-move` without that share lost 279,000 at the socket, and with it 594,000.
 
