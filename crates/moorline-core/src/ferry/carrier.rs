@@ -1,6 +1,6 @@
 //! When a client's worker dials a ferry, what waits meanwhile, and when it hangs up. [`Tunnels`] makes the calls.
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Key};
 use crate::{Dial, Instant, MILLISECOND, Micros, Route, SECOND};
 use rand::Rng;
 use std::collections::{BTreeMap, HashMap};
@@ -55,6 +55,8 @@ enum Tunnel {
 
 /// A route by TCP. It has one connection, so that none waits behind another's lost segment or depends on its trust (P4).
 struct Crossing {
+    /// The route names only its slot, which the next dial may get.
+    user: Option<Key>,
     tunnel: Tunnel,
     /// For the tunnel to open.
     waiting: Vec<Vec<u8>>,
@@ -94,11 +96,16 @@ impl Carrier {
         Self { tunnels, crossings, routes, last_tunnel, received, notices, next_dial, reviewed_at, is_settled: true }
     }
 
-    pub fn send(&mut self, now: Instant, route: Route, datagram: &[u8]) {
+    /// `user` is the route's connection, unless that is gone.
+    pub fn send(&mut self, now: Instant, route: Route, user: Option<Key>, datagram: &[u8]) {
+        if user.is_some() && self.crossings.get(&route).is_some_and(|crossing| crossing.user != user) {
+            self.forget(route);
+        }
         let crossing = self.crossings.entry(route).or_insert_with(|| {
             self.next_dial = now;
             let (tunnel, unanswered_since) = (Tunnel::Due(now), Instant::NEVER);
             Crossing {
+                user,
                 tunnel,
                 waiting: Vec::new(),
                 failures: 0,

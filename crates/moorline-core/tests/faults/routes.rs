@@ -1,9 +1,12 @@
 //! A phone with two networks, and a server with two addresses. The ferry's seeds play TCP.
 
 use crate::harness::*;
+use moorline_core::ferry::{TunnelEvent, TunnelId, Tunnels};
 use moorline_core::{Dial, Network, Watch};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const WIFI: Network = Network::unmetered(1);
@@ -278,4 +281,102 @@ fn a_handshake_finishes_although_the_clients_address_changes_before_its_finished
     let server = world[SERVER].accepted().pop().unwrap();
     world.expect_working(&client, &server);
     assert_eq!(world[SERVER].count(Metric::Handshakes), 0);
+}
+
+#[test]
+fn an_answered_dial_goes_to_the_one_network_that_is_still_listed() {
+    let mut world = two_networks();
+    world[SERVER].set_admission(moorline_core::Admission::Retry);
+    let (client, dies_at) = (world.dial(), world.now + RTT);
+    set_wifi(&mut world, move |it| if it.sent < dies_at { Fate::Pass } else { Fate::Lose });
+    world.run_for(2 * RTT);
+    world[CLIENT].endpoint.set_networks(&[CELLULAR]).unwrap();
+    world.expect(2 * SECOND, |_| client.log().confirmed);
+}
+
+#[test]
+fn a_connection_that_was_dialled_on_a_metered_network_needs_leave_for_another() {
+    let mut world = two_networks();
+    world[CLIENT].endpoint.set_networks(&[Network::metered(WIFI.id()), CELLULAR]).unwrap();
+    let (client, server) = world.connect();
+    set_wifi(&mut world, |_| Fate::Lose);
+    let stream = world.upload(&client, 100_000);
+    world.run_for(10 * SECOND);
+    assert!(world.wire.iter().all(|datagram| is_on(datagram, WIFI)));
+    world.turn(&client, |turn| turn.allow_metered(true));
+    world.expect_whole(3 * SECOND, &server, stream, 100_000);
+}
+
+#[test]
+fn a_long_watch_is_no_slower_than_none() {
+    for silence in [Duration::from_millis(2015), Duration::MAX] {
+        let mut game = Match::new(Some(Watch { silence, ..WATCH }));
+        set_wifi(&mut game.world, |_| Fate::Lose);
+        let gap = game.play(3 * SECOND);
+        assert!(gap < SECOND, "{gap} µs with {silence:?}");
+    }
+}
+
+/// Counts the dials of tunnels, which never open.
+struct DeadFerry(Arc<AtomicUsize>);
+
+impl Tunnels for DeadFerry {
+    fn dial(&mut self, _: TunnelId, _: moorline_core::Route, _: &Dial) {
+        self.0.fetch_add(1, Relaxed);
+    }
+
+    fn send(&mut self, _: TunnelId, _: Vec<u8>) {}
+
+    fn unsent(&self, _: TunnelId) -> usize {
+        0
+    }
+
+    fn hang_up(&mut self, _: TunnelId) {}
+
+    fn poll(&mut self) -> Option<(TunnelId, TunnelEvent)> {
+        None
+    }
+}
+
+#[test]
+fn a_dial_does_not_inherit_the_tunnel_of_the_last_one() {
+    let (mut world, tunnels) = (World::pair(|_| {}), Arc::<AtomicUsize>::default());
+    let now = world.now;
+    world[CLIENT].configure_workers(now, |worker| worker.with_tunnels(Box::new(DeadFerry(tunnels.clone())), false));
+    for dials in 1..=3 {
+        let mut dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        let mut transport = moorline_core::TransportConfig::default();
+        transport.handshake_timeout = Duration::from_secs(2);
+        dial.transport = Some(transport.into());
+        let client = world.dial_through(CLIENT, dial, |recorder| recorder);
+        world.run_for(RTT);
+        assert_eq!(tunnels.load(Relaxed), dials);
+        world.expect(3 * SECOND, |_| client.error().is_some());
+    }
+}
+
+#[test]
+fn the_ack_of_a_challenge_does_not_keep_a_quiet_watch_on_wifi_that_works_only_downwards() {
+    for cellular_delay in [0, 15 * MS, 100 * MS] {
+        let mut world = two_networks();
+        let (client, server) = world.connect();
+        world.turn(&client, |turn| (turn.allow_metered(true), turn.set_watch(Some(WATCH))));
+        world.run_for(SECOND);
+        world.set_link(move |it| if is_on(it, WIFI) && is_up(it) { Fate::Lose } else { Fate::Delay(cellular_delay) });
+        let stream = world.upload(&client, 100);
+        world.expect_whole(SECOND, &server, stream, 100);
+    }
+}
+
+/// As one does that leads to another server.
+#[test]
+fn a_route_that_answers_only_probes_does_not_keep_a_slower_one_from_being_challenged() {
+    let mut world = two_networks();
+    let (client, server) = world.connect();
+    let stray = Network::unmetered(3);
+    world[CLIENT].endpoint.set_networks(&[WIFI, stray, CELLULAR]).unwrap();
+    world.turn(&client, |turn| turn.allow_metered(true));
+    set_wifi(&mut world, move |it| if is_on(it, stray) && it.is_long() { Fate::Pass } else { Fate::Lose });
+    let stream = world.upload(&client, 100);
+    world.expect_whole(2 * SECOND, &server, stream, 100);
 }

@@ -22,6 +22,7 @@ pub(super) struct Other {
     /// The DCID of its probes, until one is answered.
     probe: Option<[u8; 8]>,
     pub probed_at: Instant,
+    challenged_at: Instant,
     /// How many probes in a row it has answered.
     pub answers: u8,
     /// The round trip of the last of those, or 0.
@@ -30,7 +31,8 @@ pub(super) struct Other {
 
 impl Other {
     pub fn new(route: Route) -> Self {
-        Self { route, id: None, probe: None, probed_at: Instant::default(), answers: 0, rtt: 0 }
+        let (probed_at, challenged_at) = Default::default();
+        Self { route, id: None, probe: None, probed_at, challenged_at, answers: 0, rtt: 0 }
     }
 }
 
@@ -83,7 +85,8 @@ impl Connection {
             if at == routes.others.len() || routes.found.is_some() {
                 return;
             }
-            if let Some(number) = routes.search.as_mut().and_then(|search| search.follow_up(cx.now)) {
+            let has_turn = connection.has_turn(routes, &routes.others[at]);
+            if let Some(number) = routes.search.as_mut().filter(|_| has_turn).and_then(|it| it.follow_up(cx.now)) {
                 // Earlier challenges may have cost the server its last ID. New ones go with this.
                 if number % SERVERS_SPARES == 0 {
                     connection.cold.ids.local.rescue();
@@ -95,8 +98,15 @@ impl Connection {
         });
     }
 
+    /// The routes that answer take turns at a search's challenges, since the fastest may lead to another server.
+    fn has_turn(&self, routes: &Routes, other: &Other) -> bool {
+        let may_go = |it: &Other| it.answers > 0 && (it.id.is_some() || self.cold.ids.peer.unused() > 0);
+        may_go(other) && routes.others.iter().all(|it| !may_go(it) || it.challenged_at >= other.challenged_at)
+    }
+
     pub(super) fn challenge_route(&mut self, cx: &mut Context, routes: &mut Routes, at: usize, is_return: bool) {
-        let Other { route, id, .. } = &mut routes.others[at];
+        let Other { route, id, challenged_at, .. } = &mut routes.others[at];
+        *challenged_at = cx.now;
         if let Some(token) = self.with_path(cx, |path, cx| path.challenge_once(cx, *route, id)) {
             routes.challenges.truncate(CHALLENGES_MAX - 1);
             routes.challenges.insert(0, Challenge { route: *route, token, sent: cx.now, is_return });
@@ -127,6 +137,9 @@ impl Connection {
         routes.found.take_if(|found| found.is_return == is_return);
         let next = routes.next_network(self.cold.path.route);
         for (at, other) in routes.others.iter_mut().enumerate() {
+            if !is_return {
+                other.challenged_at = Instant::default();
+            }
             if Some(at) != next && routes.challenges.iter().all(|challenge| challenge.route != other.route) {
                 self.release_id_of(cx, other);
             }

@@ -201,7 +201,7 @@ impl Connection {
 
         let all = networks.iter().flat_map(|&network| self.routes_on(cx, network, routes.port, &routes.addresses));
         let mut listed = Vec::from_iter(all.filter(|&it| order(it) != order(in_use)));
-        listed.retain(|&route| !is_shunned(route) || is_shunned(in_use));
+        listed.retain(|&route| !is_shunned(route) || route.via().network.id() == in_use.via().network.id());
         listed.sort_by_key(|&route| order(route));
         // The address in use may be the server's preferred one, which has no ferry.
         let to_same = listed.iter_mut().filter(|it| !it.is_tcp() && it.remote.is_ipv4() == in_use.remote.is_ipv4());

@@ -65,11 +65,15 @@ impl Race {
     }
 }
 
+/// All but the port.
+fn kind(route: &Route) -> impl PartialEq + use<> {
+    (route.remote, route.network(), route.is_tcp())
+}
+
 impl Connection {
     /// An undecided race starts again if its routes have changed.
     pub(super) fn list_entrants(&mut self, cx: &mut Context, routes: &mut Routes, networks: &[Network]) {
         let Some(race) = &mut routes.race else { return };
-        let kind = |route: &Route| (route.remote, route.network(), route.is_tcp());
         let mut listed = Vec::new();
         for &network in networks {
             // In pairs, so that TCP does not wait for a long list of addresses.
@@ -94,7 +98,9 @@ impl Connection {
 
     pub(super) fn race_deadline(&self, race: &Race) -> Instant {
         // A flow that has been answered has not gone astray.
-        let has_choice = race.entrants.iter().filter(|it| !race.is_decided || !race.is_spare(it)).count() > 1;
+        let mut choices = race.entrants.iter().filter(|it| !race.is_decided || !race.is_spare(it));
+        let has_choice = choices.any(|it| kind(&it.route) != kind(&self.cold.path.route))
+            || !race.is_decided && race.entrants.len() > 1;
         let is_spare_next = race.entrants.get(race.at + 1).is_some_and(|next| race.is_spare(next));
         match &self.cold.handshake {
             Some(handshake) if has_choice && !self.established && !handshake.tls.is_at_pool() => {

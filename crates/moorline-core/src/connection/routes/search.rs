@@ -133,10 +133,14 @@ impl Connection {
         }
     }
 
+    fn ack_missing_since(&self, routes: &Routes) -> Instant {
+        let remembered = routes.search.as_ref().map_or(Instant::NEVER, |search| search.unacknowledged_since);
+        self.unacknowledged_since().min(remembered)
+    }
+
     /// Since when something has been missing on the route in use.
     fn missing_since(&self, routes: &Routes) -> Instant {
-        let remembered = routes.search.as_ref().map_or(Instant::NEVER, |search| search.unacknowledged_since);
-        let unacknowledged = self.unacknowledged_since().min(remembered);
+        let unacknowledged = self.ack_missing_since(routes);
         routes.unlisted_since.unwrap_or_else(|| match routes.watch {
             Some(_) => routes.hearing.heard_at.min(unacknowledged + self.recovery.rtt.smoothed()),
             None => unacknowledged,
@@ -144,8 +148,16 @@ impl Connection {
     }
 
     /// A lossy path has a short PTO, since its ACKs are not thinned, and two of those in a row prove little.
-    fn route_patience(&self, routes: &Routes) -> Micros {
-        routes.watch.map_or(self.recovery.pto().max(STAGGER), |watch| micros(watch.silence).max(SILENCE_MIN))
+    fn ack_patience(&self) -> Micros {
+        self.recovery.pto().max(STAGGER)
+    }
+
+    /// From when on what is missing calls for a search. A watch can only make that sooner.
+    fn overdue_at(&self, routes: &Routes) -> Instant {
+        let after = |since: Instant, patience| since.max(routes.hearing.settled_at) + patience;
+        let watched = routes.watch.map(|it| after(self.missing_since(routes), micros(it.silence).max(SILENCE_MIN)));
+        let unwatched = after(self.ack_missing_since(routes), self.ack_patience());
+        routes.unlisted_since.unwrap_or(unwatched.min(watched.unwrap_or(Instant::NEVER)))
     }
 
     pub(super) fn search_deadline(&self, routes: &Routes) -> Instant {
@@ -153,20 +165,22 @@ impl Connection {
         match &routes.search {
             Some(search) if since > search.since => Instant::default(),
             Some(search) => search.challenge_at.min(search.probe_at),
-            None => routes.unlisted_since.unwrap_or(since.max(routes.hearing.settled_at) + self.route_patience(routes)),
+            None => self.overdue_at(routes),
         }
     }
 
     pub(super) fn search(&mut self, cx: &mut Context, routes: &mut Routes, out: &mut Outbox) {
         let (now, next) = (cx.now, routes.next_network(self.cold.path.route));
-        let since = self.missing_since(routes);
-        if routes.search.take_if(|search| since > search.since).is_some() {
+        // A route that works only downwards is heard whenever a challenge has gone by another.
+        let (since, is_overdue) = (self.missing_since(routes), self.overdue_at(routes) <= now);
+        if routes.search.take_if(|search| since > search.since && !is_overdue).is_some() {
             self.stop_asking(cx, routes, false);
         }
-        if routes.search.is_none() && self.search_deadline(routes) <= now {
+        if routes.search.is_none() && is_overdue {
             routes.search = Some(self.begin_search(now, routes));
         }
         let Some(search) = &mut routes.search else { return };
+        search.since = since;
         if search.probe_at <= now {
             search.probe_at = now + ((now - search.began) / 4).clamp(STAGGER, PROBE_INTERVAL_MAX);
             routes.others.iter_mut().for_each(|other| self.probe_route(cx, other, out));
@@ -190,7 +204,7 @@ impl Connection {
         let answer_due = match routes.watch {
             _ if routes.unlisted_since.is_some() => now,
             Some(_) => now + self.recovery.rtt.pto() + TURNAROUND,
-            None => now + self.route_patience(routes),
+            None => now + self.ack_patience(),
         };
         let had_flow = std::mem::take(&mut routes.hearing.unasked) >= STEADY_FLOW && routes.watch.is_some();
         let pause =
@@ -198,7 +212,7 @@ impl Connection {
         Search {
             since,
             began: now,
-            unacknowledged_since: self.unacknowledged_since(),
+            unacknowledged_since: self.unacknowledged_since().min(now),
             may_move_at: answer_due.max(since + pause),
             challenge_at: if had_flow { now } else { answer_due },
             probe_at: answer_due.max(now + STAGGER),

@@ -66,7 +66,8 @@ impl Carriers {
         ours.move_routes_to(share, Route::is_tcp);
         if let Some(tunnels) = &mut self.tunnels {
             for (route, transmit) in share.routed() {
-                transmit.datagrams().for_each(|datagram| tunnels.send(now, route, datagram));
+                let user = partition.connections.get(route.via().port).map(|connection| connection.key);
+                transmit.datagrams().for_each(|datagram| tunnels.send(now, route, user, datagram));
             }
             tunnels.flush();
         }
