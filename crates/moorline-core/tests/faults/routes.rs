@@ -380,3 +380,22 @@ fn a_route_that_answers_only_probes_does_not_keep_a_slower_one_from_being_challe
     let stream = world.upload(&client, 100);
     world.expect_whole(2 * SECOND, &server, stream, 100);
 }
+
+#[test]
+fn a_network_that_comes_and_goes_in_an_outage_does_not_use_up_the_clients_ids() {
+    let mut game = Match::new(None);
+    game.world.lose(|_| true);
+    for round in 0..6 {
+        if round == 5 {
+            game.world.lose(|datagram| is_on(datagram, WIFI) || !datagram.is_long());
+        }
+        for listed in [&[WIFI, CELLULAR][..], &[WIFI]] {
+            game.world[CLIENT].endpoint.set_networks(listed).unwrap();
+            game.play(SECOND);
+        }
+    }
+    set_wifi(&mut game.world, |_| Fate::Lose);
+    game.world[CLIENT].endpoint.set_networks(&[CELLULAR]).unwrap();
+    game.play(2 * SECOND);
+    assert!(game.play(SECOND) < 2 * TICK);
+}

@@ -191,8 +191,9 @@ impl Connection {
             if search.began < now {
                 self.retransmission().probe_within_window(now, 1);
             }
-            // The last ID is for a route that is known to work.
-            let next = next.filter(|&next| routes.others[next].id.is_some() || self.cold.ids.peer.unused() > 1);
+            // The last IDs are for routes that are known to work.
+            let has_spare = self.cold.ids.peer.unused() > 1 && self.path_view().has_id_to_spend();
+            let next = next.filter(|&next| routes.others[next].id.is_some() || has_spare);
             next.into_iter().for_each(|next| self.challenge_route(cx, routes, next, false));
         }
     }
