@@ -229,7 +229,7 @@ impl Client {
     ///
     /// A connection leaves a network that falls silent or is no longer listed, and returns to a better one that works. See
     /// [`set_watch`](crate::Turn::set_watch) and [`allow_metered`](crate::Turn::allow_metered). It takes up to 8 networks,
-    /// and needs a client that is bound to a wildcard address. [`Self::rebind`] does not move a connection that is on one of them.
+    /// and needs a client that stays bound to a wildcard address. [`Self::rebind`] does not move a connection that is on one of them.
     pub fn set_networks(&self, networks: &[Network]) -> io::Result<()> {
         let invalid = |error| io::Error::new(io::ErrorKind::InvalidInput, error);
         if !networks.is_empty() && !self.local_addr().ip().is_unspecified() {
@@ -245,7 +245,16 @@ impl Client {
     /// that may not move yet: one in its handshake, one with no unused ID, or one whose server forbids migration.
     /// Such a one moves once it may. If the old network is gone by then, it ends with an error.
     pub fn rebind(&self, address: SocketAddr) -> io::Result<()> {
-        self.bindings.rebind(Local::Address(address), &self.endpoint().servers())
+        self.change_sockets(Local::Address(address))
+    }
+
+    fn change_sockets(&self, local: Local) -> io::Result<()> {
+        let is_wildcard = matches!(local, Local::Address(address) if address.ip().is_unspecified());
+        if !is_wildcard && !self.endpoint().networks().is_empty() {
+            let cause = "a client that lists networks can rebind only to a wildcard address";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+        }
+        self.bindings.rebind(local, &self.endpoint().servers())
     }
 
     /// [`Self::rebind`] to any free port, on whichever address the system picks for each server. It is the call for a
@@ -256,7 +265,7 @@ impl Client {
 
     /// Like [`Self::rebind`], with a socket that the host has bound. See [`ClientBuilder::adopt`].
     pub fn rebind_to(&self, socket: UdpSocket) -> io::Result<()> {
-        self.bindings.rebind(Local::Supplied(socket), &self.endpoint().servers())
+        self.change_sockets(Local::Supplied(socket))
     }
 
     /// The address that the first worker is bound to now.

@@ -399,3 +399,28 @@ fn a_network_that_comes_and_goes_in_an_outage_does_not_use_up_the_clients_ids() 
     game.play(2 * SECOND);
     assert!(game.play(SECOND) < 2 * TICK);
 }
+
+/// RFC 9000 8.1 and 9.3.
+#[test]
+fn handshake_packets_from_another_address_do_not_validate_it() {
+    let mut world = World::pair(|_| {});
+    world[CLIENT].address = CLIENT.address();
+    let (other, mut is_answered) = (SocketAddr::from(([192, 0, 2, 9], 4000)), false);
+    world.set_link(move |datagram| {
+        is_answered |= !is_up(datagram);
+        if is_answered && is_up(datagram) {
+            datagram.from = other;
+        }
+        if datagram.to == other { Fate::Lose } else { Fate::Pass }
+    });
+    world.dial();
+    world.expect(SECOND, |world| !world[SERVER].accepted().is_empty());
+    let server = world[SERVER].accepted().pop().unwrap();
+    world.upload(&server, 1 << 20);
+    for _ in 0..500 {
+        world.run_for(RTT);
+        let earned: usize = world.sent_by(CLIENT).skip(1).map(|datagram| datagram.bytes.len()).sum();
+        assert!(world.bytes_sent_to(other) <= 3 * earned);
+    }
+    assert!(world.bytes_sent_to(other) > 0);
+}

@@ -65,4 +65,9 @@ fn a_connection_moves_to_a_listed_network_and_its_event_and_stats_say_which() {
     assert_eq!(moorline_connection_allow_metered(connection, true), Status::Ok);
     let moved = wait_for(client, EventKind::PathChanged);
     assert_eq!((moved.network, moved.is_tcp, stats(connection).network), (1, 0, 1));
+
+    let rebind = |address: &std::ffi::CStr| unsafe { moorline_client_rebind(client, address.as_ptr()) };
+    assert_ne!(rebind(c"127.0.0.1:0"), Status::Ok);
+    assert!(last_error().contains("wildcard"), "{}", last_error());
+    assert_eq!([rebind(c"0.0.0.0:0"), set(&[]), rebind(c"127.0.0.1:0")], [Status::Ok; 3]);
 }
