@@ -424,3 +424,43 @@ fn handshake_packets_from_another_address_do_not_validate_it() {
     }
     assert!(world.bytes_sent_to(other) > 0);
 }
+
+#[test]
+fn one_very_late_ack_does_not_put_off_the_next_search() {
+    let mut world = two_networks();
+    let (client, server) = world.connect();
+    set_wifi(&mut world, |_| Fate::Delay(4 * SECOND));
+    world.upload(&client, 100);
+    world.run_for(MS);
+    set_wifi(&mut world, |it| if is_up(it) { Fate::Lose } else { Fate::Pass });
+    world.run_for(4 * SECOND + 5 * RTT);
+    world.turn(&client, |turn| turn.allow_metered(true));
+    let stream = world.upload(&client, 100);
+    world.expect_whole(5 * SECOND, &server, stream, 100);
+}
+
+#[test]
+fn a_dial_goes_round_its_addresses_while_it_waits_for_a_new_port() {
+    let mut world = World::pair(|_| {});
+    world.let_client_rebind();
+    world.treat(1, Fate::Lose, |_| true);
+    let addresses = [world[SERVER].address, "192.0.2.1:443".parse().unwrap()];
+    let (client, took) = dial(&mut world, &addresses);
+    assert!(client.log().established && took < SECOND + 2 * RTT, "{took} µs");
+}
+
+#[test]
+fn a_dial_waits_for_a_new_port_only_once() {
+    let mut world = two_networks();
+    world.let_client_rebind();
+    let mut ports = Vec::new();
+    world.set_link(move |datagram| {
+        if ports.len() < 2 && !ports.contains(&datagram.from) {
+            ports.push(datagram.from);
+        }
+        if ports.contains(&datagram.from) { Fate::Lose } else { Fate::Pass }
+    });
+    let addresses = ["[2001:db8::1]:443".parse().unwrap(), world[SERVER].address];
+    let (client, took) = dial(&mut world, &addresses);
+    assert!(client.log().established && took < 5 * SECOND, "{took} µs");
+}

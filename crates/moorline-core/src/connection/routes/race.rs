@@ -29,6 +29,8 @@ pub(super) struct Race {
     pub winners: Vec<Route>,
     /// The UDP routes are tried from this port too, after all the others.
     spare_port: Option<u32>,
+    /// From when on. The first try sets it.
+    spare_at: Option<Instant>,
     entrants: Vec<Entrant>,
     /// The one that was tried last, or that has answered, and when.
     at: usize,
@@ -48,13 +50,21 @@ impl Race {
         !entrant.route.is_tcp() && Some(entrant.route.via().port) == self.spare_port
     }
 
+    /// Until it is time for the spare port, the other routes get another round. One alone repeats its Initial anyway.
+    fn next(&self, now: Instant) -> usize {
+        let next = (self.at + 1) % self.entrants.len();
+        if next > 1 && self.is_spare(&self.entrants[next]) && Some(now) < self.spare_at { 0 } else { next }
+    }
+
     fn position(&self, route: Route) -> Option<usize> {
         self.entrants.iter().position(|entrant| covers(entrant.route, route))
     }
 
     fn wait(&self) -> Micros {
         let latest = &self.entrants[self.at];
-        let shares_network = |other: &Entrant| other.route.network() == latest.route.network();
+        let shares_network = |other: &Entrant| {
+            other.route.network() == latest.route.network() && self.is_spare(other) == self.is_spare(latest)
+        };
         if self.entrants.get(self.at + 1).is_some_and(shares_network) {
             if latest.refusal.is_some() { 0 } else { STAGGER }
         } else if self.entrants.iter().any(|it| shares_network(it) && it.refusal.is_none()) {
@@ -101,12 +111,12 @@ impl Connection {
         let mut choices = race.entrants.iter().filter(|it| !race.is_decided || !race.is_spare(it));
         let has_choice = choices.any(|it| kind(&it.route) != kind(&self.cold.path.route))
             || !race.is_decided && race.entrants.len() > 1;
-        let is_spare_next = race.entrants.get(race.at + 1).is_some_and(|next| race.is_spare(next));
+        let is_spare_next = race.entrants.get(1).is_some_and(|second| race.is_spare(second));
         match &self.cold.handshake {
             Some(handshake) if has_choice && !self.established && !handshake.tls.is_at_pool() => {
                 match race.is_decided {
                     true => self.last_heard().max(race.tried_at) + (STALL << race.doublings).max(3 * race.rtt),
-                    false if is_spare_next => (race.tried_at + race.wait()).max(handshake.start + PORT_PATIENCE),
+                    false if is_spare_next => (race.tried_at + race.wait()).max(race.spare_at.unwrap_or_default()),
                     false => race.tried_at + race.wait(),
                 }
             }
@@ -115,7 +125,7 @@ impl Connection {
     }
 
     pub(super) fn try_next_entrant(&mut self, cx: &mut Context, race: &mut Race) {
-        let next = (race.at + 1) % race.entrants.len();
+        let next = race.next(cx.now);
         race.doublings = (race.doublings + u32::from(next == 0)).min(DOUBLINGS_MAX);
         self.try_entrant(cx, race, next);
     }
@@ -123,6 +133,7 @@ impl Connection {
     fn try_entrant(&mut self, cx: &mut Context, race: &mut Race, at: usize) {
         let start = self.cold.handshake.as_ref().map_or(cx.now, |handshake| handshake.start);
         (race.at, race.tried_at, race.entrants[at].refusal) = (at, cx.now.max(start), None);
+        race.spare_at.get_or_insert(race.tried_at + PORT_PATIENCE);
         let left = std::mem::replace(&mut self.cold.path.route, race.entrants[at].route);
         self.cold.path.former_socket = None;
         if std::mem::take(&mut race.is_decided) || left.network() != self.cold.path.route.network() {

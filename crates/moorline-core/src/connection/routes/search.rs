@@ -147,9 +147,10 @@ impl Connection {
         })
     }
 
-    /// A lossy path has a short PTO, since its ACKs are not thinned, and two of those in a row prove little.
+    /// A lossy path has a short PTO, since its ACKs are not thinned, and two of those in a row prove little. One very late
+    /// ACK makes a long one, which must not put a search off for many seconds.
     fn ack_patience(&self) -> Micros {
-        self.recovery.pto().max(STAGGER)
+        self.recovery.pto().clamp(STAGGER, PROBE_INTERVAL_MAX.max(2 * self.recovery.rtt.min()))
     }
 
     /// From when on what is missing calls for a search. A watch can only make that sooner.
@@ -204,7 +205,7 @@ impl Connection {
         self.retransmission().probe_within_window(now, 1);
         let answer_due = match routes.watch {
             _ if routes.unlisted_since.is_some() => now,
-            Some(_) => now + self.recovery.rtt.pto() + TURNAROUND,
+            Some(_) => now + self.recovery.rtt.pto().min(self.ack_patience()) + TURNAROUND,
             None => now + self.ack_patience(),
         };
         let had_flow = std::mem::take(&mut routes.hearing.unasked) >= STEADY_FLOW && routes.watch.is_some();
