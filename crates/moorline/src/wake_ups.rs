@@ -5,26 +5,13 @@
 //! what the courier has not taken by the next round, so no task depends on that runtime (`journal/handles-speed.md`).
 
 use crate::sync::lock;
-use moorline_core::driver::Next;
-use std::cell::RefCell;
+use moorline_core::driver::{Next, gather_wake_ups};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 
 /// With fewer connections, a task is woken at once, so that it can work while the step goes on.
 pub(crate) const CROWD: usize = 16;
-
-thread_local! {
-    /// `None` unless this thread is in a step that gathers.
-    static GATHERED: RefCell<Option<Vec<Waker>>> = const { RefCell::new(None) };
-}
-
-/// Wakes the task, at the latest in the worker's next round.
-pub(crate) fn wake(waker: Waker) {
-    let mut waker = Some(waker);
-    _ = GATHERED.try_with(|gathered| gathered.borrow_mut().as_mut().map(|gathered| gathered.extend(waker.take())));
-    waker.into_iter().for_each(Waker::wake);
-}
 
 /// Starts a task that calls [`Courier::deliver`].
 pub(crate) type Dispatch = Box<dyn Fn(Arc<Courier>) + Send + Sync>;
@@ -83,9 +70,7 @@ impl Gathering {
         }
         let next = match courier.dispatch.get().filter(|_| has_crowd) {
             Some(dispatch) => {
-                let outer = GATHERED.replace(Some(std::mem::take(&mut self.wakers)));
-                let next = step();
-                self.wakers = GATHERED.replace(outer).unwrap_or_default();
+                let next = gather_wake_ups(&mut self.wakers, step);
                 self.send(courier, dispatch);
                 next
             }
@@ -124,6 +109,7 @@ impl Gathering {
 mod tests {
     use super::*;
     use moorline_core::Instant;
+    use moorline_core::driver::wake_task;
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     #[derive(Default)]
@@ -152,7 +138,7 @@ mod tests {
         /// Returns how many tasks have been woken so far.
         fn step(&mut self, begins_round: bool, has_crowd: bool, tasks: u32, next: Next) -> u32 {
             _ = self.gathering.step(&self.courier, begins_round, has_crowd, || {
-                (0..tasks).for_each(|_| wake(self.wakes.clone().into()));
+                (0..tasks).for_each(|_| wake_task(self.wakes.clone().into()));
                 next
             });
             self.wakes.0.load(Relaxed)
