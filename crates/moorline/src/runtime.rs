@@ -289,12 +289,8 @@ impl Delegation {
         // Readiness is by edge, so it is cleared only just before the sockets are read, which a round does first.
         let has_event = self.driver.is_between_rounds() && self.poll_events(context)?;
         // tokio ends a yield with a wake-up of its own, even if the task has run since.
-        let spins = {
-            static K: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("SPIN").is_ok());
-            *K
-        };
         if self.is_asleep && !has_event && since == Instant::default() {
-            return Ok(if spins && now() - self.last_sleep < 200 { Poll::Ready(()) } else { Poll::Pending });
+            return Ok(Poll::Pending);
         }
         self.is_asleep = false;
         loop {
@@ -303,12 +299,6 @@ impl Delegation {
             let next = self.driver.step();
             IS_IN_TASK.set(false);
             match next {
-                Next::Again
-                    if {
-                        static K: std::sync::LazyLock<bool> =
-                            std::sync::LazyLock::new(|| std::env::var("ACKFIRST").is_ok());
-                        *K
-                    } && !self.driver.is_between_rounds() => {}
                 // The tasks that were woken run first, so that their replies carry the ACK.
                 Next::Again if self.driver.received() != received || self.driver.is_between_rounds() => {
                     self.wake_up.since.store(now().0, Relaxed);
@@ -319,7 +309,7 @@ impl Delegation {
                 Next::Sleep(until) => {
                     self.watch(until)?;
                     self.is_asleep = !self.poll_events(context)?;
-                    return Ok(if self.is_asleep && !spins { Poll::Pending } else { Poll::Ready(()) });
+                    return Ok(if self.is_asleep { Poll::Pending } else { Poll::Ready(()) });
                 }
             }
         }
