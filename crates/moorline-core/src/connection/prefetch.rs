@@ -18,8 +18,6 @@ impl Connection {
         let [first, second] = Self::RECORD;
         prefetch_within(self, first);
         prefetch_within(self, second);
-        prefetch_within(self, std::mem::offset_of!(Self, space)..std::mem::offset_of!(Self, recovery) - 8 * 64);
-        prefetch_within(self, Self::RECORD[0].start - 4 * 152..Self::RECORD[0].start - 4 * 152 + 8);
     }
 
     /// Has the processor look up the record's page.
@@ -47,7 +45,7 @@ impl Connection {
         self.recovery.prefetch();
         self.space.received.prefetch();
         match next_use {
-            Use::Packet if self.streams.prefetch() => prefetch_within(self, 0..Self::RECORD[0].start - 4 * 152),
+            Use::Packet if self.streams.prefetch() => prefetch_within(self, 0..Self::RECORD[0].start),
             Use::Packet => {}
             Use::Turn => self.streams.prefetch_for_sending(),
         }

@@ -8,8 +8,8 @@ use crate::snapshot::{Loading, Saved, Saving, schema};
 use std::ops::{Deref, DerefMut, Range};
 
 /// What a phone outside a match has in flight.
-const INLINE: usize = 8;
-const SPILLED_MIN: usize = 16;
+const INLINE: usize = 2;
+const SPILLED_MIN: usize = 4;
 /// And one in a match.
 const PREFETCHED_MAX: usize = 8;
 
@@ -18,7 +18,6 @@ thread_local! {
 }
 
 #[derive(Debug)]
-#[repr(C)]
 enum Places {
     Inline([SentPacket; INLINE]),
     Spilled(Vec<SentPacket>),
@@ -70,12 +69,11 @@ impl Sums {
 
 /// It derefs to those in flight, oldest first.
 #[derive(Debug, Default)]
-#[repr(C)]
 pub(super) struct Flight {
+    places: Places,
     /// Those ahead of this have left flight. They stay readable until the next [`Self::push`] or [`Self::tidy`].
     left: u32,
     end: u32,
-    places: Places,
 }
 
 impl Flight {
@@ -115,16 +113,14 @@ impl Flight {
 
     #[inline(always)]
     pub fn prefetch_next(&self) {
-        let packets = self.places.all();
-        {
+        if let Places::Spilled(packets) = &self.places {
             prefetch_after(&packets[..self.end as usize], size_of::<SentPacket>());
         }
     }
 
     #[inline(always)]
     pub fn prefetch_oldest(&self) {
-        let packets = self.places.all();
-        {
+        if let Places::Spilled(packets) = &self.places {
             prefetch_after(&packets[..self.mark()], PREFETCHED_MAX / 2 * size_of::<SentPacket>());
             if self.len() >= PREFETCHED_MAX / 2 {
                 prefetch_after(
