@@ -241,9 +241,9 @@ fn a_game_that_sends_only_a_stream_finds_that_its_path_has_narrowed() {
     let (mut world, client, server) = after_upload();
     let stream = world.open(&client);
     world.lose(|datagram| datagram.bytes.len() > 1252);
-    for _ in 0..SECOND / (16 * MS) {
+    for _ in 0..20 {
         world.turn(&client, move |turn| turn.post(stream, &[0; 1300]).unwrap());
-        world.run_for(16 * MS);
+        world.run_for(33 * MS);
     }
     assert!(server.read_len(stream) > 0);
 }
