@@ -9,7 +9,7 @@ use super::lifecycle::Lifecycle;
 use super::path::PathManager;
 use super::peer::Peer;
 use super::receive_rate::ReceiveRate;
-use crate::cpu::usual::is_rare;
+use crate::cpu::usual::rare;
 use std::mem::offset_of;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -59,7 +59,7 @@ impl Cold {
     /// If not, all its parts are at rest.
     #[inline(always)]
     pub fn is_pending(&self) -> bool {
-        is_rare(self.is_pending)
+        rare!(self.is_pending)
     }
 
     /// Nothing in it is ever pending, since each packet of a client looks for itself.

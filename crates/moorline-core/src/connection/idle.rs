@@ -1,5 +1,6 @@
 //! Keep-alives, and how long a silent peer is waited for (RFC 9000 10.1).
 
+use crate::cpu::usual::rare;
 use crate::snapshot::saved;
 use crate::{Instant, MILLISECOND, Micros, SECOND, Side, TransportConfig, micros};
 
@@ -99,7 +100,7 @@ impl Idle {
 
     #[inline(always)]
     fn end_flow_after_gap(&mut self, now: Instant) {
-        if now - self.last_received >= FLOW_GAP {
+        if rare!(now - self.last_received >= FLOW_GAP) {
             self.flow_acks = 0;
         }
     }

@@ -3,6 +3,7 @@
 use super::Connection;
 use crate::Side;
 use crate::cpu::prefetch::{prefetch, prefetch_start, prefetch_within};
+use crate::cpu::usual::rare;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// What a connection is about to be used for.
@@ -38,7 +39,7 @@ impl Connection {
             Use::Packet => self.space.sent.prefetch_oldest(),
             Use::Turn => self.space.sent.prefetch_next(),
         }
-        if self.cold.is_pending() || self.side == Side::Client {
+        if self.cold.is_pending() || rare!(self.side == Side::Client) {
             prefetch(&self.cold);
             self.cold.post_handshake.as_deref().into_iter().for_each(prefetch);
         }
@@ -50,7 +51,7 @@ impl Connection {
             Use::Turn => self.streams.prefetch_for_sending(),
         }
         // Each of its turns ends by telling the other threads.
-        if self.streams.prefetch_offer() {
+        if rare!(self.streams.prefetch_offer()) {
             self.handler.iter().for_each(|handler| prefetch(&**handler));
         }
         match (next_use, &self.keys, &self.handler) {
@@ -84,10 +85,10 @@ impl Connection {
 
     #[inline(always)]
     pub fn prefetch_buffers(&self, next_use: Use) {
-        if self.side == Side::Client {
+        if rare!(self.side == Side::Client) {
             self.prefetch_routes();
         }
-        if !self.recovery.is_thin() {
+        if rare!(!self.recovery.is_thin()) {
             self.prefetch_for_bulk();
         }
         match (next_use, &self.handler) {

@@ -4,7 +4,7 @@
 //! where they hold the peer's credit and its count of streams.
 
 use super::{Connection, Context};
-use crate::cpu::usual::is_rare;
+use crate::cpu::usual::rare;
 use crate::snapshot::saved;
 use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
 
@@ -51,7 +51,7 @@ impl Connection {
     /// A close must not pass what is not yet offered.
     #[inline(always)]
     pub(super) fn wants_pieces(&self, cx: &Context) -> bool {
-        (is_rare(cx.is_turn_short) || (self.cold.is_pending() && self.cold.receive_rate.is_some()))
+        (rare!(cx.is_turn_short) || (self.cold.is_pending() && self.cold.receive_rate.is_some()))
             && self.cold.lifecycle.is_undisturbed()
     }
 

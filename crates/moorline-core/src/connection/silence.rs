@@ -3,7 +3,7 @@
 use super::idle::IdleContext;
 use super::next::Plan;
 use super::{Connection, Context, Event};
-use crate::cpu::usual::is_rare;
+use crate::cpu::usual::rare;
 use crate::{Code, ConfigError, ConnectionError, Instant, MILLISECOND, Micros, Outbox, SECOND, Side, TransportConfig};
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,7 +67,7 @@ impl Connection {
     /// until its window is full. So now and then a probe, which is small, goes ahead of them.
     #[inline]
     pub(super) fn probe_narrowed_path(&mut self, now: Instant) {
-        if self.recovery.mtu.has_grown() && self.space.sent.last_eliciting < now {
+        if rare!(self.recovery.mtu.has_grown()) && self.space.sent.last_eliciting < now {
             self.probe_if_unanswered(now);
         }
     }
@@ -123,9 +123,9 @@ impl Connection {
     /// Follows each packet's frames.
     #[inline(always)]
     pub(super) fn tell_heard(&mut self, cx: &mut Context) {
-        let is_deaf = is_rare(self.side == Side::Client)
+        let is_deaf = rare!(self.side == Side::Client)
             && cx.now >= self.idle_context().deafness_deadline(self.unacknowledged_since());
-        if !is_deaf && is_rare(self.idle.set_silence_told(false)) {
+        if !is_deaf && rare!(self.idle.set_silence_told(false)) {
             self.notify(cx, Event::Heard);
         }
     }

@@ -27,11 +27,35 @@ pub(crate) fn in_general<R>(code: impl FnOnce() -> R) -> R {
 #[inline(always)]
 pub(crate) fn cold_path() {}
 
-/// `condition`, which is seldom true. What it guards is laid out apart from the usual code.
+/// `option`, which is nearly always `None`.
 #[inline(always)]
-pub(crate) fn is_rare(condition: bool) -> bool {
-    if condition {
-        cold_path();
-    }
-    condition
+pub(crate) fn seldom<T>(option: Option<T>) -> Option<T> {
+    if rare!(option.is_some()) { option } else { None }
 }
+
+/// `$condition`, which is seldom true. What it guards is laid out apart from the usual code. A function would often lose
+/// the hint, since the compiler may simplify it before it inlines it.
+macro_rules! rare {
+    ($condition:expr) => {
+        if $condition {
+            $crate::cpu::usual::cold_path();
+            true
+        } else {
+            false
+        }
+    };
+}
+pub(crate) use rare;
+
+/// `$condition`, which is seldom false.
+macro_rules! likely {
+    ($condition:expr) => {
+        if $condition {
+            true
+        } else {
+            $crate::cpu::usual::cold_path();
+            false
+        }
+    };
+}
+pub(crate) use likely;

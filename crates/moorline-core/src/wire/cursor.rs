@@ -166,7 +166,10 @@ impl<'a> Writer<'a> {
                 write(&mut window);
                 self.position += window.position;
             }
-            None => crate::cpu::usual::in_general(move || write(self)),
+            None => {
+                crate::cpu::usual::cold_path();
+                crate::cpu::usual::in_general(move || write(self))
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::{SentFrames, SentPacket};
 use crate::cpu::prefetch::prefetch_after;
-use crate::cpu::usual::is_rare;
+use crate::cpu::usual::rare;
 use crate::memory::spares::Spares;
 use crate::snapshot::{Loading, Saved, Saving, schema};
 use std::ops::{Deref, DerefMut, Range};
@@ -79,11 +79,11 @@ pub(super) struct Flight {
 impl Flight {
     #[inline(always)]
     pub fn push(&mut self, packet: SentPacket) {
-        if is_rare(self.end as usize == self.places.all().len()) {
+        if rare!(self.end as usize == self.places.all().len()) {
             self.make_room();
         }
         let place = &mut self.places.all_mut()[self.end as usize];
-        if is_rare(matches!(place.frames, SentFrames::Many { .. })) {
+        if rare!(matches!(place.frames, SentFrames::Many { .. })) {
             place.frames.recycle();
         }
         *place = packet;
@@ -141,7 +141,7 @@ impl Flight {
     #[inline(always)]
     pub fn leave(&mut self, numbers: Range<u64>, mut sums: Sums) -> Sums {
         let (packets, mut left) = (&**self, self.left);
-        if is_rare(packets.first().is_some_and(|oldest| oldest.number < numbers.start)) {
+        if rare!(packets.first().is_some_and(|oldest| oldest.number < numbers.start)) {
             return self.leave_from_behind_gap(numbers, sums);
         }
         for packet in packets.iter().take_while(|packet| packet.number < numbers.end) {
@@ -196,7 +196,7 @@ impl Flight {
     pub fn tidy(&mut self, is_busy: bool) {
         if self.is_empty() {
             (self.left, self.end) = (0, 0);
-            if is_rare(!is_busy && matches!(self.places, Places::Spilled(_))) {
+            if rare!(!is_busy && matches!(self.places, Places::Spilled(_))) {
                 self.shrink();
             }
         }

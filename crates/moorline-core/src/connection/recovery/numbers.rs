@@ -1,5 +1,6 @@
 //! The packet numbers that have arrived.
 
+use crate::cpu::usual::cold_path;
 use crate::wire::range_set::RangeSet;
 use std::ops::Range;
 
@@ -126,6 +127,7 @@ impl Numbers {
     #[inline(always)]
     pub fn prefetch(&self) {
         if let Lower::Far(lower) = &self.lower {
+            cold_path();
             crate::cpu::prefetch::prefetch(&**lower);
         }
     }

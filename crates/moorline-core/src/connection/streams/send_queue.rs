@@ -6,6 +6,7 @@
 
 use super::table::Tagged;
 use crate::StreamId;
+use crate::cpu::usual::rare;
 use crate::snapshot::{Loading, Saved, Saving, schema};
 use std::collections::BTreeSet;
 
@@ -181,7 +182,7 @@ impl SendQueue {
     /// `len` bytes of the front run have left.
     #[inline(always)]
     pub fn advance(&mut self, len: usize) {
-        if self.passing_left < PASSING_MAX && self.passers == 0 {
+        if rare!(self.passing_left < PASSING_MAX) && self.passers == 0 {
             self.earn_passing(len);
         }
         let rest_of = |run: Tagged| (len < run.value()).then(|| Tagged::new(run.id(), run.value() - len));

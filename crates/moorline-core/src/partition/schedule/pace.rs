@@ -4,6 +4,7 @@
 //! it allows for whatever else takes the time: reading, sending, other classes or a CPU quota.
 
 use crate::Micros;
+use crate::cpu::usual::rare;
 use crate::partition::tuning::{HEAVY_ROUND, OVERDUE, ROUND_MAX, SLICE};
 
 /// The lag that halves a turn.
@@ -26,7 +27,7 @@ impl Pace {
 
     #[inline]
     pub fn on_turn(&mut self, waiting: usize) {
-        if self.lag_ns > 0 {
+        if rare!(self.lag_ns > 0) {
             self.lag_ns = self.lag_ns.saturating_sub(ROUND_MAX * 1000 / (waiting as u64 + 1));
         }
     }

@@ -7,6 +7,7 @@
 use super::{SendBuffer, SendHalf, State};
 use crate::connection::recovery::{Delivery, FrameSink, SentFrame};
 use crate::connection::streams::Streams;
+use crate::cpu::usual::rare;
 use crate::wire::{Frame, PREFIX_LEN};
 use crate::{SendError, StreamId};
 use std::ops::Range;
@@ -68,7 +69,11 @@ impl SendHalf {
 
     #[inline]
     pub(super) fn on_prefix_acked_or_lost(&mut self, range: &Range<u64>, acked: bool) {
-        if self.marks.is_prefixed() && matches!(self.state, State::Reset(_)) && range.start == 0 && range.end >= END {
+        if rare!(self.marks.is_prefixed())
+            && matches!(self.state, State::Reset(_))
+            && range.start == 0
+            && range.end >= END
+        {
             self.marks.set_prefixed(!acked);
             self.state = State::Reset(Delivery::Unsent);
         }

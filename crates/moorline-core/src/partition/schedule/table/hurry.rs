@@ -5,6 +5,7 @@
 
 use super::{ConnectionTable, Entry, Position, Scheduler};
 use crate::connection::{Connection, Context};
+use crate::cpu::usual::rare;
 use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL, LATE};
 use crate::{Instant, Route};
 use std::cmp::Reverse;
@@ -19,7 +20,7 @@ pub(super) struct Hurries {
 impl Hurries {
     #[inline]
     pub fn after_turn(&mut self, now: Instant, entry: &Entry, position: Position) {
-        if entry.hurried_at > Instant::default()
+        if rare!(entry.hurried_at > Instant::default())
             && now - entry.hurried_at < HEAVY_ROUND / 2
             && let Some(rtt) = entry.connection.as_deref().and_then(Connection::awaited_path_rtt)
         {

@@ -5,7 +5,7 @@
 
 use super::{ConnectionTable, Position};
 use crate::connection::{Connection, Use};
-use crate::cpu::usual::{in_general, is_rare};
+use crate::cpu::usual::{in_general, rare};
 use crate::driver::BATCH;
 
 /// A connection takes longer to serve than memory takes to answer, so a short lead is enough.
@@ -71,7 +71,7 @@ impl ConnectionTable {
     #[inline(always)]
     fn with_deferred(&self, position: Position) -> Option<(&Connection, bool)> {
         let entry = self.entries.get(position as usize)?;
-        Some((entry.connection.as_deref()?, is_rare(!entry.deferred.is_empty())))
+        Some((entry.connection.as_deref()?, rare!(!entry.deferred.is_empty())))
     }
 
     #[inline(always)]
