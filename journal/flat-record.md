@@ -39,6 +39,7 @@ Own instructions, data lines and code lines for a message. Others' work landed b
 | Keys and two packets inline; rare work out of line | 6,436; 82; 820 | 12,818; 164; 1,174 | 4,259; 58; 549 |
 | A request's stream ends with its ACK, and is filed less often | 6,423; 82; 818 | 11,776; 146; 1,132 | 4,302; 58; 552 |
 | A reader's next bytes and an ACK's first range in line; every turn prefetched again | 6,368; 83; 799 | 11,669; 147; 1,121 | 4,265; 60; 553 |
+| Hints wherever a packet jumped over unused code | 6,446; 83; 761 | 11,746; 146; 1,082 | 4,282; 59; 520 |
 
 Release builds, one worker on the wire with `xdp-both`, runs of 8 s. The host was noisy, and the figures err by about 2%. These begin after the cold part.
 
@@ -66,7 +67,7 @@ Both had a p99 of 70 ms or more in three runs of four. We suspect page faults, a
 ## Wrong guesses
 
 **That lines are the cost.** Of 190 samples in the code that prefetched a connection's 21 lines, 132 lay behind the first instruction, and at most 3 behind the other twenty. That wait is, by our reading, the page's look-up, which a virtual
-machine makes long. A loop in C, with 400 ns of other work between random places in 128 MB, agrees:
+machine makes long. A loop in C, with 490 ns of other work between random places in 128 MB, agrees:
 
 | pages × lines, prefetched together | 1 × 1 | 1 × 16 | 1 × 24 | 1 × 40 | 16 × 1 | 8 × 5 |
 |---|---|---|---|---|---|---|
@@ -86,12 +87,12 @@ In a later series the kept one gained 1 to 3%. Asking for pages just ahead of th
 **That asking each rare feature is the cost.** One flag in place of those questions saved 120 instructions of 7,128. The rest is the protocol's own work, with no part over 150.
 
 **That instructions were not the time.** The transport is about three fifths of user time, so 40% of its instructions are 24% of that. The earlier result was no puzzle. In the benchmark's delivery, ciphers now take
-some 350 ns of 900.
+roughly 350 ns of 900, by samples.
 
 ## What else failed
 
 - Skipping the prefetch for a turn that soon follows its packet made an echo's turn take 640 ns for 500. A turn needs other lines than a packet does.
-- Passing a stream and the totals as parameters, so that the compiler may cancel terms, added 50 to 65 instructions: it then inlined less.
+- Passing a stream and the totals as parameters, so that the compiler may cancel terms, added 36 to 65 instructions: it then inlined less.
 
 ## What the profiles found
 
@@ -103,5 +104,9 @@ some 350 ns of 900.
 
 ## What is left
 
-In the same runs a guided build took user time from 4.38 µs to 3.70, which is far more than any layout of data gave. The prototype's lane also did less: no account with the scheduler for each use, no totals, no
+In the same runs a guided build took user time from 4.38 µs to 3.70, which is far more than any layout of data gave. In the benchmark's delivery it has 6% fewer instructions, and 428 code lines for 553.
+Our hints close a quarter of that gap. Sharing one CPU, once, a delivery took 775 ns before them, 726 after and 724 guided, and a tick 1,013, 1,017 and 899. They are macros, because the compiler often
+simplified a function's hint away. The table's last two rows were not timed on a quiet machine, nor was the cold part alone.
+
+The prototype's lane also did less: no account with the scheduler for each use, no totals, no
 queue and no lock for a member. What remains here is many costs of under 1% each.
