@@ -12,14 +12,14 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Browsers | [WebTransport](webtransport.md), [reliable reset and the drafts](reliable-reset.md) |
 | Any network | [Routes](routes.md), [dialling a name](dialling-a-name.md), [the ferry](ferry.md), [its cost](ferry-cost.md), [a player's address](ferry-address.md), [why a player lags](why-a-player-lags.md) |
 | Overload | [A heavy sender's backlog](backlogs.md), [a player's rate](receive-rate.md), [newcomers in a surge](newcomers.md), [a restart's rush](restart-rush.md), [one eviction score](one-score.md) |
-| CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md) |
+| CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [the flat record](flat-record.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md) |
 | Measurements | [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md), [the changes before 0.1.0](changes-before-0.1.0.md) |
 | The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md), [how 0.1.0 shares](shares-in-0.1.0.md) |
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
 | Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [those of 0.1.0](turns-in-0.1.0.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |
-| Testing | [The checks of 0.2.0](checks-of-0.2.0.md), [the simulator](simulator.md), [starvation there](starvation-in-the-simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md), [a second reading](second-reading-of-0.2.0.md) |
+| Testing | [The checks of 0.2.0](checks-of-0.2.0.md), [the simulator](simulator.md), [starvation there](starvation-in-the-simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md), [a second reading](second-reading-of-0.2.0.md), [another](second-reading-overload.md) |
 
 ## Bugs
 
