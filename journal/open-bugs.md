@@ -24,6 +24,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 |---|---|---|
 | A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
 | Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer` | |
+| Many changes in one outage | **None.** [7 of 6,000 random runs](bugs/routes-that-stick.md) showed it. | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
 | A quinn phone stalls after an outage | | `first-data-cut` |
 | A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
@@ -37,17 +38,16 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A failover leaves a server over a queue | `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` | |
 | Matches take over 3 s to meet again | | `parted-matches` |
 | An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |
+| A first look-up on a dead default network | **None.** [Only Android can ask a given network](dialling-a-name.md). | |
 | A large client chain | `a_client_with_a_large_chain_resumes` | |
 | CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |
 | tokio prints a panic | `nor_does_anything_panic_beside_a_runtime_that_has_one` | |
-| A move to another port | **None**. It is not refused, because the demo's balancer and the tests' give each gateway a port of its own. | |
 
 ## Browsers and the cluster
 
 | Issue | Tests | Cases |
 |---|---|---|
-| WebTransport's later drafts | **None.** They are not built. | |
-| A browser discards what its page has not read | **None** | |
+| Safari, and the later drafts' real clients | **None.** [We have neither](reliable-reset.md#the-settings). | |
 | Late code 3 among 400 gateways on one machine | **None.** [One run](replacements-traced.md#on-a-quiet-machine) showed it. | |
 | Several newcomers with low numbers | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
 | quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |

@@ -165,6 +165,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [The h3 adapter's graceful close stopped the client's control streams (connectors-2)](connectors-2-h3-close-cuts-responses.md)
 - [A panic in `on_handshake_failed` left a failover neither dialling nor stopped (connectors-9)](connectors-9-failover-wedged-by-panic.md)
 - [core-2: one costly handshake stopped the idle TLS pool afterwards](core-2-costly-handshake-stops-the-pool.md)
+- [Batches (GSO) that a host dropped were never noticed](dropped-batches.md)
 - [An evacuation on the handles lost closed connections' messages](evacuation-leaves-tasks.md)
 - [halts-2: another stack that reads slowly is taken for one that does not read](halts-2-steady-reader-is-stopped.md)
 - [halts-3: stops that became needless in an outage ended the healed connection with NO_VIABLE_PATH](halts-3-needless-stops-end-a-healed-connection.md)
@@ -267,11 +268,12 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [metrics-1: a holdout on a retired secret counted as a protocol violation](metrics-1-holdouts-count-as-errors.md)
 - [operator-4: `keys roll` drops the keyring's ACL](operator-4-acl.md)
 - [operator-8: two `keys roll` or `keys create` at once both succeed](operator-8-two-rolls-at-once.md)
+- [Resumed streams were offered one a turn](resumed-streams-one-a-turn.md)
 - [sources-10: Handshake keys have no confidentiality limit](sources-10-handshake-key-limit.md)
 - [sources-5: a container with the same user number was given the fleet's secret](sources-5-neighbouring-container.md)
 - [sources-6: a reload takes the wrong issuer of a leaf signed with ECDSA and SHA-512](sources-6-wrong-issuer-with-sha512.md)
 - [A stream that was resumed from every offer starved its connection (streams-2, streams-7)](streams-2-streams-7-busy-reader.md)
-- [Open: a connection times out if its tunnel ends in the handshake](tunnel-ends-in-a-handshake.md)
+- [A connection timed out if its tunnel ends in the handshake](tunnel-ends-in-a-handshake.md)
 - [turns-8: a `from_rustls` client whose connection is short loses its ticket](turns-8-short-connections-lose-tickets.md)
 
 ## Memory and overload
@@ -279,12 +281,12 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A tiny budget dropped a burst on a worker that was a moment late](a-tiny-budget-drops-a-burst.md)
 - [`open_bi` starved tasks in line once the runtime was 10 ms late (clientfixes-1)](clientfixes-1-open-bi-starves.md)
 - [core-6: the gateway keeps some 100 MiB after an overload (open)](core-6-memory-partly-kept.md)
-- [Two kinds of half message keep newcomers out (open)](half-messages-keep-newcomers-out.md)
+- [Two kinds of half message keep newcomers out](half-messages-keep-newcomers-out.md)
 - [K21: the gateway kept the memory that an overload took](K21-memory-not-returned.md)
 - [K24, K26 and K27: streams waited over 3 s far past a worker's capacity](K24-K26-K27-stalls-past-capacity.md)
 - [K28: under overload, a phone whose port kept changing got nothing](K28-port-changes-under-overload.md)
 - [K29, K30, K34 to K36, K72 and K73: faults of earlier load runs (open)](K29-K30-K34-K36-K72-overload-runs.md)
-- [A peer that reconnects dodges eviction (K63, open)](K63-reconnecting-peer.md)
+- [A peer that reconnects dodges eviction (K63, a limit)](K63-reconnecting-peer.md)
 - [K85 to K87, K92 and K99 to K101: promises and checks that were weakened after failing runs](K85-K101-weakened-under-overload.md)
 - [late-1: small posts that were behind starved their siblings](late-1-late-posts-starve-siblings.md)
 - [Heavy loss in a wide window ended an honest connection (leads-8)](leads-8-many-gaps.md)
@@ -306,33 +308,40 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [PATH_CHANGED never came if the new network took over 3 s (clients-4)](clients-4-late-network.md)
 - [A game that sent in every frame never found that its path had narrowed (clients-9)](clients-9-narrowed-path-unprobed.md)
 - [core-1: a long line in `open_bi` collapsed, and lost its order](core-1-open-line-collapses.md)
+- [A debt let a stream accept bytes that could not pass the repairs](debt-behind-repairs.md)
+- [Dials kept a port whose flow had gone astray](dials-keep-their-port.md)
 - [disks-2: with its log on a frozen disk, a killed gateway kept its port](disks-2-frozen-log.md)
 - [edges-2: a dial that changed network during a slow hook said hello twice](edges-2-two-client-hellos.md)
 - [One large post reset another stream (handles-10)](handles-10-large-post.md)
 - [The h3 adapter turned h3's own 431 into a reset (handles-18)](handles-18-h3-431-reset.md)
 - [A writer that was late for the first time lost its turn beside abandoned sends](hurried-turns.md)
+- [A phone sent packets without end on a route that it did not use](ids-crowd-out-a-response.md)
 - [A phone whose spare IDs were lost was not followed (K41, K45)](K41-K45-spare-ids.md)
 - [Accepted bytes missed their deadline in small windows (K71)](K71-deadline-in-small-windows.md)
 - [leads-6: idle connections to the metrics port use up the descriptors](leads-6-idle-metrics-connections.md)
-- [leaves-2: a client that resets and retries its requests is never told of a narrow path (open)](leaves-2-retries-hide-a-narrow-path.md)
+- [leaves-2: a client that resets and retries its requests is never told of a narrow path](leaves-2-retries-hide-a-narrow-path.md)
 - [lines-3 and lines-4: a lost connection kept the client's healthy one from a new socket](lines-3-and-4-rebinds-beside-a-lost-connection.md)
 - [A poller of higher priority leaves half of a narrow path idle (mixes-1, open)](mixes-1-poller-idles-the-path.md)
 - [A late tick is still reset beside 4 KiB sends, or posts that pile up (mixes-2, open)](mixes-2-late-tick-still-reset.md)
 - [A move to a gateway that had just failed lost acknowledged bytes](moves-lost-with-their-bytes.md)
+- [Connections moved to a gateway on another port, and long ones did not move](moves-to-another-port.md)
 - [operator-2: on the wildcard address, a gateway starts with a sibling's number](operator-2-siblings-number.md)
 - [operator-5: a frozen or restored state directory loses the hints, uncounted](operator-5-hints-lost-uncounted.md)
 - [operator-9: a killed gateway keeps its port for seconds](operator-9-slow-death.md)
+- [On a round trip of over 1.5 s an idle connection kept probing](probes-draw-probes.md)
 - [reloads-1: on a busy host, a gateway that had handed over lost its last log lines](reloads-1-leaving-gateway-loses-its-log.md)
 - [A reset waited for the long read after a stall](reset-behind-a-long-read.md)
+- [A reset lay behind noise that the checker took to be gone](reset-behind-old-noise.md)
 - [retest-1: with `ip_nonlocal_bind`, every IPv6 address in the list is "ours"](retest-1-any-ipv6-address-is-ours.md)
 - [Lower priorities waited for many round trips in a small connection window (seeds-10)](seeds-10-small-connection-window.md)
 - [seeds-13: a timer ran after the idle timeout](seeds-13-timer-after-the-timeout.md)
 - [seeds-15: a window below one datagram admits a byte a round trip](seeds-15-window-below-a-datagram.md)
 - [seeds-16: reachability probes used up the whole bound on progress](seeds-16-reachability-probes-too-far-apart.md)
-- [seeds-17: a request for an ACK waits for the pacer (open)](seeds-17-ack-request-waits-for-the-pacer.md)
+- [seeds-17: a request for an ACK waits for the pacer](seeds-17-ack-request-waits-for-the-pacer.md)
 - [Three faults on paths that carry only small packets (seeds-2)](seeds-2-narrow-paths.md)
 - [Accepted bytes missed their deadline around a loss (seeds-6)](seeds-6-deadline-beside-repairs.md)
 - [Peers that read were reset for delays that were not theirs (seeds-7)](seeds-7-readers-reset.md)
+- [Quick changes of address left the server without IDs](server-out-of-ids.md)
 - [shares-2: a client's own rebinds spent its IDs, and ended the connection](shares-2-own-rebinds-spend-the-ids.md)
 - [signals-3: a client that only listens to a slow tick keeps a port that is blocked outbound](signals-3-listener-keeps-blocked-port.md)
 - [After `rebind`, the old network's window and round trip stayed (sources-2)](sources-2-new-socket-new-path.md)
@@ -347,6 +356,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [`open_bi` hung with free streams, behind futures that nobody polled (handles-8)](handles-8-open-behind-unpolled.md)
 - [A cancelled send waited for ever, and a polling one never did (leads-3, handles-15)](leads-3-handles-15-who-still-waits.md)
 - [Among 1,500 busy streams, one of another priority fills a core (mixes-4, open)](mixes-4-one-priority-fills-a-core.md)
+- [Searches and dials that stuck on a dead route](routes-that-stick.md)
 - [seeds-11: hundreds of tiny sends missed their deadline](seeds-11-headers-of-tiny-sends.md)
 - [A tick that is late once is bulk for good (shares-1, fixed for small posts)](shares-1-late-tick.md)
 - [shares-5: answers behind dead routers stalled established phones](shares-5-dead-routers.md)
