@@ -52,7 +52,7 @@ impl Evacuation {
         let is_draining = endpoint.drain_code().is_some();
         let owes_nothing = || endpoint.cluster().is_none_or(|it| it.has_handed_over_logs() && it.has_confirmed_all());
         let is_hopeless = || {
-            now >= progress.began + self.period + OVERTIME || endpoint.cluster().is_some_and(|it| it.knows_of_fault())
+            now >= progress.began + self.period + OVERTIME || endpoint.cluster().is_some_and(|it| it.waits_in_vain())
         };
         let is_done = || (is_unneeded || left == 0) && owes_nothing() || left == 0 && is_hopeless();
         progress.is_over |= is_draining && is_done() || endpoint.is_shut_down();
@@ -88,7 +88,7 @@ impl Endpoint {
     /// connection is left and the balancer has sent nothing for a second, or else until the deadline.
     ///
     /// It also lasts until the groups' logs are handed over, and their homes have confirmed all that was published here.
-    /// For that it outlasts the deadline by up to a minute, unless a gateway is out or cut off.
+    /// For that it outlasts the deadline by up to a minute, unless those homes are out of reach.
     pub fn is_evacuating(&self) -> bool {
         self.evacuation().is_some_and(|it| !lock(&it.progress).as_ref().is_some_and(|progress| progress.is_over))
     }

@@ -206,3 +206,16 @@ fn an_evacuation_prefers_the_less_busy_sibling() {
     run(&mut scene, SECOND);
     assert!(scene.site.world[spare].endpoint.connections() >= 48);
 }
+
+#[test]
+fn a_gateway_refuses_a_record_that_its_memory_budget_has_no_room_for() {
+    let (mut scene, [leaving, small, last], phone) = scene();
+    scene.restart(small, |setup| setup.config.memory_budget = 1 << 20);
+    run(&mut scene, 4 * SECOND);
+    let phones = [phone, scene.dial(), scene.dial(), scene.dial(), scene.dial()];
+    run(&mut scene, SECOND);
+    scene.record().plan.ballast = 2 << 20;
+    evacuate(&scene, leaving, 25);
+    run(&mut scene, 3 * SECOND);
+    phones.into_iter().for_each(|phone| assert_served(&mut scene, phone, last));
+}

@@ -350,3 +350,132 @@ fn idle_links_carry_nothing_even_when_another_ends() {
     scene.run_for(40 * SECOND).unwrap();
     assert_eq!((sent(&scene), scene.count(Metric::ClusterLinks)), (before, 12 * 11));
 }
+
+/// Whether the room takes several windows of messages from that gateway.
+fn carries_a_megabyte(scene: &mut Scene, gateway: HostId, room: u64) -> bool {
+    let mut publisher = publisher(scene, gateway, room);
+    (0..32).all(|_| {
+        let is_taken = (0..32).all(|_| publisher.publish(&[0; 1000]).is_ok());
+        scene.run_for(200 * MS).unwrap();
+        is_taken
+    })
+}
+
+#[test]
+fn a_room_goes_on_after_a_cut_that_only_one_end_of_a_link_has_noticed() {
+    let stalls = |&cut_ms: &u64| {
+        let (mut scene, _, gateways, _) = room();
+        scene.record().plan.is_quiet = true;
+        let name = (1000..).find(|&name| scene.site.view(gateways[0]).unwrap().home(name) == 0).unwrap();
+        let mut behind_cut = publisher(&scene, gateways[3], name);
+        scene.run_for(SECOND).unwrap();
+        scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[3..]);
+        behind_cut.publish(b"amid").unwrap();
+        scene.run_for(cut_ms * MS).unwrap();
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.run_for(15 * SECOND).unwrap();
+        !carries_a_megabyte(&mut scene, gateways[1], name)
+    };
+    let stalled: Vec<_> = (20..36).into_par_iter().map(|step| step * 100).filter(stalls).collect();
+    assert_eq!(stalled, [0; 0]);
+}
+
+#[test]
+fn a_room_goes_on_after_members_have_moved_to_a_gateway_that_is_cut_off_from_its_home() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[3..]);
+    scene.run_for(4 * SECOND).unwrap();
+    scene.record().plan.targets = vec![3];
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(scene.record().phones[&phones[1]].holder, Some(gateways[3]));
+    scene.record().plan.targets.clear();
+    scene.set_pool(vec![gateways[2]]);
+    let phone = scene.dial();
+    assert!(hears_after_many_windows(&mut scene, phone));
+}
+
+fn hears_after_many_windows(scene: &mut Scene, phone: HostId) -> bool {
+    scene.record().plan.bursts = 0.3;
+    scene.run_for(20 * SECOND).unwrap();
+    let before = heard(scene, phone);
+    scene.run_for(SECOND).unwrap();
+    heard(scene, phone) > before
+}
+
+/// They dial each other at once. With no lag, each takes another link for the first.
+fn link_twice(scene: &mut Scene, one: HostId, other: HostId, lag_ms: u8) {
+    let link = |scene: &Scene, from, to: HostId| scene.site.cluster(from).link(to.0.into());
+    scene.site.wires.borrow_mut().faults.extend([(one, other), (other, one)].map(|it| (it, Some(10 * MS))));
+    for ms in 0..25 {
+        link(scene, one, other).iter().for_each(|it| it.abort());
+        if ms >= lag_ms {
+            link(scene, other, one).iter().for_each(|it| it.abort());
+        }
+        scene.run_for(MS).unwrap();
+    }
+    scene.run_for(3 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+}
+
+#[test]
+fn a_room_goes_on_after_a_hand_over_between_gateways_with_two_links() {
+    let (mut scene, _, gateways, phones) = room();
+    for (one, other) in [(1, 2), (1, 3), (2, 3)] {
+        link_twice(&mut scene, gateways[one], gateways[other], 0);
+    }
+    // The old home's word overtakes the new one's.
+    scene.site.wires.borrow_mut().faults.insert((gateways[1], gateways[2]), Some(20 * MS));
+    scene.site.cluster(gateways[0]).hand_over_logs();
+    assert!(hears_after_many_windows(&mut scene, phones[1]));
+}
+
+#[test]
+fn a_hand_over_loses_nobody_long_after_a_cut_has_ended_an_idle_link_at_one_end() {
+    let loses_member = |&(heir, links_ended): &(usize, u8)| {
+        let mut scene = Scene::new(1, 4, 2, 1 << 30);
+        let [home, heir, third] = [0, heir, heir % 3 + 1].map(|it| scene.gateways[it]);
+        scene.run_for(3 * SECOND).unwrap();
+        let name = (0..).find(|&name| scene.site.view(home).unwrap().home(name) == 0).unwrap();
+        scene.record().plan = Plan { rooms: vec![name], streams: 1, ..Plan::default() };
+        scene.set_pool(vec![third]);
+        let phone = scene.dial();
+        scene.run_for(SECOND).unwrap();
+        link_twice(&mut scene, home, heir, 15);
+        scene.site.wires.borrow_mut().cut(&[home], &[heir]);
+        for _ in 0..links_ended {
+            scene.site.send(heir, home, 0, 10).unwrap();
+            scene.run_for(4 * SECOND).unwrap();
+        }
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.run_for(30 * SECOND).unwrap();
+        scene.site.cluster(home).hand_over_logs();
+        scene.settle().unwrap();
+        endings(&scene, phone) != [None]
+    };
+    assert_eq!(Vec::from_iter((1..4).flat_map(|heir| [(heir, 1), (heir, 2)]).filter(loses_member)), []);
+}
+
+#[test]
+fn a_gateway_waits_for_a_slow_home_although_another_sibling_exits() {
+    let (mut scene, room, gateways, _) = room_with_budget::<6>(1 << 30);
+    back_up(&mut scene, gateways[0], gateways[3]);
+    publisher(&scene, gateways[3], room).publish(&[0]).unwrap();
+    evacuate(&scene, gateways[3], 1);
+    scene.run_for(SECOND).unwrap();
+    scene.site.world[gateways[4]].endpoint.shut_down();
+    assert!(scene.run_until(70 * SECOND, |scene| !scene.site.world[gateways[3]].endpoint.is_evacuating()).unwrap());
+    assert!(scene.site.cluster(gateways[3]).has_confirmed_all(), "it left with messages");
+}
+
+#[test]
+fn a_room_goes_on_after_two_hand_overs_whose_news_comes_out_of_order() {
+    for late in [2, 3] {
+        let (mut scene, _, gateways, phones) = room();
+        link_twice(&mut scene, gateways[2], gateways[3], 0);
+        scene.site.wires.borrow_mut().faults.extend([0, 1].map(|it| ((gateways[it], gateways[late]), Some(100 * MS))));
+        scene.site.cluster(gateways[0]).hand_over_logs();
+        scene.run_for(20 * MS).unwrap();
+        scene.site.cluster(gateways[1]).hand_over_logs();
+        assert!(hears_after_many_windows(&mut scene, phones[1]));
+    }
+}

@@ -277,11 +277,12 @@ impl Desk {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_declined(way, attempt)));
             }
             Frame::Seated { name, ticket } => _ = cluster.with_replica(name, |it, _| it.on_seated(ticket)),
-            Frame::Call { name } => cluster.with_shard_of(name, |replicas, _, _| {
-                if !replicas.all.contains_key(&name) {
+            Frame::Call { name } => {
+                if cluster.with_replica(name, |it, cx| it.on_call(cx.scope, way.gateway)).is_none() {
                     way.send(&Frame::Absent { name });
                 }
-            }),
+            }
+            Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_absent(way.gateway)));
             }

@@ -151,8 +151,10 @@ frames! {
     17 Absent { name: u64 },
     /// The sender has taken the log, and goes on with that attach as after an `Attached`.
     18 Rehomed { name: u64, attempt: u64, from: Mark, forgotten: u64 },
-    /// That attach had ended before its `Rehomed` came.
+    /// That attach had ended before its `Rehomed` came, or has gone over to another.
     19 Declined { name: u64, attempt: u64 },
+    /// Another link between the two has ended at the sender.
+    20 LinkEnded {},
 }
 
 fields! {

@@ -107,16 +107,23 @@ impl Siblings {
     }
 
     pub fn on_link_up(&mut self, way: Arc<Way>) {
-        self.send_status(&way);
-        self.unreachable.remove(&way.gateway);
-        self.ways.entry(way.gateway).or_default().push(way);
+        let gateway = way.gateway;
+        self.unreachable.remove(&gateway);
+        self.ways.entry(gateway).or_default().push(way);
+        self.probe_ways_to(gateway);
         self.has_changed = true;
+    }
+
+    /// An idle link may have ended at the other end only, and a log that is sent on it would be lost.
+    pub fn probe_ways_to(&self, gateway: u16) {
+        self.ways.get(&gateway).into_iter().flatten().for_each(|way| self.send_status(way));
     }
 
     pub fn on_link_down(&mut self, link: &Link) {
         self.way_of(link).into_iter().for_each(|way| way.set_down());
         self.ways.entry(link.gateway()).or_default().retain(|way| !way.is_down());
         self.ways.retain(|_, ways| !ways.is_empty());
+        self.ways.get(&link.gateway()).into_iter().flatten().for_each(|way| way.send(&Frame::LinkEnded {}));
         self.breaks += 1;
         self.on_dial_failed(link.gateway());
     }

@@ -20,7 +20,8 @@ impl Partition {
         number: u64,
         record: &Record<'_>,
     ) {
-        let is_welcome = self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory();
+        let len = record.application.len() + record.connection.len() + record.places.len();
+        let is_welcome = self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory_for(len as u64);
         let mut ledger = moves.ledger();
         let term = ledger.admits(cluster, record.pass, self.cx.now).filter(|_| is_welcome);
         let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {

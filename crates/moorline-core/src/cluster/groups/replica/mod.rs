@@ -233,6 +233,7 @@ impl Replica {
             }
             _ if counts && self.visits.is_multiple_of(MEMBER_VISITS) => {
                 self.for_each_seat(cx, |this, cx, index| this.lose(cx, index, this.visits == MESSAGE_VISITS));
+                self.relieve_sources();
             }
             Tie::Loose(_) => self.attach(cx.scope, None),
             Tie::Asked(..) | Tie::Attached(..) => {}
