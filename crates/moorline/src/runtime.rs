@@ -65,6 +65,8 @@ struct Delegation {
     /// Its last step asked for a sleep, which nothing has ended yet.
     is_asleep: bool,
     is_given_back: bool,
+    /// Whether the task's runtime has several.
+    has_threads: Option<bool>,
 }
 
 /// Wakes the task for other threads' operations, and notes since when it has been wanted.
@@ -264,11 +266,16 @@ impl Delegation {
             lateness,
             is_asleep,
             is_given_back,
+            has_threads: None,
         }
     }
 
     fn is_over(&self) -> bool {
         self.is_given_back
+    }
+
+    fn has_threads(&mut self) -> bool {
+        *self.has_threads.get_or_insert_with(|| Handle::current().runtime_flavor() != RuntimeFlavor::CurrentThread)
     }
 
     fn give_back(&mut self) -> Poll<()> {
@@ -298,9 +305,12 @@ impl Delegation {
             IS_IN_TASK.set(true);
             let next = self.driver.step();
             IS_IN_TASK.set(false);
+            let has_received = self.driver.received() != received;
             match next {
+                // Nothing is about to leave, and on several threads a needless yield is dear (`journal/handles-tail.md`).
+                Next::Again if has_received && !self.driver.has_turns_to_give() && self.has_threads() => {}
                 // The tasks that were woken run first, so that their replies carry the ACK.
-                Next::Again if self.driver.received() != received || self.driver.is_between_rounds() => {
+                Next::Again if has_received || self.driver.is_between_rounds() => {
                     self.wake_up.since.store(now().0, Relaxed);
                     return Ok(Poll::Ready(()));
                 }
