@@ -69,6 +69,8 @@ The changes of the fourth row were not timed apart, and together they gain only 
 
 ## What is missed
 
+[The tail was traced later](handles-tail.md), and the guess below was wrong.
+
 - **85% of the handlers' phones.** A message takes 1.16 to 1.21 times the handlers' CPU, but 13,000 phones are over the delay budget, and at 17,000 the p99 is
   over 120 ms. The handlers failed at 23,500. Neither capacity was searched for. The tail is not traced. My guess is the three threads on one core, as
   [an earlier trial](beside-quinn.md#harbor-on-the-handles-missed) suggested. The next step is to run the tasks on the worker's thread, between its steps.
