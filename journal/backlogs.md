@@ -46,7 +46,18 @@ The final code drops nothing in these scenes. Under the quota it is slower than 
    | 2 MiB, 25 | 7.2 to 7.4 | 7.5 to 8.0 | 8.8 to 9.3 | 9.4 to 9.9 | 5.4 to 7.3 | **3.1 to 3.6** |
    | 40 KB, 15 | 3.2 to 3.4 | 3.0 to 3.1 | 3.2 to 4.0 | 3.4 to 4.2 | 3.2 to 3.3 | **1.8 to 2.3** |
 
-   With 2 MiB and 40 a second, streams or connections were ended for memory in every variant. A budget of 5 KB a phone is too small for such a surge.
+   **That was not enough, and it was landed so.** A repair brings 1,200 bytes and a piece takes 48, so in 30 s backlogs passed the floor for eviction, and our own lateness ended connections.
+   Past half of the budget, a connection that holds its share of the budget, or half of that floor, is now offered everything.
+
+   | 30 s: longest wait, and connections ended | Before | As first landed | No pieces past half | Pieces of 1,500 | Only small datagrams are heard | **All is offered from its share** |
+   |---|---|---|---|---|---|---|
+   | 1 MiB, 4 times the capacity | 7.9, 0 | 6.1, 119 | 6.5, 0 | 8.0, 0 | 5.5, 5 | **6.3 to 7.2, 0** |
+   | 2 MiB, 4 times | 7.7, 0 | 4.6, 0 | 10.2, 0 | 9.1, 0 | 4.6, 0 | **3.8 to 4.6, 0** |
+   | 4 MiB, 4 times | 4.6, 0 | 2.4, 0 | 9.7, 0 | 5.8, 0 | 2.0, 0 | **2.0 to 2.4, 0** |
+   | 8 MiB, 6.4 times | 7.0, 0 | 2.2, 66 | 9.2, 0 | 6.3, 0 | 2.5, 0 | **8.6 to 9.1, 0** |
+
+   With 4 MiB or less at 6.4 times, streams are stopped, as they were before. With 8 KiB in place of the share, the smallest budget peaked at 193%, against 108% before and 106 to 113% now.
+   Hearing only small datagrams would never hear a phone that moves. With a large one after 3 s of silence it gained nothing.
 
 ## Why requests on new streams waited 7 to 15 s
 
@@ -84,6 +95,8 @@ A worker that had never coped also never learnt its speed.
 A peer that loses nothing keeps sending one packet for each message: 12,400 a second at four times the capacity, where loss had made it 7,200. So the worker reads more and answers less, and a backlog takes longer
 to clear. After 20 s at four times the capacity that is 4 to 5 s for 400 slow talkers, against 1.9 to 2.4. A hundred fast ones are still normal within 2 s.
 
+The steady state is no slower: an echo in `benches/packets.rs` takes 9,350 instructions, against 9,380.
+
 ## On real sockets
 
 An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker for each case, all cases side by side, old and new in turn. They are the loads of `testbed/known`, played by a script that also reads the gateway's counters.
@@ -106,7 +119,7 @@ An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker for each case
 
 Two changes followed, and were not measured on that machine.
 
-- With 128 MiB waiting, heavy rounds passed 1.5 s and newcomers were refused. The players' generator reported a broken promise in all three runs. We did not record which. Its rule that accepting must not stop for 2 s while messages are on time would fit, and runs on a busy machine did not repeat it.
+- With 128 MiB waiting, heavy rounds passed 1.5 s and newcomers were refused. The players' generator reported a broken promise in all three runs. A later run repeated it: accepting had stopped for 3.7 s while messages were on time.
   Side by side on a busy machine, 32 MiB had no refusal and a peak of 395 MiB, against 285 and 659.
 - Light flows get no more than their slice while the socket is behind. In an earlier run on the quiet machine, `all-move` without that share lost 279,000 at the socket, and with it 594,000.
 

@@ -30,6 +30,17 @@ fn every_stream_moves_at_four_times_capacity_on_a_tiny_budget() {
     expect_no_stall_on_a_tiny_budget(25.0);
 }
 
+#[test]
+fn a_backlog_that_short_turns_have_left_ends_no_connection() {
+    for (budget, per_second) in [(1 << 20, 25.0), (8 << 20, 40.0)] {
+        let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = budget);
+        let talkers = dial_crowd(&mut world, 400, 0.0);
+        talkers.record().per_second = per_second;
+        world.run_for(30 * SECOND);
+        assert_eq!((talkers.record().ended, world[SERVER].count(Metric::StreamOverflows)), (0, 0));
+    }
+}
+
 fn expect_no_stall_on_a_tiny_budget(per_second: f64) {
     let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 40_000);
     let talkers = dial_crowd(&mut world, 400, 0.0);
