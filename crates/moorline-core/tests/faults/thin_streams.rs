@@ -180,7 +180,7 @@ fn only_a_worker_with_clean_paths_that_may_confirm_lazily_asks_for_no_ack_of_an_
 }
 
 #[test]
-fn a_calm_worker_thins_a_newcomers_acks_early_only_while_its_other_newcomers_lose_nothing() {
+fn a_half_busy_worker_thins_a_newcomers_acks_early_only_while_its_other_newcomers_lose_nothing() {
     let mut world = World::new();
     world.add_server(|setup| setup.partitions = 1);
     world.add_client(|_| {});
@@ -193,10 +193,15 @@ fn a_calm_worker_thins_a_newcomers_acks_early_only_while_its_other_newcomers_los
         world.run_for(SECOND);
         world.frames().any(|frame| matches!(frame, Frame::AckFrequency { threshold: 2.., .. }))
     };
+    let load = |busy_permille| moorline_core::driver::Load { busy_permille, ..Default::default() };
+    world[SERVER].partition(0).set_load(load(500));
     visit(&mut world, 10_000, 0);
     assert!(!visit(&mut world, 30, 0), "one connection has spoken for all");
     (0..70).for_each(|_| _ = visit(&mut world, 150, 0));
     assert!(visit(&mut world, 30, 0));
+    world[SERVER].partition(0).set_load(load(300));
+    assert!(!visit(&mut world, 30, 0), "a worker at ease has taken the risk");
+    world[SERVER].partition(0).set_load(load(500));
     visit(&mut world, 30, 1);
     assert!(!visit(&mut world, 30, 0));
 }
