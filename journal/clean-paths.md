@@ -26,7 +26,7 @@ There the load still decides, but decides little: at 2% loss a short probation h
 
 ## An answer's FIN
 
-`confirm_answers_lazily` saved a packet in four on a busy worker, and was off in the gateway because a lost answer would be late. It now goes by the same evidence and never by the load, so the gateway turns it on, and its flag is gone.
+`confirm_answers_lazily` saved a packet in four on a busy worker, and was off in the gateway because a lost answer would be late. It now goes by the same evidence. For that reason the gateway turned it on for a while, which [was wrong](#a-clean-path-that-turns-lossy). It is a flag again, and off.
 The library's default stays off: only the application knows whether it waits for an answer's outcome.
 
 ## What each gains
@@ -47,7 +47,30 @@ One worker on the wire with `xdp-both`, thin LTO, two runs each of one build wit
 
 The first run of `mix-rooms` was invalid. On `harbor.toml` at 15,000 phones, packets in fell from 0.55 to 0.46.
 
+On `harbor.toml` at 20,000, where the worker had already been busy at times, no gain in CPU showed: 7.89 µs against 7.91.
+
 **The price is memory**, since what was sent is kept until its ACK: 7 to 19% more than just before. A busy worker already paid most of that.
+
+## A clean path that turns lossy
+
+**Our wrong guess was that the past bounds the harm.** Seven losses end the trust, but every connection that was thinned by then still pays for its own first loss.
+These are 0.1.0 and then the design above, on sockets, with 3,000 phones of `harbor.toml` or 2,000 of `mix-requests`. *Turns lossy* is a blackout of 5 ms in every 250, after 7 clean seconds.
+
+| | | packets in | p99, ms | p99.9, ms |
+|---|---|---|---|---|
+| 1% loss, 40 ms | `harbor` | 1.09; 1.10 | 62, 62; 64, 64 | 143, 147; 156, 184 |
+| | `mix-requests` | 2.22; 2.23 | 69, 74; 74, 73 | 190, 231; 246, 218 |
+| A blackout of 0.2 s, 0 ms | `harbor` | 0.63; 0.54 | 109, 110, 103; **120, 125, 122** | 236, 240, 228; **280, 358, 277** |
+| | `mix-requests` | 2.19; 1.49 | 125, 139, 142; 134, 135, 122 | 300, 280, 291; 278, 279, 261 |
+| The same, 40 ms | `harbor` | 0.92; 0.67 | 190, 190, 192; 193, 189, 196 | 355, 330, 339; 341, 318, 384 |
+| | `mix-requests` | 2.21; 1.69 | 202, 205, 196; 203, 204, 205 | 367, 365, 357; 390, 385, 381 |
+| Turns lossy, 40 ms | `harbor` | 0.93; 0.67 | 52, 54, 54; **59, 60, 55** | 136, 142, 133; **228, 358, 135** |
+| | `mix-requests` | 2.23; 1.82 | 52, 52, 52; **66, 68, 69** | 147, 151, 158; 158, 166, 160 |
+
+At 1% loss paths never count as clean, and **nothing is gained**. We do not know why p99.9 was higher there. On a busy machine one pair had it the other way, 187 against 138.
+
+No gain may cost 5% of delay under loss, so **a threshold of load came back**: clean paths are thinned early from 45% busy. A message takes 0.73 of 0.1.0's CPU, so that is about where 0.1.0 reached 65% and took the same risk.
+Below it a saved packet buys no capacity. When the worker gets a tenth faster again, `EASE_PERMILLE` must follow.
 
 ## What is left
 

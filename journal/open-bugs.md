@@ -28,7 +28,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
 | A quinn phone stalls after an outage | | `first-data-cut` |
 | A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
-| A faster worker gets more ACKs | **None.** [The cause, and a fix that failed](way-of-a-packet.md#open-a-faster-worker-draws-more-packets). | |
+| A phone takes more memory than with 0.1.0 | **None.** [The figures](speed-of-0.2.0.md#measured-again-with-the-flat-record). | |
 
 ## Clients
 

@@ -31,7 +31,8 @@ No sample was in IP IDs' hashing or in control messages: with a bound address an
 | The tick thread has 0.9 ms of timer slack | 8.07, 7.91, 8.01, 7.89, 7.72 µs against 8.20, 8.01, 8.21, 7.98, 8.06: **-2%**. Timer interrupts fell from 3,200 a second to 2,660 | Kept. Programming a timer takes 7 µs in this guest. Ticks slip by up to 0.9 ms |
 | The program's code and constants on huge pages | 8.04 µs against 8.07, as means of six | Nothing |
 | Prefetches that are marked non-temporal, to keep rare code in L2 | Switched: +0.3% ± 0.6 | Nothing |
-| Prefetching AF_XDP's next frames | Switched: 0.0% ± 0.6 | Nothing |
+| "Load an AF_XDP frame three places ahead" | Switched: 0.0% ± 0.6. Its function took 138 ns a message against 140 | Reverted. The wait only moved |
+| "Expand a mask's key where it is used, and not inside a Result" | Copies took 226 ns a message against 237, with 4% fewer packets | Reverted |
 | Padding payloads to whole AES blocks, which spares ring its partial block | Switched: -0.2% ± 0.6 | Not worth 8 bytes a packet |
 | No read of the sockets between two outboxes within a slice | Switched: +0.1% ± 0.6 | Nothing |
 | Outboxes of 192 for 64 | Switched: -0.8% ± 0.6 | Within the error, and light flows would wait longer |

@@ -107,3 +107,27 @@ So this is about what the prototype had from local changes alone.
 3. **Ask for fewer ACKs sooner.** That would undo the extra packets. First find why two load tests swing so far with any change of timing.
 4. **Trace `mix-rooms`' p99.9** on a quiet host, and search for the other mixes' capacity.
 5. **Use a real NIC.** Part of the kernel's two fifths is the veth pair's own.
+
+## Measured again, with the flat record
+
+This build had the cold part split off, [the changes outside the connection](outside-the-connection.md), and [clean paths](clean-paths.md) before their mark of 45%, with lazy FINs on. It lacked the new scheduler.
+One worker, and up to ten runs at a time. **The guest waited 356 s for its host**, and the same work took a quarter longer in the first round than in the last. So only ratios mean much.
+
+| `harbor.toml`, two runs of 30 s: those within budget | 0.1.0 | 0.2.0 | ratio |
+|---|---|---|---|
+| AF_XDP | 19,000: 1. 20,500: 1. 22,000: 0 | 26,500: 1. 28,500: 1. 30,500: 1. No more was tried | Perhaps 1.4 to 1.5. Both failed every load in the slow round |
+| Sockets | 13,500: 2. 14,500: 2. 15,500: 1 | 16,000: 2. 17,200: 2. 18,500: 0 | 1.19 |
+
+| three runs of 8 s; 0.1.0 first | µs a message | packets in | bytes a phone |
+|---|---|---|---|
+| `harbor`, 15,000 | 11.13, 10.72, 9.10; 8.40, 7.14, 6.95 | 0.51; 0.46 | 4,334; 4,483 |
+| `mix-large`, 5,000 | 51.1, 48.2, 37.0; 37.9, 35.2, 28.4 | 3.47; 2.85 | 7,131; 8,862 |
+| `mix-requests`, 7,000 | 23.7, 19.2, 19.1; 15.2, 16.6, 12.9 | 2.19; 1.35 | 4,495; 5,103 |
+| `mix-streams`, 7,000 | 14.13, 11.54, 11.61; 9.70, 8.41, 7.93 | 1.02; 0.60 | 9,288; 9,017 |
+| `mix-rooms`, 8,000 | 9.06, 9.18, 7.66; 7.18, 6.50, 5.41 | 0.35; 0.22 | 5,243; 6,047 |
+| `mix-ticks`, 9,000 | 9.15, 7.78, 7.65; 7.27, 6.84, 5.71 | 0.28; 0.26 | 5,126; 5,549 |
+| `mix-uplink`, 7,000 | 11.90, 10.35, 10.23; 9.16, 7.66, 7.51 | 1.12; 1.11 | 5,692; 6,011 |
+| `mix-heavy-tail`, 8,000 | 13.60, 14.28, 11.79; 10.64, 9.72, 8.00 | 0.83; 0.67 | 4,981; 5,538 |
+
+**Both targets are still missed.** The kernel alone takes 3.7 µs of 8.3 by AF_XDP, and over three fifths on sockets.
+Memory was over 5% worse on six mixes. Held ACKs are a part of that, but `mix-uplink` holds no more of them. One page of 2 MiB is 5% at these sizes.
