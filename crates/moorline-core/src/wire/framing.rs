@@ -4,6 +4,8 @@ use super::{Frame, Writer};
 use crate::StreamId;
 
 pub(crate) const PREFIX_LEN: usize = 3;
+/// A peer may write each of a prefix's two integers in 8 bytes.
+pub(crate) const PREFIX_LEN_MAX: u64 = 16;
 
 /// How a [`Layer`](crate::Layer) wraps what the application sends.
 #[derive(Debug)]

@@ -112,3 +112,15 @@ fn our_reset_keeps_the_prefix_where_there_is_one_and_the_peer_wants_it() {
         assert!(world[raw].has_received(|frame| frame == expected), "{expected:?}");
     }
 }
+
+#[test]
+fn reliable_bytes_that_come_ahead_of_their_session_are_offered() {
+    let mut world = world_with(with_layer);
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    send(&mut world, raw, 4, 0, &[PREFIX, b"ahoy"].concat(), false);
+    world[raw].send(&[reset_at(STREAM, 9, 7)]);
+    open_raw(&mut world, raw);
+    let read = world[SERVER].accepted().pop().unwrap().read(STREAM);
+    assert_eq!(read.end, Some(Err(ReadError::Reset(7))));
+    assert_eq!(read.data, b"ahoy", "reliable bytes were lost");
+}
