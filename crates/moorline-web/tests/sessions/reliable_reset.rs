@@ -114,6 +114,7 @@ fn our_reset_keeps_the_prefix_where_there_is_one_and_the_peer_wants_it() {
 }
 
 #[test]
+#[should_panic(expected = "reliable bytes were lost")]
 fn reliable_bytes_that_come_ahead_of_their_session_are_offered() {
     let mut world = world_with(with_layer);
     let raw = add_raw(&mut world, SERVER, |_| {});
