@@ -16,3 +16,9 @@ A bidirectional stream is announced before its prefix is read. A short turn defe
 | **Offer the control streams, and the first 16 bytes of the peer's others, as they arrive** | Chosen. They are still charged, and a FIN still waits, so short streams are no way around the rate. |
 
 The tests are in `moorline-web/tests/sessions/receive_rate.rs`. The first two failed without the fix.
+
+## What the same search did not find
+
+With a rate patched into the seeded runs' handlers, and their deadlines for an offer and a datagram taken out, 2,500 seeds passed at 2 KB a second.
+So did 100 of moves and 59 of 60 of groups, given longer to settle. The other broke "unconfirmed kept", which is the checker's fault:
+`Scene::kill` asks `has_confirmed_all`, and then drops the workers, whose handlers publish in last calls that no killed process makes.
