@@ -479,3 +479,8 @@ fn a_room_goes_on_after_two_hand_overs_whose_news_comes_out_of_order() {
         assert!(hears_after_many_windows(&mut scene, phones[1]));
     }
 }
+
+#[test]
+fn a_replica_is_heard_although_its_old_detach_has_crossed_a_hand_over() {
+    assert_eq!(run_groups(78_400_494).violation, None);
+}

@@ -273,6 +273,9 @@ impl Desk {
                     way.send(&Frame::Declined { name, attempt });
                 }
             }
+            Frame::GoneOver { name, attempt } => {
+                at.home(name, |homes, scope| homes.on_gone_over(scope, name, way, attempt))
+            }
             Frame::Declined { name, attempt } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_declined(way, attempt)));
             }

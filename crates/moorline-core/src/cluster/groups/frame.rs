@@ -155,6 +155,8 @@ frames! {
     19 Declined { name: u64, attempt: u64 },
     /// Another link between the two has ended at the sender.
     20 LinkEnded {},
+    /// That attach has taken its `Rehomed`, which an earlier attach or detach on this way may have crossed.
+    21 GoneOver { name: u64, attempt: u64 },
 }
 
 fields! {

@@ -106,6 +106,14 @@ impl Homes {
         self.log(name).into_iter().for_each(|log| log.detach(way));
     }
 
+    /// The replica must attach again if its place has gone meanwhile.
+    pub fn on_gone_over(&mut self, scope: Scope<'_>, name: u64, way: &Arc<Way>, attempt: u64) {
+        self.forget_waiting(name, way);
+        if !self.log(name).is_some_and(|log| log.keep_only(way, attempt)) {
+            way.send(&Frame::Elsewhere { name, attempt, gateway: scope.cluster.gateway() });
+        }
+    }
+
     pub fn serve_waiting(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
         if std::mem::take(&mut self.may_serve_waiting) {
             for (name, requests) in std::mem::take(&mut self.waiting) {

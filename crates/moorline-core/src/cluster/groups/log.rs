@@ -194,6 +194,12 @@ impl Log {
         readers.for_each(|reader| reader.way = None);
     }
 
+    /// Returns whether the reader on that way is of that attach. Any other is no longer heard.
+    pub fn keep_only(&mut self, way: &Arc<Way>, attempt: u64) -> bool {
+        let reader = self.readers.iter_mut().find(|reader| reader.is_on(way));
+        reader.is_some_and(|reader| reader.way.take_if(|(_, own)| *own != attempt).is_none())
+    }
+
     pub fn on_absent(&mut self, gateway: u16) {
         self.readers.retain(|reader| !(reader.gateway == gateway && reader.is_away()));
         self.send();
