@@ -19,7 +19,7 @@ We counted with callgrind on `benches/packets.rs`: *own* instructions are those 
 
 ## What was built
 
-A connection is one aligned block of 1,792 bytes. Its **record** is 17 lines of that, with the first two packets in flight. The raw keys lie beside it.
+A connection is one block of 1,792 bytes, where it and its keys took 1,664. Its **record** is about 17 lines of that, with the first two packets in flight. The raw keys lie beside it.
 
 - **The cold part** has the handshake, the close, changes of path, the IDs and a move. Any mutable access raises one flag, by `DerefMut`, and the guard lowers it if nothing is pending. So no caller can
   forget it, and a needless access costs only time. The route and the IDs in use begin that part, inside the record, and so have one home.
@@ -98,6 +98,7 @@ roughly 350 ns of 900, by samples.
 
 - **A compiler loads a field before it tests the flag that guards it.** `is_pending && lifecycle.has_ended()` so missed the cache in every delivery, for 2% of user time, in the timed build above too.
   Three pointers of the cold part now lie in the record.
+- **Aligning the block to a cache line cost 256 bytes a phone**, since mimalloc then takes its next size: blocks lay 2,048 bytes apart, and lie 1,792 apart without it. Every timed build above paid that.
 - A client's boxed state was not prefetched. It had a quarter of all samples in the benchmark, which plays both ends.
 - A publisher read its group's empty line of waiters, for 1.6% of user time.
 - Since `Plan::Streams`, [no probe went ahead of plain stream data](bugs/no-probe-ahead-of-plain-data.md) on a narrowed path.

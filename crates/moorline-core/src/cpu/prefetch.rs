@@ -22,13 +22,10 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     load(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// Starts to load these `bytes` of a value that begins a cache line.
+/// Starts to load these `bytes` of a value.
 #[inline(always)]
 pub(crate) fn prefetch_within<T>(value: &T, bytes: std::ops::Range<usize>) {
-    const { assert!(align_of::<T>() >= CACHE_LINE) };
-    for line in bytes.start / CACHE_LINE..bytes.end.div_ceil(CACHE_LINE) {
-        load(std::ptr::from_ref(value).cast::<u8>().wrapping_add(line * CACHE_LINE), 1);
-    }
+    load(std::ptr::from_ref(value).cast::<u8>().wrapping_add(bytes.start), bytes.len());
 }
 
 /// Starts to load an aligned value that another core may have written, so that a write need not ask that core again.
