@@ -73,6 +73,27 @@ It still makes four allocations and wakes the worker. Leaving that wake-up to th
 
 A client that makes a request every 20 ms wakes 6.5 times for each on several threads, and quinn's 2.5 to 4.4. It was 3.5 before the watch over a lent worker was fixed at 15 ms, which is the likely cause.
 
+## All together, on a machine of its own
+
+`harbor.toml` on one core, plain sockets on the wire, thin LTO, four runs at a time for 12 s. "Now" also has half an hour of the core's speed work. In the second round the host withheld CPU.
+
+| phones | p99 before, ms | now |
+|---|---|---|
+| 13,000 | 85, 41, 80 | **8.2, 23, 2.9** |
+| 16,000 | 160, 708, 46 | 33, 65, 12 |
+
+So the handles hold 13,000 phones on a quiet host, and at 16,000 their core is over 90% busy. There a message takes 3 to 6% more CPU than it did with the tail. Runs of 30 s at 15,000 and 17,000 were invalid.
+
+**85% of the handlers' phones is not shown.** The handlers failed at every load that we tried, from 21,000 up, and their runs at 18,000 and 20,000 were invalid. Just past the limit, 18,000 phones on the handles
+had a p99 of 86 ms, and 21,000 on handlers 69 ms. That ratio is 86%, but it is one run, and not a capacity.
+
+| medians of three: one thread, then several | before | now | quinn |
+|---|---|---|---|
+| A request, µs | 153, 143 | 152, 148 | 140, 137 |
+| 16 callers, thousands a second | 71, 39 | 75, 42 | 106, 35 |
+| Datagrams, likewise | 176, 158 | 177, **200** | 236, 196 |
+| `open_bi`, µs | 1.38, 1.61 | 1.32, 1.24 | 0.29, 0.32 |
+
 ## Memory: missed
 
 Live blocks by size, at 4,000 phones with 6.7 streams each, were 9.4 KB a phone. These are the handles':
@@ -87,4 +108,4 @@ Live blocks by size, at 4,000 phones with 6.7 streams each, were 9.4 KB a phone.
 
 A link's waiters for room and its failure are now boxed. Boxing the waiter for its end too gave 96 bytes, but a third of the streams have one, and a room's task looks at it with every message.
 
-The handlers take 4.9 KB in the same runs, so with the tasks alone a phone is over 6 KB. That target needs idle streams without tasks, whatever the library saves.
+A phone takes 7.6 to 9.7 KB, and 3.5 to 4.5 on handlers. The tasks alone bring that to 5.3 to 6.3, so 6 KB needs idle streams without tasks.
