@@ -39,6 +39,7 @@ fn at_a_full_socket_those_who_fill_it_wait_and_nothing_is_lost() {
     talkers.take_delay(1.0);
     world.run_for(2 * SECOND);
     let (delay, talkers_delay) = (players.take_delay(0.99), talkers.take_delay(0.5));
+    assert!(talkers.record().longest_stall < 3 * SECOND, "a talker was starved");
     // The socket's own queue is 10 ms long, and one outbox waits for it.
     assert!(delay < 20 * MS && talkers_delay > 100 * MS, "{delay} and {talkers_delay} µs");
     assert_eq!(world[SERVER].count(Metric::SocketErrors), 0);
