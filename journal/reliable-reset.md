@@ -13,7 +13,7 @@ The frame says that the first so many bytes are still delivered. A handler takes
 |---|---|
 | At once, as for RESET_STREAM | It breaks the draft. A unidirectional stream's prefix could be lost, which is what the frame is for. |
 | Once the reader has *taken* the reliable bytes | This was my first plan, and it was wrong. A handler that leaves half a message, to wait for the rest, would wait for good. A FIN has no such trap, because the offer says that it is the last. |
-| **Once it has been *offered* them** | Chosen. A handler that had only paused loses what it left, and gets the error. |
+| **Once it has been *offered* them** | Chosen. A handler that had only paused finds what it left by `unread`, in `on_read_failed`. At first that was dropped, which lost the bytes that came ahead of a session. |
 
 The handles take all that they are offered, into an inbox, and a reset used to empty that. They now ask `Turn::is_reset_reliable`, and then give
 the error after the bytes.

@@ -68,7 +68,7 @@ impl Turn<'_> {
     }
 
     /// In [`Handler::on_read_failed`]: whether the peer has asked that the stream's start be read in spite of its reset.
-    /// Only a server with a layer allows that.
+    /// Only a server with a layer allows that. [`Self::unread`] then still has what the handler left.
     pub fn is_reset_reliable(&self, stream: StreamId) -> bool {
         self.connection.streams.is_reset_reliable(stream)
     }

@@ -203,6 +203,16 @@ impl Session {
     pub(super) fn on_stream_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
         match (self.roles.remove(stream), stream.direction(), &error) {
             (Some(Role::Control), ..) => return fail(turn, CLOSED_CONTROL),
+            (Some(Role::Early), ..) if turn.is_reset_reliable(stream) && !turn.unread(stream).0.is_empty() => {
+                let data = turn.unread(stream).0.to_vec();
+                // It counts as early until the session begins, which bounds these copies.
+                self.roles.set(stream, Role::Early);
+                let charge = turn.charge(data.len());
+                self.tell(turn, move |application, turn| {
+                    application.on_data(turn, stream, &data, false);
+                    drop(charge);
+                });
+            }
             // Its prefix has not come, but only an application gives such a code.
             (
                 Some(Role::Unknown(_)),

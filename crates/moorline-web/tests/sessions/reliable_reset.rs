@@ -70,6 +70,7 @@ fn a_reader_that_leaves_half_a_message_hears_of_the_reset() {
     world[raw].send(&[reset_at(STREAM, 9, 5)]);
     send(&mut world, raw, 4, 0, &[PREFIX, b"ah"].concat(), false);
     assert_eq!(server.read_end(STREAM), Some(Err(ReadError::Reset(7))));
+    assert_eq!(world.turn(&server, |turn| turn.unread(STREAM).0.len()), 0);
 }
 
 #[test]
@@ -114,7 +115,6 @@ fn our_reset_keeps_the_prefix_where_there_is_one_and_the_peer_wants_it() {
 }
 
 #[test]
-#[should_panic(expected = "reliable bytes were lost")]
 fn reliable_bytes_that_come_ahead_of_their_session_are_offered() {
     let mut world = world_with(with_layer);
     let raw = add_raw(&mut world, SERVER, |_| {});

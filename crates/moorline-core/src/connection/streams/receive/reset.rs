@@ -1,7 +1,7 @@
 //! The peer's RESET_STREAM, and its RESET_STREAM_AT (draft-ietf-quic-reliable-stream-reset).
 //!
 //! A reset is due once the reader has been offered the reliable bytes. It does not wait for them to be taken, since a reader
-//! that leaves half a message would then wait for good.
+//! that leaves half a message would then wait for good. What it has left stays until it has heard of the reset.
 
 use super::{Rare, Reader, ReceiveHalf, Stop};
 use crate::connection::streams::Streams;
@@ -21,6 +21,13 @@ impl Streams {
 
     pub fn is_reset_reliable(&self, id: StreamId) -> bool {
         self.get(id).is_some_and(|stream| stream.receive.reliable_size() > 0)
+    }
+
+    /// The reader has heard of its stream's failure.
+    pub fn after_failure(&mut self, id: StreamId) {
+        if self.is_reset_reliable(id) {
+            self.update(id, |stream| stream.receive.rare.iter_mut().for_each(|rare| rare.assembler = None));
+        }
     }
 
     pub fn has_pending_reset(&self) -> bool {
@@ -56,7 +63,9 @@ impl ReceiveHalf {
     pub(super) fn reset_if_due(&mut self) {
         let left_unread = if self.reader == Reader::Current { self.unread().0.len() as u64 } else { 0 };
         if let Some(rare) = self.rare.as_deref_mut().filter(|rare| rare.reliable_size <= self.consumed + left_unread) {
-            *rare = Rare { reset_code: rare.reset_code, reliable_size: rare.reliable_size, ..Rare::default() };
+            let assembler = rare.assembler.take().filter(|_| rare.reliable_size > 0);
+            *rare =
+                Rare { assembler, reset_code: rare.reset_code, reliable_size: rare.reliable_size, ..Rare::default() };
             self.reader = Reader::Reset;
         }
     }
