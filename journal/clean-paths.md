@@ -72,6 +72,19 @@ At 1% loss paths never count as clean, and **nothing is gained**. We do not know
 No gain may cost 5% of delay under loss, so **a threshold of load came back**: clean paths are thinned early from 45% busy. A message takes 0.73 of 0.1.0's CPU, so that is about where 0.1.0 reached 65% and took the same risk.
 Below it a saved packet buys no capacity. When the worker gets a tenth faster again, `EASE_PERMILLE` must follow.
 
+With that mark, no lazy FINs and the new scheduler, in two runs each with thin LTO. 0.1.0 is first:
+
+| | µs a message | packets in | bytes a phone |
+|---|---|---|---|
+| `harbor`, 15,000 | 10.56, 10.30; 8.35, 7.84 | 0.51; 0.52 | 4,198; **4,642** |
+| `mix-rooms`, 8,000 | 8.73, 8.41; 6.37, 6.53 | 0.31; 0.35 | 5,374; 5,534 |
+| `mix-rooms`, 10,000 | 9.10, 8.20; 6.60, 6.50 | 0.32; 0.35 | 4,992; **5,270** |
+| `mix-requests`, 7,000 | 24.1, 22.4; 16.8, 15.6 | 2.20; 2.20 | 4,651; 4,826 |
+| `mix-large`, 5,000 | 46.8, 44.2; 33.2, 35.1 | 3.33; 3.22 | 8,192; 7,634 |
+
+Both ways together, packets are at most 3% more, where they had been 18%. Phones' own are up to 11% more, for 70%.
+On the path that turns lossy, p99 was 58, 54; 52, 57 ms on `harbor`, and 52, 51; 53, 51 on `mix-requests`. **`harbor`'s p99.9 was still higher**, at 201, 140; 215, 345, with as many ACKs as 0.1.0 had. That has another cause, or is chance.
+
 ## What is left
 
 A census of `harbor.toml` from qlogs, for each delivered message: 0.125 lone ACKs in and 0.034 out. By the workload's arithmetic most of the first answer a quiet phone's only packet in a second, which a long path asks for anyway.
