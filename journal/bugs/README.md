@@ -7,6 +7,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 ## Browsers
 
 - [A close confirmed bytes to a page that had closed first](close-crosses-a-pages-close.md)
+- [A receive rate held back a session's own bytes](layers-bytes-waited.md)
 
 ## The cluster
 
@@ -65,9 +66,11 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [deploys-7 and recorded-2: confirmed messages were lost after an abandoned freeze](deploys-7-abandoned-freeze.md)
 - [deploys-8: a take-over after a restart dropped the rest of the replay of hints](deploys-8-replay-of-hints.md)
 - [Each take-over gave a slow member its time again](deploys-9-strikes-restart.md)
+- [A replica took itself for attached, and its home had no place for it](detach-crosses-a-hand-over.md)
 - [disks-5: `--detach` blamed a keyring that came on standard input](disks-5-detach-and-standard-input.md)
 - [edges-3: a take-over refused handshakes that had only just entered a hook](edges-3-refused-early-in-a-hook.md)
 - [A deploy could not give a gateway its first keyring](first-keyring-in-a-deploy.md)
+- [A hand-over lost its groups long after a cut had healed](half-open-idle-link.md)
 - [halts-1: after a take-over on the handles, a close confirms what a stopped member never got](halts-1-take-over-forgets-stopped-member.md)
 - [K6: a successor hears again of an end (not changed)](k6-an-end-told-twice.md)
 - [K7: a take-over lost what an adapter had taken of a confirmed stream (narrowed)](k7-confirmed-and-unsaved.md)
@@ -223,6 +226,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [overload-7: members were reset for the lag that a busy worker had made](overload-7-reset-after-recovery.md)
 - [overload-8: a member was reset for bytes that it was not owed](overload-8-own-lag.md)
 - [A replacement under overload reset room streams](overload-loses-rooms.md)
+- [A room stalled for good behind a place that nobody would use](places-kept-for-good.md)
 - [A new address on a narrow path was challenged for two days (seeds-8)](seeds-8-narrow-new-path.md)
 - [tally-1: an overloaded gateway drops a slow member's acknowledged messages](tally-1-slow-members-last-messages.md)
 - [tally-2: past half of the memory budget, rooms on an overloaded worker stand still](tally-2-full-rooms-stand-still.md)
@@ -281,6 +285,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A tiny budget dropped a burst on a worker that was a moment late](a-tiny-budget-drops-a-burst.md)
 - [`open_bi` starved tasks in line once the runtime was 10 ms late (clientfixes-1)](clientfixes-1-open-bi-starves.md)
 - [core-6: the gateway keeps some 100 MiB after an overload (open)](core-6-memory-partly-kept.md)
+- [Light flows that filled the socket starved the other classes](full-socket-starves-a-class.md)
 - [Two kinds of half message keep newcomers out](half-messages-keep-newcomers-out.md)
 - [K21: the gateway kept the memory that an overload took](K21-memory-not-returned.md)
 - [K24, K26 and K27: streams waited over 3 s far past a worker's capacity](K24-K26-K27-stalls-past-capacity.md)
@@ -296,6 +301,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Echoes starved a tick of the same priority (overload-14)](overload-14-echoes-pass-the-line.md)
 - [overload-6: a slow reader hid behind its own download](overload-6-slow-hider.md)
 - [overload-9 and handles-6: a short pause reset readers of posts that kept up](overload-9-handles-6-short-pauses.md)
+- [A gateway adopted a record that was larger than its memory budget](record-past-the-budget.md)
 - [seeds-14: the budget's check passes the cap on events](seeds-14-budget-polls-for-hours.md)
 - [A stream of large pieces starved beside small writers (streams-5)](streams-5-bulk-beside-small-writes.md)
 
@@ -325,10 +331,12 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A late tick is still reset beside 4 KiB sends, or posts that pile up (mixes-2, open)](mixes-2-late-tick-still-reset.md)
 - [A move to a gateway that had just failed lost acknowledged bytes](moves-lost-with-their-bytes.md)
 - [Connections moved to a gateway on another port, and long ones did not move](moves-to-another-port.md)
+- [No probe ahead of plain stream data](no-probe-ahead-of-plain-data.md)
 - [operator-2: on the wildcard address, a gateway starts with a sibling's number](operator-2-siblings-number.md)
 - [operator-5: a frozen or restored state directory loses the hints, uncounted](operator-5-hints-lost-uncounted.md)
 - [operator-9: a killed gateway keeps its port for seconds](operator-9-slow-death.md)
 - [On a round trip of over 1.5 s an idle connection kept probing](probes-draw-probes.md)
+- [A reliable reset ahead of its session loses its bytes](reliable-reset-ahead-of-session.md)
 - [reloads-1: on a busy host, a gateway that had handed over lost its last log lines](reloads-1-leaving-gateway-loses-its-log.md)
 - [A reset waited for the long read after a stall](reset-behind-a-long-read.md)
 - [A reset lay behind noise that the checker took to be gone](reset-behind-old-noise.md)
@@ -376,6 +384,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [operator-13: `fleet` passes gateways that refuse every newcomer](operator-13-fleet-excuses-refusals.md)
 - [operator-15: socket buffers capped at 4 MiB draw no warning](operator-15-capped-buffers.md)
 - [operator-16: 192 workers do not start under 1,024 descriptors](operator-16-many-workers.md)
+- [An evacuation gave up on a slow home because another gateway left](overtime-ended-by-a-stranger.md)
 - [record-3: the gateway never echoed full-size datagrams](record-3-full-size-datagrams.md)
 - [A refused socket option was fatal](refused-socket-option.md)
 - [retest-2: jitter still excuses gateways that refuse everybody](retest-2-jitter-excuses-refusals.md)
