@@ -97,6 +97,36 @@ to clear. After 20 s at four times the capacity that is 4 to 5 s for 400 slow ta
 
 The steady state is no slower: an echo in `benches/packets.rs` takes 9,350 instructions, against 9,380.
 
+## Why slow talkers catch up late
+
+This is still open. The figures are single runs of the scene of `hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity`, which offers 10,000 messages a second.
+Rates are counted over the last 5 s of the overload. Shares of the worker are those counts times the scene's prices: 40 µs to read a datagram, 220 to send one, and 60 to handle a message.
+
+**Half of the worker goes to reading,** before the scheduler has any say. Afterwards the backlog shrinks by 13,500 messages a second with 83% of the worker in the handler, so the recovery has little to give.
+To be done in 2 s, at most 27,000 may be owed. That takes 8,650 echoes a second throughout, which is 52% of the worker. Beside 50% for reading, no order or length of turns can give that: the phones must send fewer packets.
+Dropping made them, but `streams_keep_moving_and_nothing_is_dropped_at_six_and_ten_times_the_workers_capacity` forbids it for the same crowd.
+
+So we tried it at the sender. An ACK is *late* if its oldest packet has waited long and nothing is lost. After one, a thin sender has no room from when the next is overdue until it comes, and its posts then leave in one packet.
+Holding back bytes that were already accepted would break P1's deadline.
+
+| An ACK is late after | The room closes after | Datagrams in, out, and echoes a second | Reading, sending, handler | Owed at 20 s | Caught up, s |
+|---|---|---|---|---|---|
+| (Unchanged) | | 12,549, 522, 5,941 | 50, 11, 36% | 60,493 | 4.5 to 5 |
+| 3 PTOs | A PTO has fired | 12,538, 612, 5,601 | 50, 13, 34% | 65,069 | 4.5 to 5 |
+| 3 PTOs | A PTO's time | 12,496, 813, 4,845 | 50, 18, 29% | 73,823 | Over 5 |
+| 2 PTOs | A PTO's time | 12,249, 803, 5,058 | 49, 18, 30% | 64,630 | 4.5 to 5 |
+| 1 PTO | A PTO's time | 11,030, 774, 6,037 | 44, 17, 36% | 53,212 | 4 to 4.5 |
+| 3 least round trips and the ACK delay | One packet | 2,937, 2,002, 6,898 | 12, 44, 41% | 52,203 | 4 to 4.5 |
+| The same | The least round trip and `MAX_ACK_DELAY` | 4,234, 1,661, 7,296 | 17, 37, 44% | 33,476 | 2.5 to 3 |
+
+- **Rules by the PTO fade within 10 to 15 s.** Probably the wait for a turn enters the RTT samples, so that nothing is late any more.
+- **Fewer packets are only half of a fix.** Of the 33 points that reading gave up in the last row, sending took 26. As we read it, the pace only shortens turns, and a turn's slice holds some eight messages on this worker.
+  So spare time makes more turns, each with its send, and not fuller ones.
+- **The last row broke two load tests.** A mass move stalled a stream for 4.2 s, and players at a full socket waited 21 ms, where 20 are allowed. It would also take a queue on the path for a late peer, which we did not measure.
+
+None was kept. Next we would let a backlog's turns grow while its class is ahead of the pace: 4,200 datagrams in and 520 out would leave time for over 11,000 echoes a second. And the gateway should tell the phone
+that it is behind, so that the phone need not guess from timing.
+
 ## On real sockets
 
 An otherwise idle 32-vCPU EPYC machine, `quick` builds, one worker for each case, all cases side by side, old and new in turn. They are the loads of `testbed/known`, played by a script that also reads the gateway's counters.
