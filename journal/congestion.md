@@ -284,3 +284,10 @@ of 2,000 seeds differed in the fifth digit afterwards, so the traces were not al
 acknowledged packets now leave flight before lost handshake data asks whether the window is full.
 
 The mobile paths in docs/performance.md are of 6920538, before its last rebase.
+
+## Weak spots on the grid of 0.2.0
+
+- It gets under a fifth beside CUBIC on most fast paths with a 2 s buffer, where a small flow waits long for the loss that starts a
+  contest. Starting late at 100 Mbit/s and 300 ms, it got 0.17 with a 500 ms buffer.
+- Near 5 Mbit/s with a 20 ms buffer, CUBIC's bursts cost it more losses than Keel, which then gets up to 0.79.
+- Jain's index is under 0.9 in 2 of 192 runs, both at 300 ms with a 20 ms buffer, and more often with a buffer of three packets.

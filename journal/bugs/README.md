@@ -336,6 +336,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [operator-5: a frozen or restored state directory loses the hints, uncounted](operator-5-hints-lost-uncounted.md)
 - [operator-9: a killed gateway keeps its port for seconds](operator-9-slow-death.md)
 - [On a round trip of over 1.5 s an idle connection kept probing](probes-draw-probes.md)
+- [A record waited a round trip for its link's window, and the phone timed out](record-waits-for-the-window.md)
 - [A reliable reset ahead of its session loses its bytes](reliable-reset-ahead-of-session.md)
 - [reloads-1: on a busy host, a gateway that had handed over lost its last log lines](reloads-1-leaving-gateway-loses-its-log.md)
 - [A reset waited for the long read after a stall](reset-behind-a-long-read.md)
@@ -364,6 +365,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [`open_bi` hung with free streams, behind futures that nobody polled (handles-8)](handles-8-open-behind-unpolled.md)
 - [A cancelled send waited for ever, and a polling one never did (leads-3, handles-15)](leads-3-handles-15-who-still-waits.md)
 - [Among 1,500 busy streams, one of another priority fills a core (mixes-4, open)](mixes-4-one-priority-fills-a-core.md)
+- [AF_XDP's frames overtook a download that went on in small batches](ring-overtakes-small-batches.md)
 - [Searches and dials that stuck on a dead route](routes-that-stick.md)
 - [seeds-11: hundreds of tiny sends missed their deadline](seeds-11-headers-of-tiny-sends.md)
 - [A tick that is late once is bulk for good (shares-1, fixed for small posts)](shares-1-late-tick.md)
@@ -431,3 +433,4 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Bytes were sent again that were fresh, or had arrived (seeds-1)](seeds-1-needless-repeats.md)
 - [An audit between steps made an idle worker drop a packet (seeds-9)](seeds-9-audit-between-steps.md)
 - [sources-4: the manifests allow versions that do not compile](sources-4-older-dependencies.md)
+- [Messages that an unanswered move took along unread](unread-in-an-unanswered-move.md)
