@@ -15,6 +15,19 @@ The second millisecond buys almost nothing. Every run kept the promises.
 **A mistake in that run.** The gateway had two workers, which 50,000 phones fill. Its p99 was 6 to 29 ms with no phone on TCP, so the run says nothing of the delay budget or of the gateway's extra CPU.
 The p99 on TCP was within 1.7 ms of everybody's. The script now gives it four.
 
+**With four workers**, at ac7842c4, alone on the same kind of machine and in this order. Every run was valid and kept the promises.
+
+| On TCP, of 50,000 | The ferry's cores | The gateway's | Extra, over the row above | On TCP: p50, p99, p99.9, worst (ms) | The highest of the populations on UDP |
+|---|---|---|---|---|---|
+| 0 | 0 | 2.183 | | | 1.1, 2.2, 4.1, 15.8 |
+| 2,500 | 0.425 | 2.104 | 0.35 | 2.3, 4.9, 6.4, 10.5 | 1.1, 2.9, 3.9, 6.8 |
+| 0 | 0 | 2.013 | | | 1.0, 2.1, 2.7, 5.5 |
+| 2,500 | 0.429 | 2.147 | 0.56 | 2.4, 5.0, 6.5, 8.7 | 1.1, 2.9, 3.9, 7.0 |
+| 0 | 0 | 2.046 | | | 1.0, 2.2, 2.7, 4.9 |
+| 2,500 | 0.453 | 2.240 | 0.65 | 2.5, 5.3, 6.6, 10.0 | 1.1, 3.0, 4.0, 8.1 |
+
+Every population keeps the delay budget. The extra CPU is 0.56 of a core at the median. The gateway's part is no larger than the spread of its runs, but the ferry alone is over 0.35 each time.
+
 **Where the time goes**, by `perf` on a busy machine: 74% in the kernel. 35% is the delivery of what the ferry sends, which on loopback runs on its CPU, mostly in a function that suggests waking the receiver.
 With real phones the larger part of that is on the phone, but the ferry's machine would pay for what it receives. That needs two machines, and is unmeasured.
 

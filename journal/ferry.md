@@ -59,7 +59,7 @@ All are from `--profile quick`, on a machine whose load was 27 to 41 on 32 cores
 | Its memory | 21 KB a tunnel, besides the kernel's. The prototype had 8. |
 | A download of 100 MB on loopback | 0.5 s |
 
-The phones found every promise kept, but called the run invalid for their own lag, so the delay budget is unmeasured. The kernel has 70% of the ferry's time, and
+The phones found every promise kept, but called the run invalid for their own lag, so it says nothing of the delay budget, which [later runs kept](ferry-cost.md). The kernel has 70% of the ferry's time, and
 two of its functions that suggest wake-ups have 22%. "Have a ferry's worker pause before it sleeps" tries 300 µs of batching. It is taken out again, since it adds delay
 and its gain is unmeasured. `testbed/ferry/cost` compares the two on a quiet machine, and [a pause won](ferry-cost.md).
 

@@ -48,6 +48,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | Safari, and the later drafts' real clients | **None.** [We have neither](reliable-reset.md#the-settings). | |
+| Code 3 before any fault, as 400 gateways start on one machine | **None.** [One run](replacements-traced.md#after-the-changes-to-moves) showed it. | |
 | Late code 3 among 400 gateways on one machine | **None.** [One run](replacements-traced.md#on-a-quiet-machine) showed it. | |
 | Unread messages in an unanswered move | **None.** [One seed](bugs/unread-in-an-unanswered-move.md) showed it. | |
 | A move over a link that is seconds behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |

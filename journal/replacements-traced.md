@@ -48,7 +48,32 @@ They had the forwarded Finished, the four hops and the quiet links, but not the 
 | 400 idle and linked | | | A judge took 1.99% (2.09% at most), and the others 0.48%. |
 | 400 with 20 phones each, 20 kills and 20 pauses within 5 s | 22.4 of 26 | 2,359 at p99, 7,508 | **Invalid** for send lag. No wrong byte or stall, but **36 streams got code 3 later than the checker excuses**. |
 
+## After the changes to moves
+
+The same kind of machine, at 4649d60d, with thin LTO and no tracing in the gateway. Eight gateways of one worker were behind ECMP, and a run that is not calm replaced two.
+These are all the runs, in order. Each was valid and kept the promises.
+
+| phones | run | cores | p99, p99.9, worst, ms | the old gateways exited after, s |
+|---|---|---|---|---|
+| 53,000 | Calm, 5 s | 5.66 | 7.7, 12.1, 20 | |
+| 53,000 | The new gateway has a free core | 6.61 | 9.1, 18.9, **54** | 8.7, 7.1 |
+| 45,000 | 1% loss, calm | 5.68 | 30.4, 102.0, 1,034 | |
+| 45,000 | 1% loss, on the old one's core | 6.59 | 33.7, 106.8, 961 | 9.5, 6.7 |
+| 53,000 | A free core | 6.57 | 8.7, 14.5, 44 | 6.3, 8.2 |
+| 53,000 | The old one's core | 6.37 | 10.3, 27.5, **79** | 6.1, 6.7 |
+| 53,000 | A free core | 6.59 | 8.6, 12.2, 35 | 6.3, 7.0 |
+
+With a free core, two runs of three met the aim of 50 ms. All 137 messages over 40 ms were in rooms, and 116 came as one new gateway entered the cluster.
+On the old one's core the worst fell from 193 ms to 79. **That is not the gain of the moves alone.** The same phones now take 71% of the cores, not 77%, and the tracing is out. The aim is for 80%.
+
+400 idle gateways with a shared address were all in after 6.6 s (4.8 before) and linked after 7.0 (7.6 before). A judge then took 1.54% of a core (1.60% at most), and the others 0.36% (0.48%).
+
+**400 gateways with phones and faults broke a promise, in a valid run.** It was `moorline fleet harbor.toml --cluster --gateways 400 --phones 10 --duration 20 --drain 12 --kills 3 --pauses 3 --threads 4 --gateway-cpus 6-31`.
+The gateways took 7.97 cores, p99 was 5 ms and the worst 3,203. No byte was wrong and nothing stalled, but **3,220 room streams got a code 3 that the checker does not excuse**, besides 22 that it does.
+The checker keeps one example of each cause. This one was in the ramp, before any fault, on a phone that had dialled 3.0 s earlier. How many of the others were is unknown.
+My guess is that phones joined rooms before the cluster had formed. It was not traced.
+
 ## Not measured
 
-On a quiet machine: the changes to moves, a replacement whose new gateway has a free core, the row with 1% loss, and 400 gateways under faults since a cut is no longer told on every link.
+A replacement at 80% load with this code, and 400 gateways under dozens of faults since a cut is no longer told on every link.
 The late code 3 was not traced. That storm of statuses is only my guess at its cause.

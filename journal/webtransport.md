@@ -156,4 +156,15 @@ round trips later, so they wait for housekeeping, up to 10 s. What stays is 472 
 own `PeerInfo` 167, and HTTP/3's three streams 96. That is 11.5% of a Harbor phone's 4.1 KB, and misses the aim of 10%. A real
 browser's request is longer, and Firefox's two QPACK streams are never compacted.
 
+Six later rounds ran at ac7842c4 with thin LTO, on a quiet 32-core EPYC: 20,000 phones of `harbor.toml` on two workers for 15 s, over loopback.
+The three shares ran side by side, and changed cores each round. All 18 runs were valid, kept the promises and were within budget, with a median of 1.0 ms and a p99 of 1.8.
+
+| Share | µs a message | Bytes a phone after the ramp | At the end | p99.9, ms |
+|---|---|---|---|---|
+| 0 | 9.88, 10.43, 10.48, 10.56, 10.47, 10.82 | 4,631, 4,533, 4,621, 4,536, 4,516, 4,726 | 5,447, 5,480, 5,673, 5,483, 5,198, 5,569 | 2.0 to 4.7 |
+| 0.1 | 10.17, 10.52, 10.83, 9.97, 10.53, 10.64 | 4,815, 4,739, 4,739, 4,641, 4,726, 4,838 | 5,660, 5,631, 5,631, 5,483, 5,673, 5,787 | 2.0 to 2.8 |
+| 1 | 10.35, 10.64, 10.74, 10.59, 10.68, 10.96 | 6,316, 5,991, 6,181, 5,985, 6,089, 6,090 | 6,948, 6,686, 6,847, 6,843, 6,945, 6,738 | 2.0 to 2.7 |
+
+By the medians a session takes 2% more CPU, which is within the noise. **Its memory misses the aim of 10%:** it is 33% more after the ramp, and 25% more at the end.
+
 The fuzzer ran the parsers and h3's header decoder 29 million times in 5 minutes, and found nothing.
