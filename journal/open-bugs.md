@@ -76,3 +76,12 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 `an_earlier_releases_large_ticket_fails_no_dial` needs a ticket from before 0.1.0, and those last a day.
 `halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic.
+
+## Seeds that are not traced
+
+Of 42,000 fresh seeds at ac7842c4, four did not pass. None has a test.
+
+| Seed | What was seen |
+|---|---|
+| 179944740423214 | `P5 needless end`: a draining server closed a connection, with data unconfirmed. |
+| 179944740406242, 179944740413682, 179944740429684 | They ran for over 15 s, and their sweep for over 280. Packets still flow, and most time goes to one map's `extract_if`. |
