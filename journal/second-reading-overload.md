@@ -26,3 +26,9 @@ Their expected failures became tests of what [the limits](../docs/limits.md) say
 - Unread streams can pass the memory budget, and many small or short-lived holders can keep newcomers out. [The scheme that was to end this](one-score.md) did worse.
 - A long message waits for a shrinking log, and only a `Member` keeps its place in a group's line through a deploy.
 - A stop costs another stack's upload a round trip, and a close may have to stop its stream. Both follow from never confirming discarded bytes.
+
+## Looser, and not agreed
+
+- A reordered packet counts as trouble for two round trips and 50 ms, where it was 40. `P5 turn` also remembers a peak window for longer.
+- A quarter of the groups' planned seeds became overloaded ones, with no loss during the fault and an idle timeout of 120 s.
+- [An evacuation test was changed after it failed](bugs/record-waits-for-the-window.md).
