@@ -70,6 +70,8 @@ pub(super) struct Outgoing {
     /// The handler has been told to look at the queues.
     pub is_woken: bool,
     pub is_down: bool,
+    /// The congestion window and the round trip, at the last look.
+    pub flight: Option<(u64, Micros)>,
 }
 
 #[derive(Default)]
@@ -130,6 +132,11 @@ impl Link {
             self.ask(Request::Send);
         }
         Ok(())
+    }
+
+    /// How long so many bytes would wait for the congestion window, if that did not grow.
+    pub(super) fn wait_for(&self, len: usize) -> Micros {
+        lock(&self.0.outgoing).flight.map_or(0, |(window, rtt)| len as u64 / window * rtt)
     }
 
     /// Has the message that a channel's user left offered again.

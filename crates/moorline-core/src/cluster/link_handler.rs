@@ -234,6 +234,7 @@ impl Handler for LinkHandler {
             self.waits_since.take().is_some_and(|since| connection.now() - connection.since_heard() < since);
         let is_held_up = lock(self.outgoing()).queues.values().any(|queue| !queue.bytes.is_empty());
         let stats = connection.stats();
+        lock(self.outgoing()).flight = Some((stats.congestion_window, micros(stats.rtt)));
         let is_waiting = is_held_up || stats.bytes_in_flight > 0;
         let is_silent = is_waiting && is_unheard;
         self.unanswered = if is_silent { self.unanswered + 1 } else { 0 };

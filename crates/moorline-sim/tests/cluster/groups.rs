@@ -287,10 +287,19 @@ fn await_exit(scene: &mut Scene, gateway: HostId) {
 
 #[test]
 fn an_evacuation_loses_nobody_and_nothing_although_the_links_are_seconds_behind() {
+    evacuate_behind(6 * SECOND, 120);
+}
+
+#[test]
+fn an_evacuation_loses_nobody_although_the_links_are_over_half_the_idle_timeout_behind() {
+    evacuate_behind(3500 * MS, 6);
+}
+
+fn evacuate_behind(backlog: u64, idle_timeout_s: u64) {
     for leaving in [0, 3] {
         let (mut scene, _, gateways, phones) =
-            room_in::<4>(Scene::with_idle_timeout(1, 4, 2, 1 << 30, std::time::Duration::from_secs(120)));
-        scene.back_up_links(6 * SECOND).unwrap();
+            room_in::<4>(Scene::with_idle_timeout(1, 4, 2, 1 << 30, std::time::Duration::from_secs(idle_timeout_s)));
+        scene.back_up_links(backlog).unwrap();
         evacuate(&scene, gateways[leaving], 600);
         await_exit(&mut scene, gateways[leaving]);
         scene.record().phones.values().for_each(|phone| assert_eq!(phone.end, None));
@@ -483,4 +492,16 @@ fn a_room_goes_on_after_two_hand_overs_whose_news_comes_out_of_order() {
 #[test]
 fn a_replica_is_heard_although_its_old_detach_has_crossed_a_hand_over() {
     assert_eq!(run_groups(78_400_494).violation, None);
+}
+
+#[test]
+fn a_killed_gateway_publishes_nothing_that_was_unread() {
+    let (mut scene, _, gateways, _) = room();
+    scene.record().plan.bursts = 0.2;
+    scene.site.wires.borrow_mut().faults.insert((gateways[3], gateways[0]), Some(300 * MS));
+    scene.run_for(3 * SECOND).unwrap();
+    let accepted = |scene: &Scene| scene.record().parties.iter().map(|it| it.accepted()).sum::<usize>();
+    let before = accepted(&scene);
+    scene.kill(gateways[3]);
+    assert_eq!(accepted(&scene), before);
 }

@@ -49,6 +49,8 @@ pub(crate) enum Message<'a> {
     Sync,
     /// It says how busy the worker is that reads this link.
     Synced(u16),
+    /// So many bytes, which only open the link's congestion window.
+    Padding(usize),
 }
 
 /// A connection on its way.
@@ -82,6 +84,7 @@ const SYNCED: u8 = 8;
 const RECALL: u8 = 9;
 const INVITATION: u8 = 10;
 const PIECE: u8 = 11;
+const PADDING: u8 = 12;
 
 impl Record<'_> {
     pub(super) fn encode(&self, number: u64, oldest_awaited: u64) -> Vec<u8> {
@@ -133,6 +136,7 @@ impl<'a> Message<'a> {
             }
             Self::Ask(round) => numbered(ASK, round),
             Self::Told(round) => numbered(TOLD, round),
+            Self::Padding(len) => vec![PADDING; 1 + len],
             Self::Sync => vec![SYNC],
             Self::Synced(load) => [&[SYNCED][..], &load.to_be_bytes()].concat(),
         }
@@ -175,6 +179,7 @@ impl<'a> Message<'a> {
             INVITATION => Self::Invitation(Key { tag: from.u64()?, slot: from.u32()? }, from.u16()?),
             ASK => Self::Ask(from.u64()?),
             TOLD => Self::Told(from.u64()?),
+            PADDING => Self::Padding(from.rest().len()),
             SYNC => Self::Sync,
             SYNCED => Self::Synced(from.u16()?),
             _ => return None,

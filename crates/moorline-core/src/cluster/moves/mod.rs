@@ -106,6 +106,8 @@ struct Channel {
     load: u16,
     /// A phone would not take its packets for this gateway's.
     has_other_port: bool,
+    /// Padding is on its way, and would hold up a record.
+    is_padded: bool,
 }
 
 impl Channel {
@@ -312,6 +314,7 @@ impl Ledger {
                     synced_at: now,
                     load: 0,
                     has_other_port: false,
+                    is_padded: false,
                     backlog: VecDeque::new(),
                     pieces: Vec::new(),
                     syncs: 0,
@@ -366,10 +369,12 @@ impl Ledger {
             Message::Synced(load) => {
                 if let Some(it) = self.channel(link) {
                     (it.syncs, it.synced_at, it.load) = (it.syncs.saturating_sub(1), now, load);
+                    it.is_padded &= it.syncs > 0;
                 }
             }
             Message::Recall(number) => self.answer(link, number, false),
             Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } | Message::Piece { .. } => {}
+            Message::Padding(_) => {}
             Message::Invitation(_, load) => self.channel(link).into_iter().for_each(|channel| channel.load = load),
         }
     }
@@ -379,8 +384,10 @@ impl Ledger {
     pub fn way_to(&mut self, cluster: &Cluster, gateway: u16, since: Instant) -> Option<(Link, u64)> {
         let (link, has_room) = (cluster.link(gateway).ok()?, self.has_room_at(gateway));
         let channel = self.channel(&link)?;
-        let (pass, is_heard) =
-            (channel.pass.filter(|_| has_room && channel.backlog.is_empty())?, channel.synced_at >= since);
+        let (pass, is_heard) = (
+            channel.pass.filter(|_| has_room && channel.backlog.is_empty() && !channel.is_padded)?,
+            channel.synced_at >= since,
+        );
         if !is_heard && channel.syncs == 0 {
             channel.sync();
         }
@@ -389,6 +396,20 @@ impl Ledger {
 
     fn has_room_at(&self, gateway: u16) -> bool {
         self.departures.owed_by(gateway).count() < AWAITED_MAX
+    }
+
+    /// Whether a record of that length would pass the link's congestion window within `patience`, behind those that are
+    /// unanswered. If not, padding opens the window, while the connection is still served here.
+    pub fn make_way(&mut self, link: &Link, len: usize, patience: Micros) -> bool {
+        let ahead = self.departures.awaited.range((link.gateway(), 0)..=(link.gateway(), u64::MAX));
+        if link.wait_for(len + ahead.map(|(_, it)| it.message.len()).sum::<usize>()) <= patience {
+            return true;
+        }
+        if let Some(channel) = self.channel(link).filter(|it| !it.is_padded) {
+            channel.is_padded = channel.offer(&Message::Padding(len).encode());
+            channel.sync();
+        }
+        false
     }
 
     /// The commit. Returns false if the link took nothing.

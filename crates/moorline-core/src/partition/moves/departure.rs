@@ -5,7 +5,7 @@ use crate::cluster::{Cluster, Link};
 use crate::connection::{Consent, Key};
 use crate::endpoint::Mail;
 use crate::snapshot::{Clock, VERSION};
-use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND};
+use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -137,10 +137,16 @@ impl Partition {
             .then_some(())?;
         let mut places = Vec::new();
         cluster.save_places(key, &mut places).then_some(())?;
-        connection
-            .save(cx, VERSION, None, &mut saved)
-            .ok()
-            .filter(|()| application.len() + saved.len() + places.len() <= len_max)?;
+        connection.save(cx, VERSION, None, &mut saved).ok()?;
+        let len = Some(application.len() + saved.len() + places.len()).filter(|&len| len <= len_max)?;
+        // The peer hears nothing until the whole record has arrived.
+        if !moves.ledger().make_way(link, len, micros(cx.transport.idle_timeout) / 2) {
+            // Another target's window would have to be opened afresh.
+            if let Some(wish) = self.moving.wishes.get_mut(&name).filter(|_| cause == Cause::Evacuation) {
+                wish.until = now + cause.lasts();
+            }
+            return None;
+        }
 
         let (mut names, count) = match moves.ledger().arrivals.get(&name) {
             Some(arrival) => (self.names_kept(arrival, connection, Some(term))?, arrival.moves),

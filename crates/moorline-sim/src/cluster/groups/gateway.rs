@@ -81,6 +81,9 @@ impl Relay {
 
 impl Handler for Relay {
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        if self.gateway.journal.open().is_killing {
+            return 0;
+        }
         let mut rest = data;
         if !self.members.contains_key(&stream) {
             let Some(header) = take(&mut rest) else { return 0 };

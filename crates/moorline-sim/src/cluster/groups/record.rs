@@ -79,6 +79,11 @@ impl Party {
         self.greeted_at.is_some()
     }
 
+    /// How many of its messages gateways have accepted.
+    pub fn accepted(&self) -> usize {
+        self.accepted.len()
+    }
+
     /// How many messages it has had.
     pub fn heard(&self) -> usize {
         self.heard.len()
@@ -106,6 +111,8 @@ pub struct Record {
     pub parties: Vec<Party>,
     /// The processes that were ended without waiting for confirmations.
     pub(super) killed: BTreeSet<u64>,
+    /// Workers are being dropped, which gives their handlers last calls that a killed process would not run.
+    pub(super) is_killing: bool,
     pub(super) rng: StdRng,
     pub(super) violation: Option<Violation>,
     pub(super) reached: BTreeMap<&'static str, u64>,
@@ -166,9 +173,19 @@ pub(super) struct Journal(Arc<Mutex<Record>>);
 
 impl Journal {
     pub fn new(seed: u64) -> Self {
-        let (plan, phones, parties, killed, reached) = Default::default();
+        let (plan, phones, parties, killed, is_killing, reached) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
-        Self(Arc::new(Mutex::new(Record { plan, phones, parties, killed, rng, violation: None, reached, moment: 0 })))
+        Self(Arc::new(Mutex::new(Record {
+            plan,
+            phones,
+            parties,
+            killed,
+            is_killing,
+            rng,
+            violation: None,
+            reached,
+            moment: 0,
+        })))
     }
 
     pub fn open(&self) -> MutexGuard<'_, Record> {

@@ -98,7 +98,9 @@ impl Scene {
     pub fn kill(&mut self, host: HostId) {
         let process = self.processes.remove(&host).filter(|_| !self.site.cluster(host).has_confirmed_all());
         self.record().killed.extend(process.map(|(number, _)| number));
+        self.record().is_killing = true;
         self.site.kill(host);
+        self.record().is_killing = false;
     }
 
     /// Kills a machine's process, and starts another with an empty disk.
