@@ -49,6 +49,7 @@ No run had a wrong byte, a false end, two owners, a reset of a live connection, 
    `force_key_update` and the gateway's own updates together. Three runs without the first had none, nor had one without the second.
    It also happened with one gateway, but only once or twice in a run. That fits the first find of [the audit](audit.md), in which quinn
    gets two generations ahead. The packets were not traced. My first guess, a name that was lost in a move, found no support.
+   [Since fixed](bugs/peer-two-key-updates-ahead.md).
 
 A few quinn phones that changed port in runs with loss timed out unseen by any handler, also with one gateway. The two
 that were looked at never had HANDSHAKE_DONE.

@@ -54,7 +54,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
 | 2.5 s after a killed home restarts at once | **None.** `faults.py killed_in_evacuation` showed it in two runs of two, and `kills` up to 2.1 s. | |
 | Several newcomers with low numbers | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
-| quinn goes silent after forced key updates | **None.** [Not traced](moves-tested.md#what-did-not). | |
 | A take-over is refused in a cluster | `a_take_over_is_refused_if_either_server_is_in_a_cluster` | |
 
 ## Hosts
@@ -74,7 +73,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 ## Expected failures with no row
 
-`an_earlier_releases_large_ticket_fails_no_dial` needs a ticket from before 0.1.0, and those last a day.
 `halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic.
 
 ## Seeds that are not traced

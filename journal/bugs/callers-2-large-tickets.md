@@ -17,6 +17,8 @@
 What stays has two tests that are expected to fail, and in both the next dial succeeds: `an_earlier_releases_large_ticket_fails_no_dial`, in which plain rustls issues a ticket of ddf82da's size,
 and `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown`. `a_client_with_a_large_chain_resumes` keeps the old demand, and is expected to fail too.
 
+The first of those was deleted for 0.2.0: no release issues such a ticket.
+
 **Memory.** A refused ticket's chain is [taken off the count](lines-5-fallback-counts-the-chain-twice.md). In 40 mixes of ticket, parameters, chain and HelloRetryRequest, a server's TLS session held at most 129 KB with a
 ticket for a lone certificate, and 130 KB with one of 7 KB. With the limit on tickets lifted, as in ddf82da, a ticket of 25 KB and a chain of 30 made it 195 KB. Counting only 8 KiB of it would cost such a client a dial instead,
 so it stays. No test shows it, since only ddf82da can issue such a ticket.

@@ -274,12 +274,6 @@ fn a_ticket_that_does_not_open_leaves_room_for_the_same_chain() {
 
 #[test]
 #[should_panic(expected = "the ticket cost a dial")]
-fn an_earlier_releases_large_ticket_fails_no_dial() {
-    dial_with_foreign_ticket([18_000; 2], false);
-}
-
-#[test]
-#[should_panic(expected = "the ticket cost a dial")]
 fn a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown() {
     dial_with_foreign_ticket([7000, 18_000], true);
 }

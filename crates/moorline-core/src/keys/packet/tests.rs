@@ -217,6 +217,22 @@ fn next_generation_opens_while_keys_of_the_same_phase_are_held() {
 }
 
 #[test]
+fn a_peer_that_follows_unheard_and_updates_again_is_understood() {
+    let [mut a, mut b] = ends(Suite::Aes128);
+    a.exchange(&mut b);
+    a.update();
+    b.open(&a.seal());
+    b.seal();
+    // As quinn, it does not wait for an acknowledgement of that lost packet.
+    b.keys.on_acked(b.next_number - 1, b.now, PTO);
+    b.wait(3 * PTO);
+    b.update();
+    assert!(a.open(&b.seal()).keys_updated);
+    a.exchange(&mut b);
+    assert_eq!((a.keys.generation(), b.keys.generation()), (2, 2));
+}
+
+#[test]
 fn previous_keys_expire_three_ptos_after_the_peer_follows() {
     let [mut a, mut b] = ends(Suite::Aes128);
     a.exchange(&mut b);
