@@ -1,4 +1,4 @@
-//! Rule 3: the allowance that writers on other threads share, and their wake-ups.
+//! Rule 3: the quota that writers on other threads share, and their wake-ups.
 
 use crate::scene::{Alarm, NOW, Scene, check, spawn};
 use moorline_core::{ConnectionError, Direction, SendError, StreamWriter};
@@ -24,11 +24,11 @@ fn stuck_writer_is_woken(stream_window: u32) {
     let mut scene = Scene::new(stream_window);
     let mut writer = scene.writer();
     // The congestion window and what may wait beyond it. That may take a few rounds to run out.
-    let allowance = scene.turn(|turn| turn.stats().congestion_window) as usize * 3 / 2;
+    let quota = scene.turn(|turn| turn.stats().congestion_window) as usize * 3 / 2;
     let mut taken = 0;
     while let len @ 1.. = writer.try_send(BULK).unwrap() {
         taken += len;
-        assert!(taken <= allowance.min(stream_window as usize), "{taken} of {allowance}");
+        assert!(taken <= quota.min(stream_window as usize), "{taken} of {quota}");
         scene.owner.run();
     }
     assert!(taken > 0);
@@ -52,7 +52,7 @@ fn a_writer_out_of_stream_credit_is_woken_by_more() {
 }
 
 #[test]
-fn a_writer_out_of_allowance_is_woken_by_an_acknowledgement() {
+fn a_writer_out_of_quota_is_woken_by_an_acknowledgement() {
     check(2, || stuck_writer_is_woken(WINDOW));
 }
 
@@ -77,15 +77,14 @@ fn two_writers_and_the_owner_never_take_more_than_one_would_get() {
         let stats = scene.turn(|turn| turn.stats());
         let (window, usable) = (stats.congestion_window, stats.congestion_window - stats.datagram_size + 1);
         let free = usable - stats.bytes_in_flight;
-        // The allowance grows as packets leave: from what is free, less headers, to the whole window.
+        // The quota grows as packets leave: from what is free, less headers, to the whole window.
         // Bulk data may also have half of what can wait beyond.
-        let allowance =
-            (free - free / 16 + usable / 4) as usize..=(window - stats.bytes_in_flight + usable / 4) as usize;
+        let quota = (free - free / 16 + usable / 4) as usize..=(window - stats.bytes_in_flight + usable / 4) as usize;
         let callers = writers.map(|mut writer| spawn(move || (writer.try_send(&BULK[..6000]).unwrap(), writer)));
         let own = scene.turn(|turn| turn.open_stream(Direction::Unidirectional).map(|id| turn.send(id, BULK)));
         let theirs = callers.map(|caller| caller.join().unwrap());
         let taken = own.unwrap().unwrap() + theirs[0].0 + theirs[1].0;
-        assert!(allowance.contains(&taken), "{taken} of {allowance:?}");
+        assert!(quota.contains(&taken), "{taken} of {quota:?}");
     });
 }
 

@@ -26,7 +26,7 @@ impl Checker {
             && self.path_works(sender)
         {
             self.party_mut(sender).is_repair_watched = true;
-            self.expect(sender, DEADLINES * self.allowance(sender, self.now), Deadline::Repairs(stream, offset));
+            self.expect(sender, DEADLINES * self.time_limit(sender, self.now), Deadline::Repairs(stream, offset));
         }
     }
 
@@ -35,7 +35,7 @@ impl Checker {
             let party = self.party(sender);
             let has_moved = party.last_repair_at >= since || party.flows[&stream].gap() != Some(offset);
             // A queue on the path may have lengthened the round trip meanwhile.
-            let within = DEADLINES * self.allowance(sender, since);
+            let within = DEADLINES * self.time_limit(sender, since);
             if !has_moved && since + within > self.now {
                 self.expect_since(sender, since, within, Deadline::Repairs(stream, offset));
                 return Ok(());

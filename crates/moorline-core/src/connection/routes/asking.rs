@@ -85,8 +85,8 @@ impl Connection {
             if at == routes.others.len() || routes.found.is_some() {
                 return;
             }
-            let has_turn = connection.has_turn(routes, &routes.others[at]);
-            if let Some(number) = routes.search.as_mut().filter(|_| has_turn).and_then(|it| it.follow_up(cx.now)) {
+            let is_next = connection.is_next(routes, &routes.others[at]);
+            if let Some(number) = routes.search.as_mut().filter(|_| is_next).and_then(|it| it.follow_up(cx.now)) {
                 // Earlier challenges may have cost the server its last ID. New ones go with this.
                 if number % SERVERS_SPARES == 0 {
                     connection.cold.ids.local.rescue();
@@ -98,8 +98,8 @@ impl Connection {
         });
     }
 
-    /// The routes that answer take turns at a search's challenges, since the fastest may lead to another server.
-    fn has_turn(&self, routes: &Routes, other: &Other) -> bool {
+    /// The routes that answer alternate at a search's challenges, since the fastest may lead to another server.
+    fn is_next(&self, routes: &Routes, other: &Other) -> bool {
         let may_go = |it: &Other| it.answers > 0 && (it.id.is_some() || self.cold.ids.peer.unused() > 0);
         may_go(other) && routes.others.iter().all(|it| !may_go(it) || it.challenged_at >= other.challenged_at)
     }

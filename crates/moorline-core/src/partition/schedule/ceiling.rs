@@ -1,6 +1,6 @@
 //! The allowances must fit the worker. If light flows alone keep each other waiting, the largest allowances are cut.
 //!
-//! A flow's *reach* is its allowance times the size of the groups that feed it, so that a room counts as one flow.
+//! A flow's *reach* is its allowance times the size of the groups that feed it, so that a group counts as one flow.
 //! Per phone, a loud room of forty is no busier than a match of four. As a whole it is ten times the work.
 
 use super::flow::{Class, Flow, Terms};

@@ -188,7 +188,7 @@ impl Partition {
         in_kib(each)
     }
 
-    /// Charges can cut the senders' shares to the floor, which on a long path is less than a room says. Members that would
+    /// Charges can cut the senders' shares to the floor, which on a long path is less than a group says. Members that would
     /// be reset for that share what is left of the budget. It shrinks as they take it, so they never have more than half.
     fn reserve_share(&self, holders: usize) -> NonZeroU16 {
         let left = self.level(Mark::EvictAnyone).saturating_sub(self.endpoint.held());

@@ -1,7 +1,7 @@
 //! Room for the streams that the order has failed. It comes from two small pools, which all other streams leave free.
 //! Late streams have a pool of their own, or prompt ones would always have emptied it first.
 
-use super::super::allowance::FRAME_HEADER_LEN;
+use super::super::quota::FRAME_HEADER_LEN;
 use super::place::{BULK_COST, Place, State};
 use super::{FAIR_SHARE, Line, PIECE_MIN, SMALL_WRITE_MAX};
 use crate::StreamId;
@@ -16,9 +16,9 @@ impl Line {
         self.index.debts[usize::from(is_late)].min(self.pool)
     }
 
-    /// Debts add up to at most a turn. A stream that wants no room is owed none.
+    /// Debts add up to at most a quantum. A stream that wants no room is owed none.
     pub fn owe(&mut self, id: StreamId, len: u64) {
-        let most = self.turn.max(len);
+        let most = self.quantum.max(len);
         self.change(id, |place| place.owed = most.min(place.owed + len));
     }
 
@@ -54,16 +54,16 @@ impl Line {
     }
 
     /// The stream that has waited longest is owed a seventh of what goes ahead of the line, or of its lower priorities.
-    pub(super) fn on_taken(&mut self, taker: &Place, len: u64, is_turn: bool) {
+    pub(super) fn on_taken(&mut self, taker: &Place, len: u64, is_quantum: bool) {
         let Some((&ticket, &oldest)) = self.index.by_ticket.first_key_value() else { return };
-        if !is_turn {
+        if !is_quantum {
             self.repay_higher_priority(taker.priority, len);
         }
         let outranks = self.index.by_priority.range(..taker.priority).next().is_some();
         let waiting = self.index.by_rank.len() as u64;
         // A tag can be many rounds ahead if the line has grown or the window has shrunk.
         let is_overdue = self.tickets - ticket > 2 * waiting.max(FAIR_SHARE);
-        let is_in_order = is_turn && taker.cost() == BULK_COST && !outranks && !is_overdue;
+        let is_in_order = is_quantum && taker.cost() == BULK_COST && !outranks && !is_overdue;
         self.passed = if is_in_order { self.passed.saturating_sub(len * (FAIR_SHARE - 1)) } else { self.passed + len };
         // In a long line the pieces are smaller, so that they come round as often.
         let piece = (SMALL_WRITE_MAX * FAIR_SHARE / waiting.max(FAIR_SHARE)).max(PIECE_MIN).min(self.pool.max(1));

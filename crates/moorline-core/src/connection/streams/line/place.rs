@@ -1,7 +1,7 @@
 //! What the line knows of one stream.
 
 use super::super::SMALL_WRITE_MAX;
-use super::super::allowance::FRAME_HEADER_LEN;
+use super::super::quota::FRAME_HEADER_LEN;
 use super::super::send::{SendHalf, Size};
 use crate::StreamId;
 use std::cmp::Reverse;
@@ -24,7 +24,7 @@ pub(super) enum Level {
 pub(super) struct Rank {
     pub level: Level,
     pub priority: Reverse<i32>,
-    /// The tag that it would have after a whole turn.
+    /// The tag that it would have after a whole quantum.
     pub end: u64,
     pub id: StreamId,
 }
@@ -35,9 +35,9 @@ pub(super) enum State {
     Idle,
     /// Tickets are drawn in order, so the lowest has waited longest.
     Waiting { level: Level, size: Size, end: u64, ticket: u64 },
-    /// Its turn's room is held until then, unless it was late the last time.
+    /// Its quantum's room is held until then, unless it was late the last time.
     Called { level: Level, until_ms: u32 },
-    /// It has been called and has not come. It keeps its turn, but no room.
+    /// It has been called and has not come. It keeps its quantum, but no room.
     Absent,
 }
 
@@ -50,8 +50,8 @@ pub(super) struct Place {
     /// What it has taken since it last had nothing to send, and how much of that may be cheap.
     pub run: u64,
     pub cheap: u64,
-    /// What is left of its turn.
-    pub turn: u64,
+    /// What is left of its quantum.
+    pub quantum: u64,
     pub owed: u64,
     /// When it was last called, and how much longer than usual its calls last.
     pub called_ms: u32,
@@ -60,7 +60,7 @@ pub(super) struct Place {
     pub has_taken: bool,
     /// It missed its last call.
     pub is_late: bool,
-    /// It came for its turn and found no room, and has yet to be owed a piece for that.
+    /// It came for its quantum and found no room, and has yet to be owed a piece for that.
     pub is_cheated: bool,
     /// It has met contention since the last roll call.
     pub is_recent: bool,
@@ -102,7 +102,7 @@ impl Place {
     }
 
     pub fn held(&self) -> u64 {
-        if self.is_called() && !self.is_late { self.turn } else { 0 }
+        if self.is_called() && !self.is_late { self.quantum } else { 0 }
     }
 
     /// Charges it for the `len` bytes that `send` has just accepted.
@@ -113,9 +113,9 @@ impl Place {
         let cheap = len.min(self.cheap.saturating_sub(self.run));
         self.tag += cheap + (len - cheap) * BULK_COST;
         self.run += len;
-        // One that comes late, and gets only what it is owed, has not had its turn.
+        // One that comes late, and gets only what it is owed, has not had its quantum.
         self.has_taken |= len > if self.state == State::Absent { self.owed } else { 0 };
-        self.turn = self.turn.saturating_sub(len);
+        self.quantum = self.quantum.saturating_sub(len);
         self.owed = self.owed.saturating_sub(len);
     }
 

@@ -27,9 +27,9 @@ impl Streams {
         };
         let is_owed = send.is_live() && send.written() - send.held() < END && !matches!(cause, SendError::Stopped(_));
         let lacking = END.saturating_sub(send.accepted);
-        let has_credit = send.limit >= END && self.allowance.taken() + lacking <= self.send_limit;
+        let has_credit = send.limit >= END && self.quota.taken() + lacking <= self.send_limit;
         if is_owed && has_credit {
-            self.allowance.take(|_| lacking);
+            self.quota.take(|_| lacking);
         }
         is_owed && has_credit
     }

@@ -3,7 +3,7 @@
 //! They are woken in order, and each is then let in once, even if others have filled the log again meanwhile.
 //!
 //! A log's bound falls when memory gets short, and a busy worker may need minutes to get down to it. So a log above its
-//! bound takes in half of what it frees: it shrinks, and its room does not stand still. Half of that is kept for the
+//! bound takes in half of what it frees: it shrinks, and its group does not stand still. Half of that is kept for the
 //! first in line, and relays' shorter messages may pass with the rest.
 
 use super::{Effects, Index, Roster};
@@ -198,7 +198,7 @@ impl Roster {
 
     /// Whether this is the publisher's first message since it was woken.
     #[inline]
-    pub fn takes_turn(&mut self, publisher: Publisher<'_>, len: usize) -> bool {
+    pub fn let_in_woken(&mut self, publisher: Publisher<'_>, len: usize) -> bool {
         let Some(crowd) = self.crowd.as_mut().filter(|_| self.has_had_line) else { return false };
         let Line { woken, promised, earned, paid, .. } = &mut crowd.line;
         let mut came = |index: Index| {

@@ -1,8 +1,8 @@
 //! Serves the line of waiting streams, and orders their repairs.
 
-use super::allowance::Grant;
 use super::feed::{Feed, Supplier};
 use super::line::{FAIR_SHARE, Line};
+use super::quota::Grant;
 use super::send::SendHalf;
 use super::stuck::Stuck;
 use super::table::{Cursor, Interest, Table};
@@ -10,7 +10,7 @@ use super::{Room, SMALL_WRITE_MAX, Stream, Streams};
 use crate::cpu::usual::{cold_path, in_general};
 use crate::{Instant, StreamId};
 
-/// What became of a waiting stream's turn.
+/// What became of a waiting stream's quantum.
 pub(crate) enum Admitted {
     /// The handler should be told that it can write.
     Writable(StreamId),
@@ -34,7 +34,7 @@ pub(super) struct Order {
 }
 
 impl Order {
-    /// The position of the stream whose lost bytes leave next. Those of one priority take turns, a packet each.
+    /// The position of the stream whose lost bytes leave next. Those of one priority alternate, a packet each.
     pub fn next_to_repair(&self, table: &Table) -> Option<usize> {
         let mut best = None;
         for position in table.filed_under(Interest::Retransmission, self.next_to_repair.get()) {
@@ -65,10 +65,10 @@ impl Streams {
 
     #[inline(never)]
     fn next_to_admit(&self, room: Room) -> Option<(StreamId, u64)> {
-        self.order.line.as_ref()?.next(self.ceiling(room), self.allowance.taken())
+        self.order.line.as_ref()?.next(self.ceiling(room), self.quota.taken())
     }
 
-    /// Gives the next waiting stream its turn. Once the connection is `closing`, only backlogs and groups move.
+    /// Gives the next waiting stream its quantum. Once the connection is `closing`, only backlogs and groups move.
     pub fn admit(&mut self, room: Room, closing: bool) -> Option<Admitted> {
         let (window, pool) = self.sizes(room);
         self.order.line.as_mut()?.fit(window, pool);
@@ -99,21 +99,21 @@ impl Streams {
         }))
     }
 
-    /// Follows a change to a sending half while there is a line, or it must join one. Returns whether it had a turn.
+    /// Follows a change to a sending half while there is a line, or it must join one. Returns whether it had a quantum.
     #[inline(never)]
-    pub(super) fn account_turn(&mut self, position: usize, accepted: u64) -> bool {
+    pub(super) fn account_quantum(&mut self, position: usize, accepted: u64) -> bool {
         let Stream { id, send, .. } = &self.table.streams()[position];
         self.order.stuck.take_if(|stuck| stuck.has_moved(*id, send));
         if self.order.line.is_none() && send.waiting_size().is_none() {
             return false;
         }
         let line = self.order.line.get_or_insert_with(Line::new);
-        let is_turn = line.on_change(*id, send, accepted, self.growth.now_ms);
+        let is_quantum = line.on_change(*id, send, accepted, self.growth.now_ms);
         if line.needs_roll_call() {
             line.plan_roll_call(self.growth.now_ms);
         }
         self.publish_grants(*id);
-        is_turn
+        is_quantum
     }
 
     /// That stream's, and those of any that can now be compensated.
@@ -150,7 +150,7 @@ impl Streams {
         self.totals.lost > 0 && send.unsent() > 0
     }
 
-    /// Retransmissions can take the path for minutes, as when the window has collapsed or they are lost in their turn.
+    /// Retransmissions can take the path for minutes, as when the window has collapsed or they too are lost.
     /// So now and then the stream that has waited longest passes them, with bytes that it has accepted or may now accept.
     #[cold]
     pub fn let_neglected_pass_repairs(&mut self) {
@@ -203,7 +203,7 @@ impl Streams {
             match send.writer().filter(|_| send.feed == Feed::Writer && send.feed_waits.is_some()) {
                 Some(writer) if writer.has_asked() => writer.wake(),
                 Some(_) => self.update_send(position, |send| send.feed_waits = None),
-                None => _ = self.account_turn(position, 0),
+                None => _ = self.account_quantum(position, 0),
             }
         }
     }
@@ -216,8 +216,8 @@ mod tests {
     use crate::wire::TransportParameters;
     use crate::{Direction, Side, TransportConfig};
 
-    /// How many of 1,500 waiting downloads are read for each turn, beside one idle stream of this priority.
-    fn reads_per_turn(priority: i32) -> u64 {
+    /// How many of 1,500 waiting downloads are read for each quantum, beside one idle stream of this priority.
+    fn reads_per_quantum(priority: i32) -> u64 {
         let mut streams = Streams::new(Side::Server, &TransportConfig::default());
         streams.set_peer_limits(&TransportParameters {
             initial_max_data: 1 << 30,
@@ -234,23 +234,23 @@ mod tests {
             let id = streams.open(Direction::Unidirectional).unwrap();
             streams.post(id, &post, room(0), u64::MAX).unwrap();
         }
-        let (before, mut turns) = (READS.get(), 0);
+        let (before, mut quanta) = (READS.get(), 0);
         while streams.admit(room(1 << 20), false).is_some() {
-            turns += 1;
+            quanta += 1;
         }
-        assert!(turns > 100, "only {turns} turns");
-        (READS.get() - before) / turns
+        assert!(quanta > 100, "only {quanta} quanta");
+        (READS.get() - before) / quanta
     }
 
     #[test]
-    fn a_turn_among_equals_reads_few_of_them() {
-        let reads = reads_per_turn(0);
-        assert!(reads < 50, "each turn read {reads}");
+    fn a_quantum_among_equals_reads_few_of_them() {
+        let reads = reads_per_quantum(0);
+        assert!(reads < 50, "each quantum read {reads}");
     }
 
     #[test]
-    fn a_turn_reads_few_streams_although_one_has_another_priority() {
-        let reads = reads_per_turn(1);
-        assert!(reads < 50, "each turn read {reads}");
+    fn a_quantum_reads_few_streams_although_one_has_another_priority() {
+        let reads = reads_per_quantum(1);
+        assert!(reads < 50, "each quantum read {reads}");
     }
 }

@@ -88,13 +88,13 @@ impl Offer {
 
 /// The owner's side.
 #[derive(Debug, Default)]
-pub(super) struct Allowance {
+pub(super) struct Quota {
     /// Bytes accepted, reserved by other threads, or on offer to them.
     granted: u64,
     offer: Option<Arc<Offer>>,
 }
 
-impl Allowance {
+impl Quota {
     pub fn share(&mut self) -> Arc<Offer> {
         let new = || {
             Arc::new(Offer {
