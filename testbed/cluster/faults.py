@@ -1,20 +1,23 @@
 """Records phones while a cluster's gateways fail, and checks the record against the promises.
 
-It needs root, and `testbed/audit/build --package cluster-check`. journal/cluster-check.md has the rules.
+It needs root, Chromium and `testbed/audit/build --package cluster-check`.
+journal/outside-check-of-0.2.0.md has the rules.
 """
 
 import argparse
 import json
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import devices
 import network
 import scenarios
-from lab import Lab, wait_until
+from lab import FERRY_PORT, Lab, wait_until
 
 CHURN = "--rotate-reset-key-every 2s --update-keys-every-packets 200 --shuffle-per-s 100"
 NEVER = ["panics_total", "audit_repairs_total"]
@@ -27,7 +30,8 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("scenarios", nargs="*", help=f"by default all: {', '.join(scenarios.ALL)}")
     parser.add_argument("--programs", type=Path, default="target/quick", help="has moorline and cluster-check")
     parser.add_argument("--out", type=Path, default="target/cluster-faults", help="gets the records and logs")
-    parser.add_argument("--handles", action="store_true", help="use the gateway on the async handles")
+    parser.add_argument("--handles", action="store_true", help="use the gateway on the async handles, with a store")
+    parser.add_argument("--devices", default=devices.ALL, help="what the phones are, by default %(default)s")
     parser.add_argument("--gateways", type=int, default=5, help="at least 5")
     parser.add_argument("--rooms", type=int, default=100, help="of 6 phones each")
     parser.add_argument("--floods", type=int, default=6, help="further rooms, with a publisher that is held back")
@@ -41,27 +45,31 @@ def parse_flags() -> argparse.Namespace:
 
 def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
     moorline, check = (flags.programs.resolve() / program for program in ("moorline", "cluster-check"))
-    handlers = [str(moorline), *f"gateway --cluster --webtransport --no-pin {CHURN}".split()]
+    handlers = [str(moorline), *f"gateway --webtransport --no-pin {CHURN}".split()]
+    handles = [str(check), *f"gateway --store store.json {CHURN}".split()]
+    numbers = numbers[:1] if name in scenarios.ALONE else numbers
     directory = flags.out.resolve() / (name + "-handles" * flags.handles)
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
     print(directory.name, flush=True)
-    with Lab(moorline, [str(check), "gateway"] if flags.handles else handlers, numbers, directory) as lab:
+    with Lab(moorline, handles if flags.handles else handlers, numbers, directory) as lab:
         lab.start(*numbers)
         words = (
             f"phones --connect {network.FLEET_IP}:{network.PORT} --sources {network.PHONE_RANGE.split('/')[0]} "
-            f"--ca cert.pem --rooms {flags.rooms} --floods {flags.floods} --hall {flags.hall} --record record.json"
+            f"--ca cert.pem --rooms {flags.rooms} --floods {flags.floods} --hall {flags.hall} --record record.json "
+            f"--devices {flags.devices} --ferry-port {FERRY_PORT} {devices.phones_flags()}"
         )
-        phones = lab.spawn(network.PHONES, [str(check), *words.split()])
+        phones = lab.spawn(network.PHONES, [str(check), *words.split(), *["--requests"] * flags.handles])
+        if "chromium" in flags.devices:
+            devices.start_browser(lab)
         wait_until("the phones are in", lambda: lab.totals()["connections"] >= 5 * flags.rooms + flags.hall)
         time.sleep(2)
-        scenarios.ALL[name](lab, random.sample(numbers, len(numbers)))
+        with devices.bad_weather(lab):
+            scenarios.ALL[name](lab, random.sample(numbers, len(numbers)))
         time.sleep(3)
         lab.note("the phones leave")
         phones.communicate(timeout=180)
         (directory / "harms.json").write_text(json.dumps(lab.harms))
-        judge = [check, "judge", "record.json", "harms.json", *["--plant-lies"] * flags.plant_lies]
-        is_kept = subprocess.run(judge, check=False, cwd=directory, timeout=600).returncode == 0
         totals = lab.totals()
         (directory / "metrics.json").write_text(json.dumps(totals, indent=0))
         print("  in the gateways that are left:", {it: totals[f"cluster_{it}_total"] for it in SHOWN}, flush=True)
@@ -72,6 +80,10 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
             print(f"  {error}")
         if wrong := {it: count for it, count in lab.totals().items() if it in NEVER + LEFT_OVER}:
             print("  BROKEN:", wrong, flush=True)
+        # Only now has every connection ended in the gateways too, and the store all its rows.
+        judge = [check, "judge", "record.json", "harms.json", *["--plant-lies"] * flags.plant_lies]
+        judge += ["--store", "store.json"] * flags.handles
+        is_kept = subprocess.run(judge, check=False, cwd=directory, timeout=600).returncode == 0
         return is_kept and not wrong
 
 
@@ -80,6 +92,8 @@ def main() -> None:
     network.isolate()
     numbers = list(range(1, flags.gateways + 1))
     network.build(numbers)
+    devices.build()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if failed := [name for name in flags.scenarios or scenarios.ALL if not play(name, flags, numbers)]:
         sys.exit(f"failed: {', '.join(failed)}")
 

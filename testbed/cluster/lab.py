@@ -1,6 +1,7 @@
 """A cluster's gateways as processes in the fleet lab's network, and the faults that can be dealt to them."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -14,6 +15,7 @@ import network
 from network import FLEET_IP, METRICS_PORT, PORT, own_ip
 
 PATIENCE_S = 60
+FERRY_PORT = 443
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
@@ -28,32 +30,41 @@ def now_us() -> int:
     return time.time_ns() // 1000
 
 
+def kill_group(process: subprocess.Popen[bytes]) -> None:
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait(PATIENCE_S)
+
+
 class Lab(contextlib.ExitStack):
-    """Leaving it kills every process that it started."""
+    """Each gateway has a ferry beside it, and one that is alone is no cluster. Leaving kills every process."""
 
     def __init__(self, moorline: Path, gateway: list[str], numbers: list[int], directory: Path) -> None:
         super().__init__()
         self.moorline, self.gateway, self.numbers, self.directory = moorline, gateway, numbers, directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.ferries: dict[int, subprocess.Popen[bytes]] = {}
         self.harms: list[dict[str, int | str]] = []
         (directory / "list").write_text("".join(f"{number} {own_ip(number)}:{PORT}\n" for number in numbers))
-        self.run("cert")
+        self.certificate_hash = self.run("cert --browser").split()[-1]
+        self.run("keys ferry ferry.key")
         self.run("keys create keyring")
 
-    def run(self, words: str) -> None:
+    def run(self, words: str) -> str:
         command = [str(self.moorline), *words.split()]
-        subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL, timeout=PATIENCE_S)
+        return subprocess.check_output(command, cwd=self.directory, text=True, timeout=PATIENCE_S)
 
     def note(self, text: str) -> None:
         with (self.directory / "faults.log").open("a") as log:
             print(now_us(), text, file=log)
 
-    def spawn(self, namespace: str, command: list[str]) -> subprocess.Popen[bytes]:
-        with (self.directory / f"{namespace}.log").open("ab") as log:
+    def spawn(self, namespace: str, command: list[str], name: str = "") -> subprocess.Popen[bytes]:
+        with (self.directory / f"{name or namespace}.log").open("ab") as log:
             command = [*network.inside(namespace), *command]
-            process = subprocess.Popen(command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log)
-        self.callback(process.wait, PATIENCE_S)
-        self.callback(process.kill)
+            process = subprocess.Popen(
+                command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log, process_group=0
+            )
+        self.callback(kill_group, process)
         return process
 
     def metrics(self, number: int) -> Counter[str]:
@@ -74,17 +85,46 @@ class Lab(contextlib.ExitStack):
         self.note(f"start {numbers}")
         for number in numbers:
             shutil.rmtree(self.directory / f"state-{number}", ignore_errors=True)
-            flags = (
-                f"--listen 0.0.0.0:{PORT} --id {number} --workers 2 --secret-file keyring --gateways list "
-                f"--shared-address {FLEET_IP} --state-dir state-{number} --metrics {own_ip(number)}:{METRICS_PORT}"
-            )
-            self.processes[number] = self.spawn(f"gateway{number}", [*self.gateway, *flags.split()])
+            self.start_gateway(number)
+            if number not in self.ferries:
+                self.start_ferry(number)
         self.await_all()
         self.balance_without()
 
+    def start_gateway(self, number: int) -> None:
+        role = f"--cluster --shared-address {FLEET_IP}" if len(self.numbers) > 1 else "--take-over"
+        flags = (
+            f"--listen 0.0.0.0:{PORT} --id {number} --workers 2 --secret-file keyring --gateways list {role} "
+            f"--ferry-key ferry.key --state-dir state-{number} --metrics {own_ip(number)}:{METRICS_PORT}"
+        )
+        self.processes[number] = self.spawn(f"gateway{number}", [*self.gateway, *flags.split()])
+        self.note(f"gateway {number} is process {self.processes[number].pid}")
+
+    def start_ferry(self, number: int) -> None:
+        settings = "net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=2"
+        network.shell(f"ip netns exec gateway{number} sysctl -qw {settings}")
+        flags = f"--listen 0.0.0.0:{FERRY_PORT} --to {FLEET_IP}:{PORT} --from {own_ip(number)} --ferry-key ferry.key"
+        command = [str(self.moorline), "ferry", *flags.split()]
+        self.ferries[number] = self.spawn(f"gateway{number}", command, f"ferry{number}")
+
+    def stop_ferries(self, how: signal.Signals, *numbers: int) -> None:
+        self.note(f"{how.name} to the ferries of {numbers}")
+        for ferry in map(self.ferries.pop, numbers):
+            ferry.send_signal(how)
+            ferry.wait(PATIENCE_S)
+
+    def take_over(self, number: int) -> None:
+        old = self.processes[number]
+        self.start_gateway(number)
+        if status := old.wait(PATIENCE_S):
+            raise RuntimeError(f"the old process exited with {status}")
+
     def await_all(self) -> None:
-        everyone = len(self.numbers)
-        wait_until("all are in", lambda: all(self.metrics(it)["cluster_members"] == everyone for it in self.numbers))
+        def is_in(number: int) -> bool:
+            metrics = self.metrics(number)
+            return metrics["cluster_members"] == len(self.numbers) if len(self.numbers) > 1 else bool(metrics)
+
+        wait_until("all are in", lambda: all(map(is_in, self.numbers)))
 
     def balance_without(self, *numbers: int) -> None:
         self.note(f"balance without {numbers}")

@@ -1,13 +1,15 @@
 """What happens to the gateways while the phones play. Each scenario gets their numbers in a drawn order."""
 
 from collections.abc import Callable
-from signal import SIGHUP, SIGTERM
+from signal import SIGHUP, SIGKILL, SIGTERM
 from time import sleep
 
 from lab import Lab
 
 Scenario = Callable[[Lab, list[int]], None]
 ALL: dict[str, Scenario] = {}
+# A cluster refuses take-overs, so these have one gateway.
+ALONE = ["take_overs"]
 
 
 def scenario(play: Scenario) -> Scenario:
@@ -20,6 +22,7 @@ def replace(lab: Lab, *numbers: int, dropped_after_s: float = 0.5) -> None:
     sleep(dropped_after_s)
     lab.balance_without(*numbers)
     lab.await_exit(*numbers)
+    lab.stop_ferries(SIGTERM, *numbers)
     lab.start(*numbers)
 
 
@@ -73,8 +76,9 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
 
 @scenario
 def kills(lab: Lab, drawn: list[int]) -> None:
-    """One stays away for a while, and one is back at once."""
+    """One stays away for a while, with its ferry, and one is back at once."""
     lab.kill(drawn[0])
+    lab.stop_ferries(SIGKILL, drawn[0])
     lab.balance_without(drawn[0])
     sleep(4)
     lab.start(drawn[0])
@@ -139,6 +143,20 @@ def tunnel(lab: Lab, drawn: list[int]) -> None:
         replace(lab, *drawn[:2], dropped_after_s=0)
         sleep(3)
     sleep(10)
+
+
+@scenario
+def take_overs(lab: Lab, drawn: list[int]) -> None:
+    """In a roll of the secret, with and without loss, and twice in a row. The ferry is killed now and then."""
+    for step in ["add", "switch"]:
+        lab.run(f"keys roll keyring --step {step}")
+        for loss_percent in [0, 2, 0, 2]:
+            with lab.dropping(f"meta l4proto udp numgen random mod 100 < {loss_percent}"):
+                lab.take_over(*drawn)
+                sleep(1.5)
+                lab.take_over(*drawn)
+        lab.stop_ferries(SIGKILL, *drawn)
+        lab.start_ferry(*drawn)
 
 
 @scenario

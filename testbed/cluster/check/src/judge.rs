@@ -1,8 +1,10 @@
 //! The promises, as rules over a record. They know nothing of the gateways but the faults that were dealt to them.
 
-use crate::record::{Connection, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
+use crate::record::{Connection, Device, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
+use crate::store::{self, Row};
+use crate::stored;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::PathBuf;
 
@@ -11,11 +13,16 @@ pub const CODE_TOO_SLOW: u64 = 1;
 pub const CODE_ROOM_LOST: u64 = 3;
 /// docs/cluster.md gives `GroupLost` 7 s, and a healed cluster 5 s.
 const AFTERMATH: Time = 7 * SECOND;
+/// P5 gives a stream 2 s and three round trips once its path works, and 3 s under overload. An echo needs both ways.
+pub const WAIT_MAX: Time = 6 * SECOND;
 
 #[derive(clap::Args)]
 pub struct Flags {
     record: PathBuf,
     harms: PathBuf,
+    /// What the gateways stored, if they have a store.
+    #[arg(long)]
+    store: Option<PathBuf>,
     /// Also checks that each rule catches a lie that is planted in the record.
     #[arg(long)]
     plant_lies: bool,
@@ -44,20 +51,19 @@ pub struct Harm {
 pub struct Findings(pub BTreeMap<&'static str, Vec<String>>);
 
 impl Findings {
-    fn add(&mut self, rule: &'static str, (connection, stream): Member<'_>, what: String) {
+    pub fn add(&mut self, rule: &'static str, (connection, stream): Member<'_>, what: String) {
         let Stream { id, kind, opened, greeted, finished, end, .. } = stream;
         let times = format!("opened {opened}, greeted {greeted:?}, finished {finished:?}, end {end:?}");
         self.add_connection(rule, connection, format!("{what}; stream {id}, {kind:?}, {times}"));
     }
 
     fn add_connection(&mut self, rule: &'static str, connection: &Connection, what: String) {
-        let Connection { phone, manner, is_browser, end, ended, .. } = connection;
-        let device = if *is_browser { "browser" } else { "phone" };
-        self.0.entry(rule).or_default().push(format!("{what}; {device} {phone}, {manner:?}, {end:?} at {ended}"));
+        let Connection { phone, manner, device, end, ended, .. } = connection;
+        self.0.entry(rule).or_default().push(format!("{what}; {device:?} {phone}, {manner:?}, {end:?} at {ended}"));
     }
 }
 
-type Member<'a> = (&'a Connection, &'a Stream);
+pub type Member<'a> = (&'a Connection, &'a Stream);
 
 fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
     record.iter().flat_map(|connection| connection.streams.iter().map(move |stream| (connection, stream)))
@@ -67,17 +73,29 @@ fn is_harmed(harms: &[Harm], cost: Cost, from: Time, until: Time) -> bool {
     harms.iter().any(|harm| harm.cost == cost && harm.from <= until && from <= harm.until + AFTERMATH)
 }
 
-pub fn judge(record: &[Connection], harms: &[Harm]) -> Findings {
+/// Whether what a gateway had acknowledged by then may have died with it.
+pub fn was_killed_near(harms: &[Harm], at: Time) -> bool {
+    harms.iter().any(|it| it.cost == Cost::Connections && it.from <= at + SECOND && at <= it.until + SECOND)
+}
+
+pub fn judge(record: &[Connection], rows: Option<&[Row]>, harms: &[Harm]) -> Findings {
     let (mut findings, mut rooms) = (Findings::default(), BTreeMap::<u64, Vec<Member<'_>>>::new());
-    record.iter().filter(|it| it.established.is_some()).for_each(|it| connection_end(it, harms, &mut findings));
+    for connection in record {
+        match connection.established {
+            Some(_) => connection_end(connection, harms, &mut findings),
+            None => failed_dial(connection, harms, &mut findings),
+        }
+    }
+    rows.into_iter().for_each(|rows| stored::judge(record, rows, harms, &mut findings));
     for member @ (_, stream) in streams(record) {
         if stream.damaged > 0 {
             findings.add("content", member, format!("{} damaged messages", stream.damaged));
         }
         match stream.kind {
             Kind::Room(name) => rooms.entry(name).or_default().push(member),
-            Kind::Echo | Kind::Tick => numbered(member, &mut findings),
+            Kind::Echo | Kind::Tick | Kind::Request => numbered(member, &mut findings),
         }
+        waits(member, harms, &mut findings);
     }
     for members in rooms.values() {
         room_ends(members, harms, &mut findings);
@@ -85,6 +103,34 @@ pub fn judge(record: &[Connection], harms: &[Harm]) -> Findings {
         runs(members, harms, &mut findings);
     }
     findings
+}
+
+fn failed_dial(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
+    let Connection { dialled, ended, .. } = *connection;
+    if connection.end == End::Stalled || !is_harmed(harms, Cost::Closes, dialled, ended) {
+        findings.add_connection("dial failed", connection, format!("dialled {dialled}"));
+    }
+}
+
+/// For an answer, a greeting or the next tick.
+fn waits(member @ (connection, stream): Member<'_>, harms: &[Harm], findings: &mut Findings) {
+    let end = stream.end.map_or(connection.ended, |(_, at)| at);
+    let got = stream.got.iter().map(|&(_, at)| at).chain([end]);
+    let mut waits = match stream.kind {
+        Kind::Room(_) => vec![(stream.opened, stream.greeted.unwrap_or(end))],
+        Kind::Tick => [stream.opened].into_iter().chain(got.clone()).zip(got).collect(),
+        Kind::Echo | Kind::Request => stream.sent.iter().copied().zip(got).collect(),
+    };
+    waits.extend(stream.finished.map(|at| (at, end)));
+    let is_long = |&(from, until): &(Time, Time)| {
+        from + WAIT_MAX < until && !is_harmed(harms, Cost::Closes, until - WAIT_MAX, until)
+    };
+    // A slow reader makes its own waits. A connection that is lost waits for its timeout, which another rule judges.
+    let is_lost = matches!(connection.end, End::Reset | End::TimedOut | End::Other(_));
+    waits.retain(|&(_, until)| connection.manner != Manner::Slow && !(is_lost && until == connection.ended));
+    if let Some((from, until)) = waits.into_iter().find(is_long) {
+        findings.add("long wait", member, format!("{} ms from {from}", (until - from) / 1000));
+    }
 }
 
 fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
@@ -96,11 +142,13 @@ fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findin
         harms.iter().any(|it| it.cost == Cost::Connections && it.from <= until && heard <= it.until + SECOND);
     let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
     let has_reset = connection.streams.iter().any(|it| matches!(it.end, Some((StreamEnd::Reset(_), _))));
+    // A page is not told why its connection was closed.
+    let may_be_unsettled = |why: &str| why.contains("kept the IDs") || connection.device == Device::Chromium;
     let rule = match &connection.end {
-        End::Delivered => return,
+        End::Delivered | End::Abandoned => return,
         End::Stalled => "stall",
         _ if may_be_dead => return,
-        End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, Cost::Rooms, until, until) => return,
+        End::Other(why) if may_be_unsettled(why) && is_harmed(harms, Cost::Rooms, until, until) => return,
         End::Undelivered if has_reset || is_harmed(harms, Cost::Closes, until, until) => return,
         End::Drained if is_harmed(harms, Cost::Drains, until, until) => return,
         End::Reset => "false reset",
@@ -110,11 +158,11 @@ fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findin
 }
 
 fn numbered(member @ (_, stream): Member<'_>, findings: &mut Findings) {
-    let sender = if stream.kind == Kind::Echo { stream.id } else { 0 };
+    let sender = if stream.kind == Kind::Tick { 0 } else { stream.id };
     if let Some((due, got)) = (0..).zip(&stream.got).find(|&(due, got)| got.0 != Message(sender, due)) {
         findings.add("sequence", member, format!("{got:?} in place of {due}"));
     }
-    let is_short = stream.kind == Kind::Echo && stream.got.len() != stream.sent.len();
+    let is_short = stream.kind != Kind::Tick && stream.got.len() != stream.sent.len();
     if stream.end.is_some_and(|(end, _)| end != StreamEnd::Fin || stream.finished.is_none() || is_short) {
         findings.add("stream ended", member, format!("got {} for {}", stream.got.len(), stream.sent.len()));
     }
@@ -221,11 +269,14 @@ fn print_figures(record: &[Connection]) {
     for connection in record {
         let end = connection.established.map_or("failed dials".into(), |_| format!("{:?}", connection.end));
         *counts.entry(end).or_default() += 1;
+        for (way, _) in connection.ways.iter().skip(1) {
+            *counts.entry(format!("changes to {way:?}")).or_default() += 1;
+        }
         let mut lost_since = None;
         for stream in &connection.streams {
             *counts.entry("messages got".into()).or_default() += stream.got.len();
             stream.end.iter().for_each(|(end, _)| *counts.entry(format!("stream {end:?}")).or_default() += 1);
-            if connection.manner != Manner::Witness {
+            if connection.manner != Manner::Witness || stream.kind == Kind::Request {
                 continue;
             }
             let delay = |&(Message(id, number), at): &(_, Time)| at.checked_sub(*sent.get(&id)?.get(number as usize)?);
@@ -243,17 +294,34 @@ fn print_figures(record: &[Connection]) {
     }
 }
 
+/// A run proves nothing about a device that did not talk with every other.
+fn ensure_all_met(record: &[Connection]) -> anyhow::Result<()> {
+    let senders = HashMap::<_, _>::from_iter(streams(record).map(|(connection, it)| (it.id, connection.device)));
+    let (mut met, mut counts) = (BTreeSet::new(), BTreeMap::from_iter(record.iter().map(|it| (it.device, 0))));
+    for (connection, stream) in streams(record).filter(|(_, it)| matches!(it.kind, Kind::Room(_))) {
+        met.extend(stream.got.iter().map(|(message, _)| (senders[&message.0], connection.device)));
+        *counts.entry(connection.device).or_default() += stream.got.len();
+    }
+    println!("  room messages got: {counts:?}");
+    anyhow::ensure!(
+        !met.is_empty() && met.len() == counts.len().pow(2),
+        "only these devices heard each other: {met:?}"
+    );
+    Ok(())
+}
+
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let record: Vec<Connection> = serde_json::from_slice(&fs::read(&flags.record)?)?;
     let harms: Vec<Harm> = serde_json::from_slice(&fs::read(&flags.harms)?)?;
+    let rows = flags.store.as_deref().map(store::read).transpose()?;
     print_figures(&record);
-    let Findings(findings) = judge(&record, &harms);
+    rows.iter().for_each(|rows| stored::print_figures(&record, rows));
+    let Findings(findings) = judge(&record, rows.as_deref(), &harms);
     for (rule, cases) in &findings {
         println!("  BROKEN: {rule}, {} times", cases.len());
         cases.iter().take(4).for_each(|case| println!("    {case}"));
     }
     anyhow::ensure!(findings.is_empty(), "a promise was broken");
-    let has_heard = |(_, it): Member<'_>| matches!(it.kind, Kind::Room(_)) && !it.got.is_empty();
-    anyhow::ensure!(streams(&record).any(has_heard), "no room carried a message");
-    if flags.plant_lies { crate::lies::plant_each(&record) } else { Ok(()) }
+    ensure_all_met(&record)?;
+    if flags.plant_lies { crate::lies::plant_each(&record, rows.as_deref()) } else { Ok(()) }
 }

@@ -1,11 +1,13 @@
 //! Lies in a good record, which show that each of the judge's rules can fail.
 
-use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, judge};
-use crate::record::{Connection, End, Kind, Manner, Stream, StreamEnd};
+use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, WAIT_MAX, judge};
+use crate::record::{Connection, End, Kind, Manner, Message, Stream, StreamEnd};
+use crate::store::{Fact, Row};
 
 type Lie = fn(&mut [Connection]);
+type StoreLie = fn(&mut [Connection], &mut Vec<Row>);
 
-const LIES: [(&str, Lie); 13] = [
+const LIES: [(&str, Lie); 15] = [
     ("content", |record| longest(record, Manner::Witness).damaged = 1),
     ("content", |record| longest(record, Manner::Witness).got[0].0.0 = u32::MAX),
     ("sequence", |record| longest(record, Manner::Witness).got.extend_from_within(..1)),
@@ -24,7 +26,47 @@ const LIES: [(&str, Lie); 13] = [
     ("stall", |record| end_one(record, End::Stalled)),
     ("false reset", |record| end_one(record, End::Reset)),
     ("connection ended", |record| end_one(record, End::Drained)),
+    ("dial failed", |record| delivered(record).established = None),
+    ("long wait", |record| longest(record, Manner::Witness).opened -= WAIT_MAX),
 ];
+
+const STORE_LIES: [(&str, StoreLie); 7] = [
+    ("stored wrongly", |record, rows| rows.push(rows[row_of_request(record, rows)].clone())),
+    ("stored wrongly", |record, rows| {
+        let id = longest(record, Manner::Player).id;
+        let [first, second] = [0, 1].map(|number| row_of(Message(id, number), rows));
+        rows.swap(first, second);
+    }),
+    ("stored wrongly", |_, rows| {
+        let fact = Fact::Message { message: Message(u32::MAX, 0), count: 0, may_repeat: false };
+        rows.push(Row { fact, ..rows[0] });
+    }),
+    ("answered but not stored", |record, rows| _ = rows.remove(row_of_request(record, rows))),
+    ("delivered but not stored", |record, _| say_more(record, Manner::Closer)),
+    ("saved state", |record, rows| {
+        let at = row_of_request(record, rows);
+        if let Fact::Message { count, .. } = &mut rows[at].fact {
+            *count += 1;
+        }
+    }),
+    ("lost on a live gateway", |record, rows| {
+        let (login, connection) = record.iter_mut().find_map(|it| Some((answered_request(it)?, it))).unwrap();
+        connection.end = End::Reset;
+        rows.push(Row { fact: Fact::TimedOut { login }, ..rows[0] });
+    }),
+];
+
+fn answered_request(connection: &Connection) -> Option<u32> {
+    connection.streams.iter().find(|it| it.kind == Kind::Request && it.answered().is_some()).map(|it| it.id)
+}
+
+fn row_of(wanted: Message, rows: &[Row]) -> usize {
+    rows.iter().position(|row| matches!(row.fact, Fact::Message { message, .. } if message == wanted)).unwrap()
+}
+
+fn row_of_request(record: &[Connection], rows: &[Row]) -> usize {
+    row_of(Message(record.iter().find_map(answered_request).unwrap(), 0), rows)
+}
 
 fn members(record: &mut [Connection], manner: Manner) -> impl Iterator<Item = &mut Stream> {
     let streams = record.iter_mut().filter(move |it| it.manner == manner).flat_map(|it| &mut it.streams);
@@ -42,18 +84,32 @@ fn say_more(record: &mut [Connection], manner: Manner) {
     }
 }
 
-fn end_one(record: &mut [Connection], end: End) {
-    record.iter_mut().find(|it| it.end == End::Delivered && it.established.is_some()).unwrap().end = end;
+fn delivered(record: &mut [Connection]) -> &mut Connection {
+    record.iter_mut().find(|it| it.end == End::Delivered && it.established.is_some()).unwrap()
 }
 
-pub fn plant_each(record: &[Connection]) -> anyhow::Result<()> {
-    let truth = judge(record, &[]).0;
-    for (index, (rule, lie)) in LIES.into_iter().enumerate() {
+fn end_one(record: &mut [Connection], end: End) {
+    delivered(record).end = end;
+}
+
+pub fn plant_each(record: &[Connection], rows: Option<&[Row]>) -> anyhow::Result<()> {
+    let (truth, mut planted) = (judge(record, rows, &[]).0, 0);
+    let mut expect = |rule, record: &[Connection], rows: Option<&[Row]>| {
+        let is_caught = judge(record, rows, &[]).0.get(rule).map(Vec::len) > truth.get(rule).map(Vec::len);
+        anyhow::ensure!(is_caught, "the rule \"{rule}\" missed lie {planted}");
+        planted += 1;
+        Ok(())
+    };
+    for (rule, lie) in LIES {
         let mut record = record.to_vec();
         lie(&mut record);
-        let is_caught = judge(&record, &[]).0.get(rule).map(Vec::len) > truth.get(rule).map(Vec::len);
-        anyhow::ensure!(is_caught, "the rule \"{rule}\" missed lie {index}");
+        expect(rule, &record, None)?;
     }
-    println!("  all {} planted lies were caught", LIES.len());
+    for ((rule, lie), rows) in STORE_LIES.into_iter().zip(rows.into_iter().cycle()) {
+        let (mut record, mut rows) = (record.to_vec(), rows.to_vec());
+        lie(&mut record, &mut rows);
+        expect(rule, &record, Some(&rows))?;
+    }
+    println!("  all {planted} planted lies were caught");
     Ok(())
 }

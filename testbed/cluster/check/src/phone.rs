@@ -1,31 +1,48 @@
-//! One connection of a recording phone. It is a handler, so that it can also be a browser's session.
+//! One connection of a recording phone, on any stack.
 
-use crate::record::{self, End, Kind, Manner, Message, SECOND, StreamEnd, Time, now};
+use crate::record::{self, Device, End, Kind, Manner, Message, SECOND, StreamEnd, Time, Way, now};
 use bytes::{Buf, BufMut};
-use moorline::{ConnectionError, Direction, Handler, ReadError, StreamId, Turn};
+use moorline::StreamId;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 
-const PERIOD: Time = SECOND / 10;
+pub const PERIOD: Time = SECOND / 10;
+const REQUESTS_ONE_IN: u8 = 5;
 const TICK_LEN: usize = 32;
 static NEXT_STREAM: AtomicU32 = AtomicU32::new(0);
+
+/// What a phone needs of its stack. No call waits.
+pub trait Link {
+    fn open(&mut self) -> Option<StreamId>;
+    /// Returns how many bytes it took.
+    fn send(&mut self, id: StreamId, data: &[u8]) -> usize;
+    fn finish(&mut self, id: StreamId);
+    fn reset(&mut self, id: StreamId);
+    fn migrate(&mut self);
+    fn close(&mut self);
+}
 
 struct Stream {
     record: record::Stream,
     unsent: Vec<u8>,
+    /// Its FIN follows what is unsent.
+    is_ending: bool,
 }
 
 pub struct Phone {
     record: record::Connection,
     room: u64,
+    makes_requests: bool,
     streams: BTreeMap<StreamId, Stream>,
     /// When it next does what its manner is named for.
     next_act: Time,
     reads: bool,
+    has_closed: bool,
     must_leave: &'static AtomicBool,
-    records: Sender<record::Connection>,
+    /// Taken when the connection ends.
+    records: Option<Sender<record::Connection>>,
 }
 
 fn filler(Message(sender, number): Message) -> impl Iterator<Item = u8> {
@@ -44,9 +61,13 @@ impl Stream {
         self.unsent.extend(filler(message).take(filler_len));
     }
 
-    fn flush(&mut self, connection: &mut Turn<'_>, id: StreamId) {
+    fn flush(&mut self, connection: &mut impl Link, id: StreamId) {
         if !self.unsent.is_empty() {
-            self.unsent.drain(..connection.send(id, &self.unsent).unwrap_or(0));
+            self.unsent.drain(..connection.send(id, &self.unsent));
+        }
+        if self.unsent.is_empty() && std::mem::take(&mut self.is_ending) {
+            self.record.finished = Some(now());
+            connection.finish(id);
         }
     }
 
@@ -64,7 +85,7 @@ impl Stream {
             let message = Message(body.get_u32(), body.get_u32());
             let is_whole = match record.kind {
                 Kind::Tick => body[8..].iter().copied().eq(0..TICK_LEN as u8 - 16),
-                Kind::Room(_) | Kind::Echo => body.iter().copied().eq(filler(message).take(body.len())),
+                _ => body.iter().copied().eq(filler(message).take(body.len())),
             };
             record.damaged += u32::from(!is_whole);
             record.got.push((message, now()));
@@ -77,70 +98,78 @@ impl Phone {
     pub fn new(
         record: record::Connection,
         room: u64,
+        makes_requests: bool,
         must_leave: &'static AtomicBool,
         records: Sender<record::Connection>,
     ) -> Self {
-        Self { record, room, streams: BTreeMap::new(), next_act: next_act(), reads: true, must_leave, records }
+        let (streams, next_act, records) = (BTreeMap::new(), next_act(), Some(records));
+        Self { record, room, makes_requests, streams, next_act, reads: true, has_closed: false, must_leave, records }
     }
 
-    fn open(&mut self, connection: &mut Turn<'_>, kind: Kind) {
+    fn open(&mut self, connection: &mut impl Link, kind: Kind) {
         if self.must_leave.load(Relaxed) || self.streams.values().any(|it| it.record.kind == kind) {
             return;
         }
-        let Some(stream_id) = connection.open_stream(Direction::Bidirectional) else { return };
+        let Some(stream_id) = connection.open() else { return };
         let unsent = match kind {
             Kind::Room(room) => [&b"R"[..], &room.to_be_bytes()].concat(),
             Kind::Echo => b"E".to_vec(),
+            Kind::Request => b"Q".to_vec(),
             Kind::Tick => [&b"T"[..], &100_u32.to_be_bytes(), &(TICK_LEN as u16).to_be_bytes()].concat(),
         };
         let (greeted, sent, lens, finished, got, damaged, end) = Default::default();
         let (id, opened) = (NEXT_STREAM.fetch_add(1, Relaxed), now());
         let record = record::Stream { id, kind, opened, greeted, sent, lens, finished, got, damaged, end };
-        self.streams.entry(stream_id).or_insert(Stream { record, unsent }).flush(connection, stream_id);
+        self.streams
+            .entry(stream_id)
+            .or_insert(Stream { record, unsent, is_ending: false })
+            .flush(connection, stream_id);
     }
 
     fn end(&mut self, id: StreamId, end: StreamEnd) {
         let ended = self.streams.remove(&id).map(|it| record::Stream { end: Some((end, now())), ..it.record });
         self.record.streams.extend(ended);
     }
-}
 
-/// In the same /16.
-pub fn address_near(other: Ipv4Addr) -> IpAddr {
-    Ipv4Addr::from_bits(other.to_bits() & !0xffff | fastrand::u32(1..0xffff)).into()
-}
-
-fn next_act() -> Time {
-    now() + fastrand::u64(..3 * SECOND)
-}
-
-impl Handler for Phone {
-    fn on_established(&mut self, connection: &mut Turn<'_>) {
-        self.record.established = Some(now());
-        // Each stands for a device of its own, so a busy worker must not slow it for the others' sake.
-        connection.set_allowance(Some(u16::MAX));
-        self.on_timer(connection);
+    pub fn device(&self) -> Device {
+        self.record.device
     }
 
-    fn on_timer(&mut self, connection: &mut Turn<'_>) {
+    pub fn establish(&mut self) {
+        self.record.established = Some(now());
+    }
+
+    pub fn note_way(&mut self, way: Way) {
+        if self.record.ways.last().is_none_or(|last| last.0 != way) {
+            self.record.ways.push((way, now()));
+        }
+    }
+
+    /// Call it once in each [`PERIOD`].
+    pub fn step(&mut self, connection: &mut impl Link) {
         let (manner, must_leave, acts) = (self.record.manner, self.must_leave.load(Relaxed), now() >= self.next_act);
+        if self.has_closed {
+            return;
+        }
         if must_leave && self.streams.is_empty() {
-            return connection.close(0, "");
+            return self.close(connection);
         }
         self.open(connection, Kind::Room(self.room));
         if matches!(manner, Manner::Player | Manner::Leaver | Manner::Slow) {
             self.open(connection, Kind::Echo);
             self.open(connection, Kind::Tick);
         }
+        if self.makes_requests && (acts || manner != Manner::Listener && fastrand::u8(..REQUESTS_ONE_IN) == 0) {
+            self.open(connection, Kind::Request);
+        }
         self.reads = must_leave || manner != Manner::Slow || self.reads != acts;
         for (&id, stream) in &mut self.streams {
-            if manner == Manner::Slow {
-                connection.resume_reading(id);
-            }
             if stream.record.finished.is_some() || !stream.unsent.is_empty() {
                 continue;
             }
+            let is_request = stream.record.kind == Kind::Request;
             let (count, len_max) = match manner {
+                _ if is_request => (1 - stream.record.sent.len(), 3000),
                 _ if must_leave || stream.record.kind == Kind::Tick => (0, 0),
                 Manner::Listener | Manner::Witness => (0, 0),
                 Manner::Flooder if acts => (40, 8000),
@@ -148,29 +177,36 @@ impl Handler for Phone {
                 _ => (1, 200),
             };
             (0..count).for_each(|_| stream.say(fastrand::usize(..len_max)));
+            stream.is_ending |= must_leave || is_request || acts && manner == Manner::Leaver;
             stream.flush(connection, id);
-            if (must_leave || acts && manner == Manner::Leaver) && stream.unsent.is_empty() {
-                stream.record.finished = Some(now());
-                _ = connection.finish(id);
-            }
         }
         if acts {
             self.next_act = next_act();
-            if let (Manner::Player, Some(IpAddr::V4(last))) = (manner, connection.route().local) {
-                connection.migrate(Some(address_near(last)));
+            if manner == Manner::Player && matches!(self.device(), Device::Udp | Device::Session | Device::Quinn) {
+                connection.migrate();
             }
             if manner == Manner::Closer && self.streams.values().all(|it| it.unsent.is_empty()) {
-                return connection.close(0, "");
+                self.close(connection);
             }
         }
-        connection.set_timer(Some(connection.now() + PERIOD));
     }
 
-    fn on_writable(&mut self, connection: &mut Turn<'_>, id: StreamId) {
+    fn close(&mut self, connection: &mut impl Link) {
+        self.has_closed = true;
+        connection.close();
+    }
+
+    /// The streams of which it may have left bytes untaken.
+    pub fn slowly_read(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied().filter(|_| self.record.manner == Manner::Slow)
+    }
+
+    pub fn flush(&mut self, connection: &mut impl Link, id: StreamId) {
         self.streams.get_mut(&id).into_iter().for_each(|stream| stream.flush(connection, id));
     }
 
-    fn on_data(&mut self, _: &mut Turn<'_>, id: StreamId, data: &[u8], fin: bool) -> usize {
+    /// Returns how many bytes it took.
+    pub fn read(&mut self, id: StreamId, data: &[u8], fin: bool) -> usize {
         let Some(stream) = self.streams.get_mut(&id).filter(|_| self.reads) else { return 0 };
         let mut rest = data;
         while stream.read(&mut rest).is_some() {}
@@ -181,23 +217,25 @@ impl Handler for Phone {
         data.len() - rest.len()
     }
 
-    fn on_read_failed(&mut self, connection: &mut Turn<'_>, id: StreamId, error: ReadError) {
-        connection.reset(id, 0);
-        self.end(id, StreamEnd::Reset(if let ReadError::Reset(code) = error { code } else { u64::MAX }));
+    pub fn hear_reset(&mut self, connection: &mut impl Link, id: StreamId, code: u64) {
+        connection.reset(id);
+        self.end(id, StreamEnd::Reset(code));
         self.open(connection, Kind::Room(self.room));
     }
 
-    fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
+    pub fn hear_end(&mut self, end: End) {
         self.record.streams.extend(std::mem::take(&mut self.streams).into_values().map(|it| it.record));
-        let end = match error {
-            ConnectionError::Closed { delivered: true } => End::Delivered,
-            ConnectionError::Closed { delivered: false } => End::Undelivered,
-            ConnectionError::PeerClosed { code: 0, .. } => End::Drained,
-            ConnectionError::Reset => End::Reset,
-            ConnectionError::TimedOut => End::TimedOut,
-            ConnectionError::EndpointStopped => End::Stalled,
-            other => End::Other(other.to_string()),
-        };
-        _ = self.records.send(record::Connection { end, ended: now(), ..self.record.clone() });
+        if let Some(records) = self.records.take() {
+            _ = records.send(record::Connection { end, ended: now(), ..self.record.clone() });
+        }
     }
+}
+
+/// In the same /16.
+pub fn address_near(other: Ipv4Addr) -> IpAddr {
+    Ipv4Addr::from_bits(other.to_bits() & !0xffff | fastrand::u32(1..0xffff)).into()
+}
+
+fn next_act() -> Time {
+    now() + fastrand::u64(..3 * SECOND)
 }

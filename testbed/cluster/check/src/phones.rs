@@ -1,9 +1,12 @@
 //! The cast of phones, their dials, and the end of the run.
 
+use crate::on_chromium::Page;
 use crate::phone::{Phone, address_near};
-use crate::record::{Connection, End, Manner};
-use moorline::{Client, ClientTls, Dial, EndpointConfig, Route};
+use crate::record::{Connection, Device, End, Manner, now};
+use crate::{on_quinn, puppet};
+use moorline::{Client, ClientTls, Dial, EndpointConfig, Network, Route};
 use moorline_web::http::Request;
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,7 +20,6 @@ const PATIENCE: Duration = Duration::from_secs(45);
 const WITNESSES_STAY: Duration = Duration::from_secs(3);
 const STEP: Duration = Duration::from_millis(20);
 const DIALS_A_STEP: usize = 20;
-const BROWSERS_ONE_IN: usize = 5;
 
 /// For all but the witnesses, and for those.
 static MUST_LEAVE: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
@@ -41,16 +43,54 @@ pub struct Flags {
     hall: usize,
     #[arg(long)]
     record: PathBuf,
+    /// Each manner's phones take these in turn.
+    #[arg(long, value_delimiter = ',', required = true)]
+    devices: Vec<Device>,
+    #[arg(long)]
+    ferry_port: u16,
+    /// An interface's index.
+    #[arg(long)]
+    wifi: u64,
+    /// An interface's index.
+    #[arg(long)]
+    cell: u64,
+    /// Where the browser's page asks for its orders.
+    #[arg(long)]
+    page: SocketAddr,
+    /// The gateways have a store.
+    #[arg(long)]
+    requests: bool,
 }
 
-/// Each phone's room and manner.
-fn cast(flags: &Flags) -> Vec<(u64, Manner)> {
+/// Each phone's room, manner and device.
+fn cast(flags: &Flags) -> Vec<(u64, Manner, Device)> {
     use Manner::*;
     let room = [Witness, Player, Player, Leaver, Closer, Slow];
     let mut rooms = vec![room.to_vec(); flags.rooms];
     rooms.extend(vec![[&room[..], &[Flooder]].concat(); flags.floods]);
     rooms.push([&room[..], &vec![Listener; flags.hall]].concat());
-    (0..).zip(rooms).flat_map(|(name, manners)| manners.into_iter().map(move |it| (name, it))).collect()
+    let mut cast = Vec::new();
+    for (name, manners) in rooms.into_iter().enumerate() {
+        for (place, manner) in manners.into_iter().enumerate() {
+            let device = match flags.devices[(name + place) % flags.devices.len()] {
+                // Their readers cannot be paused.
+                Device::Quinn | Device::Chromium if manner == Slow => Device::Udp,
+                device => device,
+            };
+            cast.push((name as u64, manner, device));
+        }
+    }
+    cast
+}
+
+/// These phones have a client each, since a client's connections share its sockets and tunnels.
+fn own_client(flags: &Flags, tls: &ClientTls, device: Device) -> anyhow::Result<Client> {
+    let builder = Client::builder(tls.clone()).tcp_port(Some(flags.ferry_port)).udp(device != Device::Tcp);
+    let client = builder.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+    if device == Device::TwoNetworks {
+        client.set_networks(&[Network::unmetered(flags.wifi), Network::metered(flags.cell)])?;
+    }
+    Ok(client)
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
@@ -61,17 +101,41 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let builder = Client::builder(native.clone()).config(config).workers(4).source_addresses(true);
     let client = builder.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
     let (cast, (sender, ended)) = (cast(flags), mpsc::channel());
+    let mut own_clients = HashMap::new();
+    for (index, &(.., device)) in cast.iter().enumerate() {
+        if matches!(device, Device::Tcp | Device::TwoNetworks) {
+            own_clients.insert(index, own_client(flags, &native, device)?);
+        }
+    }
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let has_page = flags.devices.contains(&Device::Chromium);
+    let page = has_page.then(|| runtime.block_on(Page::accept(flags.page))).transpose()?;
+    let (quinn, stop) = (on_quinn::config(&ca)?, tokio::sync::watch::Sender::new(()));
     let dial = |index: usize| -> anyhow::Result<()> {
-        let ((room, manner), phone, is_browser) = (cast[index], index as u32, index.is_multiple_of(BROWSERS_ONE_IN));
-        let (established, streams, ended) = Default::default();
-        let record = Connection { phone, manner, is_browser, established, streams, end: End::Stalled, ended };
-        let phone = Phone::new(record, room, &MUST_LEAVE[usize::from(manner == Manner::Witness)], sender.clone());
+        let ((room, manner, device), phone, dialled) = (cast[index], index as u32, now());
+        let (ways, established, streams, ended) = Default::default();
+        let record =
+            Connection { phone, manner, device, dialled, ways, established, streams, end: End::Stalled, ended };
+        let must_leave = &MUST_LEAVE[usize::from(manner == Manner::Witness)];
+        let phone = Phone::new(record, room, flags.requests, must_leave, sender.clone());
         let route = Route { remote: flags.connect, local: Some(address_near(flags.sources)) };
-        if is_browser {
-            let session = moorline_web::session(Request::get("https://localhost/harbor").body(())?, phone)?;
-            client.endpoint().dial(Dial::new(browser.clone(), route, "localhost"), Box::new(session))?;
-        } else {
-            client.endpoint().dial(Dial::new(native.clone(), route, "localhost"), Box::new(phone))?;
+        let _runtime = runtime.enter();
+        match device {
+            Device::Udp => {
+                _ = client.endpoint().dial(Dial::new(native.clone(), route, "localhost"), Box::new(phone))?
+            }
+            Device::Session => {
+                let session = moorline_web::session(Request::get("https://localhost/harbor").body(())?, phone)?;
+                client.endpoint().dial(Dial::new(browser.clone(), route, "localhost"), Box::new(session))?;
+            }
+            Device::Tcp | Device::TwoNetworks => {
+                let dial = Dial::new(native.clone(), flags.connect, "localhost");
+                own_clients[&index].endpoint().dial(dial, Box::new(phone))?;
+            }
+            Device::Quinn => {
+                on_quinn::dial(quinn.clone(), flags.connect, flags.sources, puppet::dial(phone, stop.subscribe()))?
+            }
+            Device::Chromium => page.as_ref().expect("it has come").dial(puppet::dial(phone, stop.subscribe())),
         }
         Ok(())
     };
@@ -95,8 +159,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             record.extend(ended.try_iter().inspect(|it| undialled.push(it.phone as usize)));
         }
     }
-    client.shut_down();
-    let stalled = ended.try_iter().map(|it| Connection { end: End::Stalled, ..it });
+    own_clients.into_values().chain([client]).for_each(|it| it.shut_down());
+    drop((stop, sender));
+    let stalled =
+        std::iter::from_fn(|| ended.recv_timeout(PATIENCE).ok()).map(|it| Connection { end: End::Stalled, ..it });
     record.extend(stalled.inspect(|it| undialled.push(it.phone as usize)));
     anyhow::ensure!(undialled.len() == cast.len(), "a handler was never told of its connection's end");
     Ok(fs::write(&flags.record, serde_json::to_vec(&record)?)?)

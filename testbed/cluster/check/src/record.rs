@@ -16,9 +16,30 @@ pub fn now() -> Time {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message(pub u32, pub u32);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Device {
+    /// Moorline on UDP.
+    Udp,
+    /// Moorline's own client of WebTransport.
+    Session,
+    /// Moorline through a ferry.
+    Tcp,
+    /// Moorline on Wi-Fi and a cellular network, and through a ferry when neither carries UDP.
+    TwoNetworks,
+    Quinn,
+    Chromium,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Way {
+    Unmetered,
+    Metered,
+    Tcp,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Manner {
-    /// Changes its address every few seconds. It has an echo and a tick, as leavers and slow ones do.
+    /// Changes its address every few seconds, if it can. It has an echo and a tick, as leavers and slow ones do.
     Player,
     /// Leaves its room by FIN every few seconds, and joins again.
     Leaver,
@@ -38,6 +59,8 @@ pub enum Kind {
     Room(u64),
     Echo,
     Tick,
+    /// One message and a FIN, answered like an echo. Only a gateway with a store knows it.
+    Request,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +99,8 @@ pub enum End {
     Delivered,
     /// The phone closed, and was told that some of it may be lost.
     Undelivered,
+    /// The phone closed, on a stack that does not wait for delivery.
+    Abandoned,
     Drained,
     Reset,
     TimedOut,
@@ -88,7 +113,10 @@ pub enum End {
 pub struct Connection {
     pub phone: u32,
     pub manner: Manner,
-    pub is_browser: bool,
+    pub device: Device,
+    pub dialled: Time,
+    /// Each change of a Moorline phone's route.
+    pub ways: Vec<(Way, Time)>,
     pub established: Option<Time>,
     pub streams: Vec<Stream>,
     pub end: End,

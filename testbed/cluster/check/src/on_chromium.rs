@@ -1,0 +1,54 @@
+//! A browser as the stack of many phones. Its page, `browser.html`, takes their orders on one WebSocket.
+
+use crate::puppet::{Event, Order, Strings};
+use anyhow::{Context, Result};
+use futures_util::{SinkExt, StreamExt};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(50);
+
+pub struct Page {
+    orders: UnboundedSender<(usize, Order)>,
+    sessions: Arc<Mutex<Vec<UnboundedSender<Event>>>>,
+}
+
+impl Page {
+    pub async fn accept(address: SocketAddr) -> Result<Self> {
+        let listener = TcpListener::bind(address).await?;
+        let (socket, _) = timeout(PATIENCE, listener.accept()).await.context("no browser has come")??;
+        socket.set_nodelay(true)?;
+        let (mut to_page, mut from_page) = tokio_tungstenite::accept_async(socket).await?.split();
+        let (orders, mut given) = unbounded_channel();
+        let page = Self { orders, sessions: Arc::default() };
+        let sessions = page.sessions.clone();
+        tokio::spawn(async move {
+            while let Some(order) = given.recv().await {
+                to_page.send(serde_json::to_string(&order)?.into()).await?;
+            }
+            anyhow::Ok(())
+        });
+        tokio::spawn(async move {
+            while let Some(Ok(message)) = from_page.next().await {
+                let (session, event): (usize, _) = serde_json::from_slice(&message.into_data()).expect("an event");
+                _ = sessions.lock().unwrap()[session].send(event);
+            }
+        });
+        Ok(page)
+    }
+
+    pub fn dial(&self, Strings { mut orders, events }: Strings) {
+        let (mut sessions, to_page) = (self.sessions.lock().unwrap(), self.orders.clone());
+        let session = sessions.len();
+        sessions.push(events);
+        tokio::spawn(async move {
+            while let Some(order) = orders.recv().await {
+                _ = to_page.send((session, order));
+            }
+        });
+    }
+}

@@ -1,0 +1,92 @@
+//! The rules that compare a store's rows with what the phones sent and were told.
+
+use crate::judge::{Findings, Harm, Member, was_killed_near};
+use crate::record::{Connection, End, Kind, Message, Stream};
+use crate::store::{Fact, Row};
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+/// What the store has of one stream.
+#[derive(Default)]
+struct Stored {
+    /// Each message's number and count, in the store's order, without the repeats that the manual allows.
+    messages: Vec<(u32, u32)>,
+    processes: Vec<u32>,
+}
+
+fn by_stream(rows: &[Row]) -> HashMap<u32, Stored> {
+    let (mut streams, mut seen) = (HashMap::<u32, Stored>::new(), HashMap::new());
+    for row in rows {
+        let Fact::Message { message, count, may_repeat } = row.fact else { continue };
+        if seen.insert(message, may_repeat).is_none_or(|other_may| !(other_may || may_repeat)) {
+            let stored = streams.entry(message.0).or_default();
+            stored.messages.push((message.1, count));
+            stored.processes.push(row.process);
+        }
+    }
+    streams
+}
+
+fn requests(connection: &Connection) -> impl Iterator<Item = &Stream> {
+    connection.streams.iter().filter(|it| it.kind == Kind::Request)
+}
+
+pub fn judge(record: &[Connection], rows: &[Row], harms: &[Harm], findings: &mut Findings) {
+    let (mut stored, mut passed_on) = (by_stream(rows), HashMap::<u32, usize>::new());
+    for stream in record.iter().flat_map(|it| &it.streams).filter(|it| it.kind != Kind::Tick) {
+        for &(Message(sender, number), _) in &stream.got {
+            let count = passed_on.entry(sender).or_default();
+            *count = (number as usize + 1).max(*count);
+        }
+    }
+    let timed_out = |row: &Row| if let Fact::TimedOut { login } = row.fact { Some(login) } else { None };
+    let timed_out = HashSet::<_>::from_iter(rows.iter().filter_map(timed_out));
+    for connection in record {
+        for stream in &connection.streams {
+            let messages = stored.remove(&stream.id).unwrap_or_default().messages;
+            each_once((connection, stream), &messages, findings);
+            let passed_on = passed_on.get(&stream.id).copied().unwrap_or(0);
+            none_lost((connection, stream), messages.len(), passed_on, harms, findings);
+        }
+        // No fault lasts for the idle timeout, so this kill was another gateway's.
+        let is_lost = matches!(connection.end, End::Reset | End::TimedOut | End::Other(_));
+        if let Some(login) = requests(connection).next().filter(|it| is_lost && timed_out.contains(&it.id)) {
+            findings.add("lost on a live gateway", (connection, login), "its gateway waited for it".into());
+        }
+    }
+    if let Some(id) = stored.keys().next() {
+        findings.0.entry("stored wrongly").or_default().push(format!("no phone had a stream {id}"));
+    }
+}
+
+fn each_once(member @ (connection, stream): Member<'_>, messages: &[(u32, u32)], findings: &mut Findings) {
+    if let Some((due, (number, _))) = (0..).zip(messages).find(|&(due, it)| it.0 != due) {
+        findings.add("stored wrongly", member, format!("{number} in place of {due}"));
+    } else if messages.len() > stream.sent.len() {
+        findings.add("stored wrongly", member, format!("{} of {}", messages.len(), stream.sent.len()));
+    }
+    let earlier = requests(connection).position(|it| it.id == stream.id).unwrap_or(0) as u32;
+    if let Some((number, count)) = messages.iter().find(|(number, count)| earlier + number != *count) {
+        findings.add("saved state", member, format!("it counted {count} in place of {}", earlier + number));
+    }
+}
+
+fn none_lost(member: Member<'_>, stored: usize, passed_on: usize, harms: &[Harm], findings: &mut Findings) {
+    let (connection, stream) = member;
+    let told = if stream.answered().is_some() { stream.sent.len() } else { passed_on };
+    let was_delivered = connection.end == End::Delivered && stream.end.is_none();
+    if stored < told {
+        findings.add("answered but not stored", member, format!("{stored} of {told}"));
+    } else if stored < stream.sent.len() && was_delivered && !was_killed_near(harms, connection.ended) {
+        findings.add("delivered but not stored", member, format!("{stored} of {}", stream.sent.len()));
+    }
+}
+
+pub fn print_figures(record: &[Connection], rows: &[Row]) {
+    let (stored, mut moves) = (by_stream(rows), BTreeMap::<_, usize>::new());
+    for connection in record {
+        let streams = connection.streams.iter().filter_map(|it| stored.get(&it.id));
+        let changes = streams.flat_map(|it| it.processes.windows(2)).filter(|pair| pair[0] != pair[1]);
+        *moves.entry(connection.device).or_default() += changes.count();
+    }
+    println!("  {} rows stored. A stream went on in another process: {moves:?}", rows.len());
+}

@@ -1,0 +1,90 @@
+"""What the phones' devices need: two more networks that keep failing, a NAT, and a browser."""
+
+import contextlib
+import itertools
+import json
+import subprocess
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from ipaddress import IPv4Network
+from pathlib import Path
+from urllib.parse import urlencode
+
+import network
+from lab import Lab
+from network import FLEET_IP, PHONE_RANGE, PHONES, PORT
+
+ALL = "udp,session,tcp,two-networks,quinn,chromium"
+# The phones' addresses on each are 10.N.0.0/16.
+NETWORKS = {"wifi": 4, "cell": 5}
+PAGE = "127.0.0.1:8000"
+# What is dropped, in turn. Each failure is followed by a time in which all works.
+WEATHER = [
+    ["iifname wifi", "oifname wifi"],
+    ["iifname { wifi, cell } meta l4proto udp"],
+    ["oifname wifi"],
+]
+SPELL_S = 2.5
+# Without the developer's mode, each session that a page dials waits longer than the last. Root gets no sandbox.
+CHROMIUM = (
+    "chromium --headless --no-sandbox --disable-gpu --no-first-run --no-proxy-server --disable-background-networking "
+    "--disable-component-update --disable-sync --webtransport-developer-mode --user-data-dir=profile"
+)
+
+
+def build() -> None:
+    """A phone that does not choose its address gets a random one for each flow, so the balancer spreads those too."""
+    ranges = {"10.0.0.2": PHONE_RANGE}
+    for name, number in NETWORKS.items():
+        near, far = f"10.3.{number}.1", f"10.3.{number}.2"
+        ranges[far] = f"10.{number}.0.0/16"
+        network.shell(
+            f"ip link add {name} type veth peer name {name} netns {PHONES}",
+            f"ip address add {near}/24 dev {name}",
+            f"ip link set {name} up",
+            f"ip route add {ranges[far]} via {far}",
+            f"ip -n {PHONES} address add {far}/24 dev {name}",
+            f"ip -n {PHONES} link set {name} up",
+            f"ip -n {PHONES} route add default via {near} metric {number}",
+            f"ip netns exec {PHONES} sysctl -qw net.ipv4.conf.{name}.rp_filter=2",
+        )
+    rules = "".join(
+        f"ip saddr {own} snat to numgen random mod 65534 offset {int(IPv4Network(others)[1])}; "
+        for own, others in ranges.items()
+    )
+    table = f"table ip carrier {{ chain out {{ type nat hook postrouting priority srcnat; {rules}}}; }}"
+    subprocess.run([*network.inside(PHONES), "nft", table], check=True)
+
+
+def phones_flags() -> str:
+    links = json.loads(subprocess.check_output(["ip", "-json", "-n", PHONES, "link"]))
+    indexes = (f"--{link['ifname']} {link['ifindex']}" for link in links if link["ifname"] in NETWORKS)
+    return f"--page {PAGE} {' '.join(indexes)}"
+
+
+def start_browser(lab: Lab) -> None:
+    site = {"url": f"https://{FLEET_IP}:{PORT}/harbor", "hash": lab.certificate_hash, "orders": f"ws://{PAGE}"}
+    page = Path(__file__).resolve().with_name("browser.html").as_uri()
+    lab.spawn(PHONES, [*CHROMIUM.split(), f"{page}?{urlencode(site)}"], "browser")
+
+
+@contextlib.contextmanager
+def bad_weather(lab: Lab) -> Iterator[None]:
+    """One route of a phone on two networks always works, so this excuses nothing."""
+    over = threading.Event()
+
+    def play() -> None:
+        for matches in itertools.cycle(WEATHER):
+            with lab.dropping(*matches):
+                over.wait(SPELL_S)
+            if over.wait(SPELL_S):
+                return
+
+    with ThreadPoolExecutor() as pool:
+        playing = pool.submit(play)
+        try:
+            yield
+        finally:
+            over.set()
+        playing.result()
