@@ -49,10 +49,10 @@ def build() -> None:
             f"ip -n {PHONES} route add default via {near} metric {number}",
             f"ip netns exec {PHONES} sysctl -qw net.ipv4.conf.{name}.rp_filter=2",
         )
-    rules = "".join(
-        f"ip saddr {own} snat to numgen random mod 65534 offset {int(IPv4Network(others)[1])}; "
-        for own, others in ranges.items()
-    )
+    rules = ""
+    for own, others in ranges.items():
+        addresses = ", ".join(f"{index} : {IPv4Network(others)[256 * index + 1]}" for index in range(256))
+        rules += f"ip saddr {own} snat to numgen random mod 256 map {{ {addresses} }}; "
     table = f"table ip carrier {{ chain out {{ type nat hook postrouting priority srcnat; {rules}}}; }}"
     subprocess.run([*network.inside(PHONES), "nft", table], check=True)
 

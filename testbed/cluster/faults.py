@@ -1,7 +1,6 @@
 """Records phones while a cluster's gateways fail, and checks the record against the promises.
 
-It needs root, Chromium and `testbed/audit/build --package cluster-check`.
-journal/outside-check-of-0.2.0.md has the rules.
+testbed/cluster/run builds what it needs, and plays everything. journal/outside-check-of-0.2.0.md has the rules.
 """
 
 import argparse
@@ -37,6 +36,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--floods", type=int, default=6, help="further rooms, with a publisher that is held back")
     parser.add_argument("--hall", type=int, default=200, help="listeners in one further room")
     parser.add_argument("--plant-lies", action="store_true", help="also check that each rule can fail")
+    parser.add_argument("--list", action="store_true", help="only print the scenarios")
     flags = parser.parse_args()
     if unknown := set(flags.scenarios) - set(scenarios.ALL):
         parser.error(f"no such scenario: {', '.join(unknown)}")
@@ -89,6 +89,9 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
 
 def main() -> None:
     flags = parse_flags()
+    if flags.list:
+        print(*scenarios.ALL)
+        return
     network.isolate()
     numbers = list(range(1, flags.gateways + 1))
     network.build(numbers)

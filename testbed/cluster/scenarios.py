@@ -88,6 +88,29 @@ def kills(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
+def killed_amid_moves(lab: Lab, drawn: list[int]) -> None:
+    for number, after_s in zip(drawn, [0.2, 0.5, 0.8], strict=False):
+        lab.balance_without(drawn[-1])
+        sleep(after_s)
+        lab.kill(number)
+        lab.start(number)
+        sleep(3)
+
+
+@scenario
+def cut_off(lab: Lab, drawn: list[int]) -> None:
+    """A machine loses its phones as well as its siblings, and the balancer drops it until it is back."""
+    for number, cut_s in zip(drawn, [0.5, 2, 8], strict=False):
+        with lab.harm("rooms", "closes"), lab.dropping(f"iifname gateway{number}", f"oifname gateway{number}"):
+            sleep(0.5)
+            lab.balance_without(number)
+            sleep(cut_s)
+        lab.balance_without()
+        lab.await_all()
+        sleep(8)
+
+
+@scenario
 def partitions(lab: Lab, drawn: list[int]) -> None:
     """One from all, two from all, and one from one, both ways and one way, while phones follow their packets."""
     for one_way in (False, True):

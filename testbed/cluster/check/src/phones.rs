@@ -71,8 +71,10 @@ fn cast(flags: &Flags) -> Vec<(u64, Manner, Device)> {
     rooms.push([&room[..], &vec![Listener; flags.hall]].concat());
     let mut cast = Vec::new();
     for (name, manners) in rooms.into_iter().enumerate() {
+        // So that some rooms have two of one device.
+        let stride = 1 + name / flags.devices.len();
         for (place, manner) in manners.into_iter().enumerate() {
-            let device = match flags.devices[(name + place) % flags.devices.len()] {
+            let device = match flags.devices[(name + place * stride) % flags.devices.len()] {
                 // Their readers cannot be paused.
                 Device::Quinn | Device::Chromium if manner == Slow => Device::Udp,
                 device => device,
