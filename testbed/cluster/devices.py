@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import network
-from lab import Lab
+from lab import Lab, wait_until
 from network import FLEET_IP, PHONE_RANGE, PHONES, PORT
 
 ALL = "udp,session,tcp,two-networks,quinn,chromium"
@@ -66,7 +66,16 @@ def phones_flags() -> str:
 def start_browser(lab: Lab) -> None:
     site = {"url": f"https://{FLEET_IP}:{PORT}/harbor", "hash": lab.certificate_hash, "orders": f"ws://{PAGE}"}
     page = Path(__file__).resolve().with_name("browser.html").as_uri()
-    lab.spawn(PHONES, [*CHROMIUM.split(), f"{page}?{urlencode(site)}"], "browser")
+    sockets = [*network.inside(PHONES), "ss", "-Ht", "dst", PAGE]
+
+    def has_started() -> bool:
+        browser = lab.spawn(PHONES, [*CHROMIUM.split(), f"{page}?{urlencode(site)}"], "browser")
+        wait_until("the page has come", lambda: bool(subprocess.check_output(sockets)) or browser.poll() is not None)
+        return browser.poll() is None
+
+    # Chromium now and then crashes before it has loaded a page.
+    if not any(has_started() for _ in range(3)):
+        raise RuntimeError("the browser does not start: see browser.log")
 
 
 @contextlib.contextmanager

@@ -30,6 +30,16 @@ def now_us() -> int:
     return time.time_ns() // 1000
 
 
+def prepare_machine(number: int) -> None:
+    """As docs/ferry.md and docs/browsers.md ask."""
+    inside = " ".join(network.inside(f"gateway{number}"))
+    network.shell(
+        f"{inside} sysctl -qw net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=2",
+        f"{inside} nft table inet quiet {{ chain out {{ type filter hook output priority 0; "
+        "icmp type destination-unreachable icmp code port-unreachable drop; }; }",
+    )
+
+
 def kill_group(process: subprocess.Popen[bytes]) -> None:
     if process.poll() is None:
         os.killpg(process.pid, signal.SIGKILL)
@@ -46,6 +56,8 @@ class Lab(contextlib.ExitStack):
         self.ferries: dict[int, subprocess.Popen[bytes]] = {}
         self.harms: list[dict[str, int | str]] = []
         (directory / "list").write_text("".join(f"{number} {own_ip(number)}:{PORT}\n" for number in numbers))
+        for number in numbers:
+            prepare_machine(number)
         self.certificate_hash = self.run("cert --browser").split()[-1]
         self.run("keys ferry ferry.key")
         self.run("keys create keyring")
@@ -101,11 +113,11 @@ class Lab(contextlib.ExitStack):
         self.note(f"gateway {number} is process {self.processes[number].pid}")
 
     def start_ferry(self, number: int) -> None:
-        settings = "net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=2"
-        network.shell(f"ip netns exec gateway{number} sysctl -qw {settings}")
         flags = f"--listen 0.0.0.0:{FERRY_PORT} --to {FLEET_IP}:{PORT} --from {own_ip(number)} --ferry-key ferry.key"
         command = [str(self.moorline), "ferry", *flags.split()]
         self.ferries[number] = self.spawn(f"gateway{number}", command, f"ferry{number}")
+        listeners = [*network.inside(f"gateway{number}"), "ss", "-Hlt", f"sport = {FERRY_PORT}"]
+        wait_until("the ferry listens", lambda: bool(subprocess.check_output(listeners)))
 
     def stop_ferries(self, how: signal.Signals, *numbers: int) -> None:
         self.note(f"{how.name} to the ferries of {numbers}")

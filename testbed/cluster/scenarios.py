@@ -1,7 +1,8 @@
 """What happens to the gateways while the phones play. Each scenario gets their numbers in a drawn order."""
 
+import random
 from collections.abc import Callable
-from signal import SIGHUP, SIGKILL, SIGTERM
+from signal import SIGHUP, SIGKILL, SIGSTOP, SIGTERM
 from time import sleep
 
 from lab import Lab
@@ -141,6 +142,22 @@ def killed_in_evacuation(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
+def frozen_then_killed(lab: Lab, drawn: list[int]) -> None:
+    """A target stops amid an evacuation, with moves on their way to it, and comes back as a new process."""
+    for leaving, target in [drawn[:2], drawn[2:4]]:
+        lab.send(SIGTERM, leaving)
+        sleep(random.uniform(0.005, 0.04))
+        with lab.harm("rooms", "closes", "connections"):
+            lab.send(SIGSTOP, target)
+            lab.balance_without(leaving)
+            sleep(0.5)
+            lab.kill(target)
+        lab.start_gateway(target)
+        lab.await_exit(leaving)
+        lab.start(leaving)
+
+
+@scenario
 def hindered_evacuations(lab: Lab, drawn: list[int]) -> None:
     """The one that leaves is paused, and then one of its targets. The last to leave is cut from one sibling."""
     for leaving, paused in [(drawn[0], drawn[0]), (drawn[1], drawn[2])]:
@@ -178,8 +195,9 @@ def take_overs(lab: Lab, drawn: list[int]) -> None:
                 lab.take_over(*drawn)
                 sleep(1.5)
                 lab.take_over(*drawn)
-        lab.stop_ferries(SIGKILL, *drawn)
-        lab.start_ferry(*drawn)
+        with lab.harm("tunnels"):
+            lab.stop_ferries(SIGKILL, *drawn)
+            lab.start_ferry(*drawn)
 
 
 @scenario

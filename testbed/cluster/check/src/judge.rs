@@ -15,6 +15,7 @@ pub const CODE_ROOM_LOST: u64 = 3;
 const AFTERMATH: Time = 7 * SECOND;
 /// P5 gives a stream 2 s and three round trips once its path works, and 3 s under overload. An echo needs both ways.
 pub const WAIT_MAX: Time = 6 * SECOND;
+const BROWSERS_PATIENCE: Time = 6 * SECOND;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -37,6 +38,8 @@ enum Cost {
     Closes,
     Drains,
     Connections,
+    /// No ferry listens.
+    Tunnels,
 }
 
 #[derive(Deserialize)]
@@ -107,7 +110,9 @@ pub fn judge(record: &[Connection], rows: Option<&[Row]>, harms: &[Harm]) -> Fin
 
 fn failed_dial(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
     let Connection { dialled, ended, .. } = *connection;
-    if connection.end == End::Stalled || !is_harmed(harms, Cost::Closes, dialled, ended) {
+    let has_no_way = connection.device == Device::Tcp
+        && harms.iter().any(|it| it.cost == Cost::Tunnels && it.from <= ended && dialled <= it.until);
+    if connection.end == End::Stalled || !(has_no_way || is_harmed(harms, Cost::Closes, dialled, ended)) {
         findings.add_connection("dial failed", connection, format!("dialled {dialled}"));
     }
 }
@@ -133,22 +138,32 @@ fn waits(member @ (connection, stream): Member<'_>, harms: &[Harm], findings: &m
     }
 }
 
+fn last_got(connection: &Connection) -> Option<Time> {
+    connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max()
+}
+
+/// Chromium ends a session whose packets go unanswered (docs/browsers.md). A fault must have begun that silence.
+pub fn browser_gave_up(connection: &Connection, harms: &[Harm]) -> bool {
+    let heard = last_got(connection).unwrap_or(connection.dialled);
+    let has_begun_it = |it: &Harm| it.cost == Cost::Closes && it.from <= heard + SECOND && heard <= it.until;
+    connection.device == Device::Chromium
+        && heard + BROWSERS_PATIENCE <= connection.ended
+        && harms.iter().any(has_begun_it)
+}
+
 fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
     let (from, until) = (connection.established.unwrap_or(0), connection.ended);
     // A dead gateway sends nothing, so a phone that got more afterwards was on another. A slow one may have read it late.
-    let heard = connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max();
-    let heard = heard.filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
+    let heard = last_got(connection).filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
     let may_be_dead =
         harms.iter().any(|it| it.cost == Cost::Connections && it.from <= until && heard <= it.until + SECOND);
     let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
     let has_reset = connection.streams.iter().any(|it| matches!(it.end, Some((StreamEnd::Reset(_), _))));
-    // A page is not told why its connection was closed.
-    let may_be_unsettled = |why: &str| why.contains("kept the IDs") || connection.device == Device::Chromium;
     let rule = match &connection.end {
         End::Delivered | End::Abandoned => return,
         End::Stalled => "stall",
-        _ if may_be_dead => return,
-        End::Other(why) if may_be_unsettled(why) && is_harmed(harms, Cost::Rooms, until, until) => return,
+        _ if may_be_dead || browser_gave_up(connection, harms) => return,
+        End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, Cost::Rooms, until, until) => return,
         End::Undelivered if has_reset || is_harmed(harms, Cost::Closes, until, until) => return,
         End::Drained if is_harmed(harms, Cost::Drains, until, until) => return,
         End::Reset => "false reset",
@@ -250,10 +265,7 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
             let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
             if lacks(ordered) {
                 findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
-            } else if was_closed
-                && lacks(sender.sent.len())
-                && !is_harmed(harms, Cost::Rooms, source.ended, source.ended + SECOND)
-            {
+            } else if was_closed && lacks(sender.sent.len()) && !was_killed_near(harms, source.ended) {
                 let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
                 let what =
                     format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");

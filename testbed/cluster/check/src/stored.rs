@@ -1,6 +1,6 @@
 //! The rules that compare a store's rows with what the phones sent and were told.
 
-use crate::judge::{Findings, Harm, Member, was_killed_near};
+use crate::judge::{Findings, Harm, Member, browser_gave_up, was_killed_near};
 use crate::record::{Connection, End, Kind, Message, Stream};
 use crate::store::{Fact, Row};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -47,8 +47,9 @@ pub fn judge(record: &[Connection], rows: &[Row], harms: &[Harm], findings: &mut
             let passed_on = passed_on.get(&stream.id).copied().unwrap_or(0);
             none_lost((connection, stream), messages.len(), passed_on, harms, findings);
         }
-        // No fault lasts for the idle timeout, so this kill was another gateway's.
-        let is_lost = matches!(connection.end, End::Reset | End::TimedOut | End::Other(_));
+        // No fault lasts for the idle timeout, so none may cost a connection whose gateway lives.
+        let is_lost =
+            matches!(connection.end, End::Reset | End::TimedOut | End::Other(_)) && !browser_gave_up(connection, harms);
         if let Some(login) = requests(connection).next().filter(|it| is_lost && timed_out.contains(&it.id)) {
             findings.add("lost on a live gateway", (connection, login), "its gateway waited for it".into());
         }
