@@ -7,6 +7,8 @@ Groups, moves and evacuation had been judged by their own simulator, and on real
 
 ## The check
 
+[The outside check of 0.2.0](outside-check-of-0.2.0.md) has since added devices, a real store and rules.
+
 `testbed/cluster/faults.py` puts five gateways of two workers behind the kernel's ECMP, with `moorline gateway --cluster` or a server on
 the handles that awaits a store for each message. About 850 phones, a fifth of them WebTransport sessions, talk, change address, leave by FIN, close
 right after a burst, read slowly or flood. They record each message with its times, and the judge reads only that and the list of faults.

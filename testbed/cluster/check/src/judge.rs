@@ -159,11 +159,14 @@ fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findin
         harms.iter().any(|it| it.cost == Cost::Connections && it.from <= until && heard <= it.until + SECOND);
     let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
     let has_reset = connection.streams.iter().any(|it| matches!(it.end, Some((StreamEnd::Reset(_), _))));
+    let may_unsettle = |it: &Harm| it.cost == Cost::Rooms && (it.from..it.until + SECOND).contains(&until);
     let rule = match &connection.end {
         End::Delivered | End::Abandoned => return,
         End::Stalled => "stall",
         _ if may_be_dead || browser_gave_up(connection, harms) => return,
         End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, Cost::Rooms, until, until) => return,
+        // A page is not given that reason.
+        End::Other(_) if connection.device == Device::Chromium && harms.iter().any(may_unsettle) => return,
         End::Undelivered if has_reset || is_harmed(harms, Cost::Closes, until, until) => return,
         End::Drained if is_harmed(harms, Cost::Drains, until, until) => return,
         End::Reset => "false reset",
@@ -265,7 +268,10 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
             let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
             if lacks(ordered) {
                 findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
-            } else if was_closed && lacks(sender.sent.len()) && !was_killed_near(harms, source.ended) {
+            } else if was_closed
+                && lacks(sender.sent.len())
+                && !is_harmed(harms, Cost::Rooms, source.ended, source.ended + SECOND)
+            {
                 let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
                 let what =
                     format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");

@@ -1,0 +1,83 @@
+# The outside check of 0.2.0
+
+## The problem
+
+Each feature had been checked alone. [The audit](audit.md) has quinn and no cluster. The browsers' cases have one gateway. The routes' and the ferry's have no kill or move.
+[The cluster's check](cluster-check.md) had only Moorline on UDP, and reading it showed more gaps:
+
+- Its "store" was a sleep, so nothing compared what was stored with what phones were told.
+- Its server on the handles rotated no keys, and its echo stopped reading after a failed send, against the manual's fourth rule.
+- It judged no failed dial and no delay. A stream could wait for the whole run if it ended at last.
+- It excused any connection that ended near a kill, on whichever gateway.
+
+A second checker would have repeated the rules for rooms, so that one was extended, from the brief and the manual.
+
+## The method
+
+`testbed/cluster/run` plays 15 scenarios on two servers: `moorline gateway`, and one on the handles that follows the guide. Five gateways of two workers
+stand behind the kernel's ECMP, each with a ferry. Reset keys rotate every 2 s, packet keys every 200 packets, and 100 connections a second change worker. Every start has an empty disk, but for two in `frozen_then_killed`.
+
+Gateways are evacuated, killed, paused for 0.2 to 6 s, partitioned, and cut off from everybody. That also happens amid moves, amid an evacuation, with 2% loss and in a roll of the secret.
+A cluster refuses take-overs, so one gateway alone has 16 of them.
+
+306 phones share 39 rooms. They talk, echo, take ticks, make requests, flood, read slowly, leave by FIN and close in mid-burst. A run fails unless each device has heard each other one.
+
+| Device | What it is |
+|---|---|
+| `udp`, `session` | Moorline, natively and by WebTransport. Players change address every 1.5 s. |
+| `tcp` | Moorline through the ferries. Each change of the balancer breaks most tunnels. |
+| `two-networks` | Moorline on Wi-Fi, cellular and TCP. Every 5 s, Wi-Fi dies both ways or one way, or both networks drop UDP, for 2.5 s. That excuses nothing. |
+| `quinn` | quinn 0.11. Players change socket and address. |
+| `chromium` | Headless Chromium, by WebTransport. |
+
+One phone's logic drives all six. quinn and the page only take its orders, so the record has one clock and one format. Their readers cannot be paused, so neither plays the slow reader.
+
+The server on the handles stores every message before it answers or relays it. The store is a file that takes up to 5 ms each way, and one time in 50 up to 200 ms.
+Rooms and echoes are parked between messages, and requests are held. Each row has the count that was saved with its stream or connection. Odd gateways allow `moves_unread`.
+
+## The promises
+
+[The older rules](cluster-check.md#the-check) stay.
+
+| Promise | From | Rule |
+|---|---|---|
+| Bytes arrive in order and once, or both ends get an error. New keys and IDs cost no data | Brief 1 and 3 | content, sequence, stream ended |
+| A reset is true, and lost state never hangs | Brief 2 | false reset, stall |
+| A failed handshake affects only itself, and accepting goes on | Brief 4 | dial failed: only beside a kill, a long pause, a cut or a drain |
+| Streams are never stalled | Brief 5 | long wait: no answer, greeting, tick or FIN takes 6 s outside such a fault and the 7 s after it |
+| One gateway's fault ends no connection of another | cluster.md | lost on a live gateway: a gateway stores each connection that it held until the idle timeout |
+| An evacuation, a take-over, a short pause and a roll of the secret end nothing | cluster.md, operations.md | connection ended, stream ended |
+| A phone keeps its connection when its network or its tunnel dies. The promises hold by TCP and for browsers | routes.md, ferry.md, browsers.md | all, on those devices |
+| A member gets a gapless run of one order from its greeting on, or code 3. The FIN confirms | cluster.md | one order, gap |
+| A closed connection's messages are delivered | cluster.md | last words |
+| A task may await anything while it holds its stream, and each byte is offered once | guide.md, take-over.md | stored wrongly: each stream's rows are its messages, once and in turn. answered but not stored |
+| What a close confirmed can be read | promises.md | delivered but not stored: only within 1 s of a kill |
+| A stream's and a connection's saved state pass with them | take-over.md | saved state |
+| SIGTERM exits with 0. Nothing panics, is repaired or is left over | cluster.md | the harness, from exit codes and metrics |
+
+After each clean run, 15 lies are planted in its record one at a time, and 7 more in its store. The run fails unless the right rule catches each.
+
+It does not judge the bound of one round trip and 50 ms, overload, bad handshakes, datagrams or Firefox. The audit, the simulator and the browsers' cases do.
+All machines share one clock, and the network adds no delay.
+
+## The first run
+
+At 5215e6f2, with 14 scenarios, 22 of 28 runs passed. No stream lost, repeated or changed a byte, and the store had all that it should.
+
+| Failed | Cause | What changed |
+|---|---|---|
+| `killed_amid_moves` on the handles: 3 Chromium sessions of a live gateway ended 63 ms after another was killed | The first guess was a false reset, since they had just left the dead gateway. Chromium's net log, in a second run, said `ERR_CONNECTION_REFUSED`. The dead gateway had been forwarding for them, and one ICMP "port unreachable" from its kernel ends a session. | No gateway can prevent that. The manual now asks for a firewall rule, and the lab has it. The judge is as it was. |
+| `cut_off` on the handles, and `tunnel` on both: 11 Chromium sessions ended 6.4 to 7 s into an outage | "Network blackhole detected". The manual had promised the idle timeout. | The manual says so. The judge allows it only for Chromium, after 6 s of a silence that a fault began. |
+| `take_overs` on the handles: 36 dials by TCP were refused | The scenario had killed the only ferry. The check was wrong. | A `tcp` phone's dial may fail until that ferry listens again. |
+| `long_pauses` never began | Chromium crashed before it had loaded the page. | The lab starts it again. |
+
+An excuse written before that run had let Chromium's sessions end within 7 s of any fault that costs rooms, since a page is not told that it was closed as unsettled.
+It hid the second row on the other server, so it now ends 1 s after the fault. Without it, `partitions` has 7 cases, and its gateways had counted 7 unsettled moves.
+
+## Last words in a partition
+
+"Last words" excuses every fault that costs rooms, though the manual excused only a lost gateway. With the rule as strict as the manual, the same records have 8 cases in 4 runs.
+Each time a phone closed without a FIN during a partition or a long pause, was told that all was delivered, and never saw code 3. Members lacked its last 7 to 34 messages. Where there was a store, it had them all.
+
+Both causes are deliberate. A member that has had `GroupLost` publishes nothing more, since that could follow a gap. And when a home goes out, unconfirmed messages are given up, since they could repeat.
+"Trust only the FIN" held, but three other sentences promised more. They were corrected, and the rule stays as it was.
