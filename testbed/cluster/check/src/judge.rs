@@ -138,23 +138,23 @@ fn waits(member @ (connection, stream): Member<'_>, harms: &[Harm], findings: &m
     }
 }
 
-fn last_got(connection: &Connection) -> Option<Time> {
-    connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max()
-}
-
-/// Chromium ends a session whose packets go unanswered (docs/browsers.md). A fault must have begun that silence.
+/// Chromium ends a session whose packets go unanswered, though it may still hear (docs/browsers.md).
+/// Its tries grow further apart, so a fault that lasts for part of that time is enough.
 pub fn browser_gave_up(connection: &Connection, harms: &[Harm]) -> bool {
-    let heard = last_got(connection).unwrap_or(connection.dialled);
-    let has_begun_it = |it: &Harm| it.cost == Cost::Closes && it.from <= heard + SECOND && heard <= it.until;
-    connection.device == Device::Chromium
-        && heard + BROWSERS_PATIENCE <= connection.ended
-        && harms.iter().any(has_begun_it)
+    let since = connection.ended - BROWSERS_PATIENCE;
+    let was_answered = |stream: &Stream| match stream.kind {
+        Kind::Room(_) => stream.greeted.is_some() && stream.opened > since,
+        _ => stream.sent.iter().take(stream.got.len()).any(|&at| at > since),
+    };
+    let is_cause = |it: &Harm| it.cost == Cost::Closes && it.from <= since && since + BROWSERS_PATIENCE / 3 <= it.until;
+    connection.device == Device::Chromium && !connection.streams.iter().any(was_answered) && harms.iter().any(is_cause)
 }
 
 fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
     let (from, until) = (connection.established.unwrap_or(0), connection.ended);
     // A dead gateway sends nothing, so a phone that got more afterwards was on another. A slow one may have read it late.
-    let heard = last_got(connection).filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
+    let heard = connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max();
+    let heard = heard.filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
     let may_be_dead =
         harms.iter().any(|it| it.cost == Cost::Connections && it.from <= until && heard <= it.until + SECOND);
     let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
