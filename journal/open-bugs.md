@@ -50,7 +50,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Safari, and the later drafts' real clients | **None.** [We have neither](reliable-reset.md#the-settings). | |
 | Code 3 before any fault, as 400 gateways start on one machine | **None.** [One run](replacements-traced.md#after-the-changes-to-moves) showed it. | |
 | Late code 3 among 400 gateways on one machine | **None.** [One run](replacements-traced.md#on-a-quiet-machine) showed it. | |
-| Unread messages in an unanswered move | **None.** [One seed](bugs/unread-in-an-unanswered-move.md) showed it. | |
 | A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
 | 2.5 s after a killed home restarts at once | **None.** `faults.py killed_in_evacuation` showed it in two runs of two, and `kills` up to 2.1 s. | |
 | Several newcomers with low numbers | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use std::task::{Context, Poll, Waker};
 
 /// Four gateways that are in, each with a phone that is once in a room whose home is the first.
-fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
+pub fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
     room_with_budget(1 << 30)
 }
 
@@ -28,7 +28,7 @@ fn room_in<const N: usize>(mut scene: Scene) -> (Scene, u64, [HostId; N], [HostI
 }
 
 /// How each of a phone's streams has ended.
-fn endings(scene: &Scene, phone: HostId) -> Vec<Option<Ending>> {
+pub fn endings(scene: &Scene, phone: HostId) -> Vec<Option<Ending>> {
     scene.record().parties.iter().filter(|party| party.phone == Some(phone)).map(|party| party.ending).collect()
 }
 
@@ -273,12 +273,12 @@ fn a_member_waits_for_a_log_that_is_on_its_way_to_a_new_home() {
     assert_eq!(scene.count(Metric::ClusterMembersLost), 0, "a member was lost");
 }
 
-fn evacuate(scene: &Scene, gateway: HostId, deadline_s: u64) {
+pub fn evacuate(scene: &Scene, gateway: HostId, deadline_s: u64) {
     scene.set_pool(scene.gateways.iter().copied().filter(|&it| it != gateway).collect());
     scene.site.world[gateway].endpoint.evacuate(100, std::time::Duration::from_secs(deadline_s), 0);
 }
 
-fn await_exit(scene: &mut Scene, gateway: HostId) {
+pub fn await_exit(scene: &mut Scene, gateway: HostId) {
     assert!(scene.run_until(300 * SECOND, |scene| !scene.site.world[gateway].endpoint.is_evacuating()).unwrap());
     scene.kill(gateway);
     scene.site.wires.borrow_mut().backlog = 0;

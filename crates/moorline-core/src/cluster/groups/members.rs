@@ -78,10 +78,12 @@ impl Cluster {
             }
             let published = replicas.with(scope, group.name(), |replica, cx| {
                 let index = seat.unwrap_or_else(|| replica.publisher(cx));
-                if !(replica.has_room(index) || Group::admits_last_call(message.len())) {
+                let has_room = replica.has_room(index);
+                if !(has_room || Group::admits_last_call(message.len())) {
                     replica.await_room(index, task);
                     return Err(Full);
                 }
+                replica.seat(index).has_overrun = !has_room;
                 replica.publish(cx, index, message);
                 Ok(())
             });
@@ -128,6 +130,13 @@ impl Cluster {
         let mut waits = false;
         self.for_seats_of(connection, |replica, _, index, _| waits |= !replica.has_room(index));
         waits
+    }
+
+    /// Whether a member of the connection has published past its limit, and has had no room since.
+    pub(crate) fn has_overrun(&self, connection: Key) -> bool {
+        let mut has = false;
+        self.for_seats_of(connection, |it, _, index, _| has |= it.seat(index).has_overrun && !it.has_room(index));
+        has
     }
 
     /// The connection's streams that are owed something, and that no local group feeds yet.

@@ -23,6 +23,7 @@ fields! {
         unconfirmed: &'a [u8],
         has_handle: bool,
         is_lost: bool,
+        has_overrun: bool,
     }
 }
 
@@ -50,6 +51,7 @@ impl Replica {
             unconfirmed: &seat.unconfirmed,
             has_handle,
             is_lost: seat.is_lost,
+            has_overrun: seat.has_overrun,
         }
         .put(out);
     }
@@ -104,12 +106,13 @@ impl Cluster {
     pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
-            let Place { name, stream, home, at, owed, unconfirmed, has_handle, is_lost, .. } = Field::take(from)?;
+            let Place { name, stream, home, at, owed, unconfirmed, has_handle, is_lost, has_overrun, .. } =
+                Field::take(from)?;
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {
                 let new = Seat::new(scope.unique(), Some((connection, StreamId(stream))), feed);
-                let mut seat = Seat { unconfirmed: unconfirmed.into(), handle, is_lost, ..new };
+                let mut seat = Seat { unconfirmed: unconfirmed.into(), handle, is_lost, has_overrun, ..new };
                 if seat.handle == Handle::Gone && seat.is_fed() {
                     seat.tell(&group, |stream| Seating::Joined { by_writer: false }.of(stream));
                     if unconfirmed.is_empty() {
@@ -134,15 +137,6 @@ impl Cluster {
             }
         });
         claimed
-    }
-
-    /// For a connection that may also live on another gateway, which would publish its unread bytes too.
-    pub(crate) fn mute_places(&self, connection: Key) {
-        self.for_seats_of(connection, |replica, cx, index, _| {
-            replica.seat(index).is_lost = true;
-            replica.seat(index).forget_feed();
-            replica.free_if_unused(cx, index);
-        });
     }
 
     /// A member that the handler has not asked for counts as dropped.

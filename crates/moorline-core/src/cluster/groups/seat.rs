@@ -45,6 +45,8 @@ pub(super) struct Seat {
     pub number: u64,
     /// Its entries that have not come back.
     pub unconfirmed: BytesMut,
+    /// It had no room for the latest of them.
+    pub has_overrun: bool,
     pub position: Position,
     pub feed: Feed,
     pub handle: Handle,
@@ -57,7 +59,8 @@ pub(super) struct Seat {
 impl Seat {
     pub fn new(sender: u64, stream: Option<(Key, StreamId)>, feed: Feed) -> Self {
         let (unconfirmed, position, handle) = (BytesMut::new(), Position::New, Handle::Held);
-        Self { stream, sender, number: 0, unconfirmed, position, feed, handle, is_lost: false, has_lost_message: false }
+        let (number, has_overrun, is_lost, has_lost_message) = Default::default();
+        Self { stream, sender, number, unconfirmed, has_overrun, position, feed, handle, is_lost, has_lost_message }
     }
 
     pub fn is_fed(&self) -> bool {

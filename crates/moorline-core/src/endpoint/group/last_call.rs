@@ -9,8 +9,8 @@ thread_local! {
     static OVERRUN: Cell<u64> = const { Cell::new(0) };
 }
 
-/// Lasts for one call to an ended connection's handler.
-pub(in crate::endpoint) struct LastCall(());
+/// Lasts for one call to an ended connection's handler, or for the last offers before a move between gateways.
+pub(crate) struct LastCall(());
 
 impl LastCall {
     /// A relay may add to the `unread` bytes. The bound is only for a handler that publishes until it is refused.

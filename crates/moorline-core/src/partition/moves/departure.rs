@@ -3,7 +3,7 @@
 use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
 use crate::connection::{Consent, Key};
-use crate::endpoint::Mail;
+use crate::endpoint::{LastCall, Mail};
 use crate::snapshot::{Clock, VERSION};
 use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND, micros};
 use rand::RngCore;
@@ -40,6 +40,15 @@ pub(super) struct Wish {
     until: Instant,
     /// It is among the untried.
     is_queued: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt<'a> {
+    cause: Cause,
+    link: &'a Link,
+    pass: u64,
+    /// It follows [`Partition::publish_unread`].
+    has_read: bool,
 }
 
 impl Partition {
@@ -94,7 +103,7 @@ impl Partition {
                 let Some(wish) = self.moving.wishes.get_mut(&name).filter(|it| it.gateway == gateway) else { continue };
                 wish.is_queued = false;
                 let cause = wish.cause;
-                if self.depart(cluster, moves, name, cause, &link, pass).is_some() {
+                if self.depart(cluster, moves, name, Attempt { cause, link: &link, pass, has_read: false }).is_some() {
                     self.moving.wishes.remove(&name);
                 }
             }
@@ -103,16 +112,19 @@ impl Partition {
         self.moving.untried = untried;
     }
 
-    /// `None` if the connection stays, as it was.
-    fn depart(
-        &mut self,
-        cluster: &Cluster,
-        moves: &Moves,
-        name: Name,
-        cause: Cause,
-        link: &Link,
-        pass: u64,
-    ) -> Option<()> {
+    /// A relay leaves messages unread while its member is full. In a record that is never answered, nobody would know
+    /// whether the target had published them. Once published they have numbers, by which the home knows repeats.
+    fn publish_unread(&mut self, key: Key) {
+        self.connections.with(&mut self.cx, key.slot, |connection, cx| {
+            let _room = LastCall::begin(connection.held());
+            connection.streams.offer_unread_again();
+            connection.dispatch_remaining(cx);
+        });
+    }
+
+    /// `None` if the connection stays.
+    fn depart(&mut self, cluster: &Cluster, moves: &Moves, name: Name, attempt: Attempt<'_>) -> Option<()> {
+        let Attempt { cause, link, pass, has_read } = attempt;
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
         let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
         let term = cluster.view(now).filter(|_| !is_ending && self.connections.holds(key))?.own().term;
@@ -146,6 +158,11 @@ impl Partition {
                 wish.until = now + cause.lasts();
             }
             return None;
+        }
+        // Last, because a member that has passed its limit must have room again before it can pass it anew.
+        if !(has_read || is_sealed || places.is_empty()) && connection.streams.with_unread().next().is_some() {
+            (!cluster.has_overrun(key)).then(|| self.publish_unread(key))?;
+            return self.depart(cluster, moves, name, Attempt { has_read: true, ..attempt });
         }
 
         let (mut names, count) = match moves.ledger().arrivals.get(&name) {
@@ -218,7 +235,6 @@ impl Partition {
         let key = self.claim_slot(departure).unwrap_or(departure.key);
         match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
             Some(mut connection) => {
-                self.endpoint.cluster().into_iter().for_each(|cluster| cluster.mute_places(key));
                 let cx = &mut self.cx;
                 connection.leave_tables(cx);
                 _ = catch_unwind(AssertUnwindSafe(move || {

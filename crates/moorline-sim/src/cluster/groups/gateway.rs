@@ -90,6 +90,9 @@ impl Handler for Relay {
             self.join(turn, stream, header);
         }
         let ((party, member), mut record) = (&self.members[&stream], self.gateway.journal.open());
+        if record.plan.is_holding && !turn.is_closing() {
+            return data.len() - rest.len();
+        }
         while let Some((_, len, _)) = first_in(rest) {
             if member.publish(&rest[..len]).is_err() {
                 record.reach("a member was full");

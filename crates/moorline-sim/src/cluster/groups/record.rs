@@ -30,6 +30,8 @@ pub struct Plan {
     pub bursts: f64,
     /// This phone reads a little at a time.
     pub slow_reader: Option<HostId>,
+    /// Relays leave their members' messages unread until their last calls.
+    pub is_holding: bool,
     /// Nobody joins, leaves or sends.
     pub is_quiet: bool,
 }

@@ -26,6 +26,8 @@ struct Balancer {
     pool: Vec<HostId>,
     flows: BTreeMap<HostId, HostId>,
     wires: Rc<RefCell<Wires>>,
+    /// By sender and receiver.
+    severed: Vec<(HostId, HostId)>,
 }
 
 impl Network for Balancer {
@@ -38,6 +40,10 @@ impl Network for Balancer {
         }
         let extra = if datagram.to == FLEET || datagram.from == FLEET { ONE_WAY } else { 0 };
         self.wires.carry(now, datagram, &mut |delay, copy| deliver(extra + delay, copy));
+    }
+
+    fn admit(&mut self, _now: Instant, datagram: &mut Datagram) -> bool {
+        HostId::owning(datagram.from.ip()).zip(datagram.receiver()).is_none_or(|ends| !self.severed.contains(&ends))
     }
 }
 
@@ -72,7 +78,8 @@ impl Scene {
         let (mut site, journal) = (Site::new(seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
-        let balancer = Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone() };
+        let balancer =
+            Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone(), severed: Vec::new() };
         let balancer = Rc::new(RefCell::new(balancer));
         site.world.set_network(balancer.clone());
         let mut scene =
@@ -92,6 +99,11 @@ impl Scene {
     /// Has the balancer use those machines.
     pub fn set_pool(&self, pool: Vec<HostId>) {
         self.balancer.borrow_mut().pool = pool;
+    }
+
+    /// Cuts two machines apart for good, and drops even the datagrams that are on their way.
+    pub fn sever(&self, one: HostId, other: HostId) {
+        self.balancer.borrow_mut().severed.extend([(one, other), (other, one)]);
     }
 
     /// Ends a machine's process without a packet. If it says that all is confirmed, it is held to that.

@@ -1,0 +1,90 @@
+//! Members that move while messages of theirs are acknowledged and unread.
+
+use crate::groups::{await_exit, endings, evacuate, room};
+use moorline_core::Metric;
+use moorline_sim::cluster::groups::Scene;
+use moorline_sim::world::{HostId, MS, SECOND};
+
+/// The last gateway's member sends more than its room takes.
+fn slow_room() -> (Scene, [HostId; 4], [HostId; 4]) {
+    let (mut scene, _, gateways, phones) = room();
+    scene.site.wires.borrow_mut().faults.insert((gateways[3], gateways[0]), Some(300 * MS));
+    scene.record().plan.bursts = 0.2;
+    scene.run_for(3 * SECOND).unwrap();
+    (scene, gateways, phones)
+}
+
+/// Returns once the last gateway has sent its phone's record to the second.
+fn send_record(scene: &mut Scene, gateways: [HostId; 4]) {
+    let slow = [(0, 700 * MS), (2, 700 * MS), (3, 20 * MS)];
+    scene.site.wires.borrow_mut().faults.extend(slow.map(|(from, delay)| ((gateways[from], gateways[1]), Some(delay))));
+    scene.record().plan.targets = vec![1];
+    let has_left = |scene: &Scene| scene.site.world[gateways[3]].count(Metric::ClusterMovesSent) > 0;
+    assert!(scene.run_until(5 * SECOND, has_left).unwrap());
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.record().plan.targets.clear();
+    scene.record().plan.is_quiet = true;
+}
+
+fn lose_the_target(mut scene: Scene, gateways: [HostId; 4]) {
+    send_record(&mut scene, gateways);
+    scene.restart(gateways[1]);
+    scene.run_for(10 * SECOND).unwrap();
+    scene.record().plan.is_holding = false;
+    assert_eq!([Metric::ClusterMovesLost, Metric::ClusterMessagesLost].map(|it| scene.count(it)), [1, 0]);
+    // More bytes have the unread ones offered again.
+    scene.record().plan.is_quiet = false;
+    scene.run_for(SECOND).unwrap();
+    scene.settle().unwrap();
+}
+
+#[test]
+fn a_full_member_loses_no_message_when_its_move_is_unanswered() {
+    let (scene, gateways, _) = slow_room();
+    lose_the_target(scene, gateways);
+}
+
+#[test]
+fn what_the_last_calls_of_an_unanswered_move_publish_is_delivered() {
+    let (mut scene, _, gateways, _) = room();
+    scene.record().plan.is_holding = true;
+    scene.run_for(300 * MS).unwrap();
+    lose_the_target(scene, gateways);
+}
+
+#[test]
+fn a_relay_repeats_no_message_when_only_the_answer_to_its_move_is_lost() {
+    let (mut scene, gateways, phones) = slow_room();
+    send_record(&mut scene, gateways);
+    let is_adopted = |scene: &Scene| scene.site.world[gateways[1]].count(Metric::ClusterMovesAdopted) > 0;
+    assert!((0..20_000).any(|_| scene.run_for(50).is_ok() && is_adopted(&scene)));
+    scene.sever(gateways[1], gateways[3]);
+    scene.set_pool(vec![gateways[1]]);
+    scene.run_for(20 * SECOND).unwrap();
+    assert_eq!([Metric::ClusterMovesLost, Metric::ClusterMessagesLost].map(|it| scene.count(it)), [1, 0]);
+    scene.settle().unwrap();
+    assert_eq!(endings(&scene, phones[3]), [None]);
+}
+
+#[test]
+fn an_evacuation_moves_a_member_that_is_always_full() {
+    let (mut scene, gateways, phones) = slow_room();
+    evacuate(&scene, gateways[3], 25);
+    let has_moved = |scene: &Scene| scene.record().phones[&phones[3]].holder.is_some_and(|it| it != gateways[3]);
+    assert!(scene.run_until(3 * SECOND, has_moved).unwrap());
+    await_exit(&mut scene, gateways[3]);
+    assert_eq!(endings(&scene, phones[3]), [None]);
+}
+
+#[test]
+fn moves_that_are_refused_do_not_let_a_full_member_publish_without_bound() {
+    let (mut scene, gateways, _) = slow_room();
+    scene.record().plan.refusals = 1.0;
+    evacuate(&scene, gateways[3], 600);
+    for _ in 0..100 {
+        scene.run_for(100 * MS).unwrap();
+        let unconfirmed = scene.site.world[gateways[3]].count(Metric::ClusterUnconfirmedBytes);
+        assert!(unconfirmed < 2 << 20, "{unconfirmed} bytes");
+    }
+    assert!(scene.count(Metric::ClusterMovesRefused) > 1);
+}
