@@ -46,6 +46,7 @@ impl Homes {
         !self.due.is_empty() || !self.deferred.is_empty() || !self.misplaced.is_empty()
     }
 
+    #[cfg(feature = "test-hooks")]
     pub fn served(&self) -> impl Iterator<Item = u64> {
         self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, _)| name)
     }

@@ -32,7 +32,7 @@ pub(super) use desk::{Courier, Desk};
 pub(crate) use seat::SeatIndex;
 
 use super::{Cluster, Purpose, lock};
-use crate::{Charge, Endpoint, Instant, MILLISECOND, Metric, Micros};
+use crate::{Charge, Endpoint, MILLISECOND, Metric, Micros};
 use desk::Tray;
 use homes::Homes;
 use replica::Replicas;
@@ -202,8 +202,8 @@ impl Cluster {
     }
 
     /// The groups whose logs this gateway would add to at `now`.
-    #[doc(hidden)]
-    pub fn logs_served(&self, now: Instant) -> BTreeSet<u64> {
+    #[cfg(feature = "test-hooks")]
+    pub fn logs_served(&self, now: crate::Instant) -> BTreeSet<u64> {
         let (term, mut logs) = (self.view(now).map(|view| view.own().term), BTreeSet::new());
         for shard in self.groups().shards.iter().map(lock).filter(|shard| shard.ring.term() == term) {
             logs.extend(shard.homes.served());

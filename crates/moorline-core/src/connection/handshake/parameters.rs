@@ -26,8 +26,8 @@ pub(in crate::connection) fn ours(side: Side, config: &TransportConfig, forwarde
         min_ack_delay_us: config.ack_frequency.then_some(MIN_ACK_DELAY),
         active_connection_id_limit: PeerIds::limit(side),
         max_datagram_frame_size: if config.accept_datagrams { DATAGRAM_FRAME_SIZE_MAX } else { 0 },
-        heeds_warnings: (!config.imitate_other_stack).into(),
-        knows_drains: (!config.imitate_other_stack).into(),
+        heeds_warnings: (!config.imitates_other_stack()).into(),
+        knows_drains: (!config.imitates_other_stack()).into(),
         ..TransportParameters::default()
     }
 }

@@ -17,6 +17,7 @@ impl NewPaths {
     /// Seven losses in a row end any trust.
     const PROVED: Self = Self { balance: 8 * PACKETS_PER_LOSS };
 
+    #[cfg(feature = "test-hooks")]
     pub fn assume_clean(&mut self) {
         *self = Self::PROVED;
     }
