@@ -214,7 +214,7 @@ Seven plants were run again at `b6f3bfe`, and all were caught. But the pause tha
 Where an end plays another stack, `may_withhold_ack` excuses a FIN that crosses a stop until the sender's reset arrives. The promise ends that wait at the stop's ACK,
 so the excuse is wider, and no seed would catch a FIN that is never acknowledged. Only the scripted `a_discarded_fin_is_acknowledged_as_soon_as_…` bounds it.
 
-## Why 250,000 seeds missed the reviewers' faults
+## Why 250,000 seeds missed the reviewed faults
 
 Most of [those faults](reviewed-faults.md) were out of the seeds' reach, and the rest were excused.
 
@@ -235,7 +235,7 @@ Most of [those faults](reviewed-faults.md) were out of the seeds' reach, and the
 | Tight memory excused every reset. | Not of a connection that held little. |
 | A close answered only for streams that had not failed. | For all but those that its own application had reset. |
 
-With the first of these changes, 110 of 6,000 seeds failed on the code that the reviewers had seen.
+With the first of these changes, 110 of 6,000 seeds failed on the code that was reviewed.
 
 **Old seeds.** A seed is no regression test: any change to the draws or the transport makes it another run. New draws come from a
 second generator to disturb less, but the seeds in `failed_seeds.txt` are now just 500 more seeds. What keeps a fault found is

@@ -1,6 +1,6 @@
 # K85 to K87, K92 and K99 to K101: promises and checks that were weakened after failing runs
 
-**Found by** a model that read the history for them. X3 and X18 to X23 are the same gaps, as listed by a model that compared the documents with the brief.
+**Found by** a model that read the history for them. X3 and X18 to X23 are the same gaps, as listed by a model that compared the documents with the promises.
 
 | What was weakened | Now | Why |
 |---|---|---|

@@ -26,7 +26,7 @@ kept sending from an address that it had left, as a client with no ID does. [Suc
 system then withholds the CPU for 200 ms, everybody waits. The test pauses it there too. Before the commit the freeze could be abandoned sooner, but everybody has
 then waited as long, and does again at the next attempt.
 
-**Refusals** in these runs are taken to be those of an overloaded worker, which the brief allows. Suspending them for a take-over would take time from established streams.
+**Refusals** in these runs are taken to be those of an overloaded worker, which P5 allows. Suspending them for a take-over would take time from established streams.
 
 **Rejected.** Abandoning every freeze at 100 ms was tried when it was built: a machine that needs 110 then never deploys.
 

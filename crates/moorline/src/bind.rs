@@ -181,7 +181,8 @@ macro_rules! shared_builder_methods {
         }
 
         /// Whether to use, on Linux too, the plain sockets that other platforms get. They have no
-        /// batching, steering, ECN, MTU discovery or choice of source address. Off.
+        /// batching, steering, ECN, MTU discovery or choice of source address. Off. Turn it on to test what those
+        /// platforms do.
         pub fn portable_sockets(mut self, portable: bool) -> Self {
             self.settings.portable_sockets = portable;
             self

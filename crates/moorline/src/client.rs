@@ -44,7 +44,7 @@ impl ClientBuilder {
     shared_builder_methods!();
 
     /// Whether each connection may name its own source address in its [`Dial`], so that one wildcard
-    /// socket can play many hosts. Off. Linux only.
+    /// socket can play many hosts. Off, since only a load generator needs it. Linux only.
     pub fn source_addresses(mut self, allow: bool) -> Self {
         self.source_addresses = allow;
         self

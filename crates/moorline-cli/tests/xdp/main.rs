@@ -109,7 +109,7 @@ async fn echo_all_at_once(phones: &[Connection], meanwhile: impl AsyncFnOnce()) 
     }
 }
 
-/// Fault: headers that the kernel used to handle.
+/// Fault: headers that the kernel would write for a UDP socket.
 #[test]
 fn a_real_stack_accepts_frames_of_every_length_in_both_families() {
     for (listen, ends) in [("[::]:4433", IPV4), ("[::]:4433", IPV6), (IPV4[1], IPV4), (IPV6[1], IPV6), (MAPPED, IPV4)] {

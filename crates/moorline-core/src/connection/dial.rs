@@ -19,7 +19,7 @@ pub struct Dial {
     pub other_addresses: Vec<SocketAddr>,
     /// The name that the server's certificate must bear.
     pub server_name: String,
-    /// The partition that will own it. By default they take turns.
+    /// The partition that will own it. By default they alternate.
     pub partition: Option<usize>,
     /// Settings other than the endpoint's.
     pub transport: Option<Arc<TransportConfig>>,
