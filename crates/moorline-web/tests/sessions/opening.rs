@@ -4,6 +4,18 @@ use crate::scene::*;
 use moorline_core::{Endpoint, Metric};
 
 #[test]
+fn with_any_path_the_application_alone_decides() {
+    let is_match = |request: &Request<()>| request.uri().path().starts_with("/match/");
+    let layer = WebTransport::at_any_path().admit(move |it| is_match(it).then_some(()).ok_or(StatusCode::GONE));
+    let mut world = world_with(|setup| setup.layers.push(Arc::new(layer)));
+    let [taken, refused] = ["https://example.com/match/7", URL]
+        .map(|url| dial_with(&mut world, SERVER, Request::get(url).body(()).unwrap()));
+    world.quieten();
+    assert!(taken.log().established && taken.error().is_none());
+    assert!(refused.error().unwrap().to_string().contains("410"));
+}
+
+#[test]
 fn the_application_sees_the_request_and_can_refuse_it() {
     let layer = WebTransport::at(["/game"]).admit(|request| match request.headers().get("origin") {
         Some(origin) if origin == "https://ours.example" => Ok(()),
