@@ -15,8 +15,17 @@ const CHECKED_AFTER: Micros = 2 * SECOND;
 pub struct Balancer {
     backends: Vec<Backend>,
     by_address: HashMap<SocketAddr, usize>,
-    /// For each role, the gateway that last sent to it, and since when that one has.
-    holders: Vec<(AtomicUsize, AtomicU64)>,
+    /// By role.
+    flows: Vec<Flow>,
+}
+
+#[derive(Default)]
+struct Flow {
+    /// The gateway that last sent to the phone, and since when that one has.
+    holder: AtomicUsize,
+    since: AtomicU64,
+    /// The gateway that was given the phone's last packet.
+    chosen: AtomicUsize,
 }
 
 struct Backend {
@@ -31,21 +40,25 @@ impl Balancer {
         Self {
             backends: addresses.iter().map(backend).collect(),
             by_address: addresses.iter().copied().zip(0..).collect(),
-            holders: (0..roles).map(|_| Default::default()).collect(),
+            flows: (0..roles).map(|_| Flow::default()).collect(),
         }
     }
 
     /// A gateway that comes or goes moves only its own share of the phones' addresses.
-    pub fn choose(&self, now: Micros, phone: Ipv4Addr) -> SocketAddr {
+    pub fn choose(&self, now: Micros, phone: Ipv4Addr, role: Option<usize>) -> SocketAddr {
         let count = self.backends.len() as u64;
-        let mut drawn = (0..32).map(|draw| &self.backends[(derive(&[phone.to_bits().into(), draw]) % count) as usize]);
-        drawn.find(|it| it.used_from.load(Relaxed) <= now).unwrap_or(&self.backends[0]).address
+        let mut drawn = (0..32).map(|draw| (derive(&[phone.to_bits().into(), draw]) % count) as usize);
+        let gateway = drawn.find(|&it| self.backends[it].used_from.load(Relaxed) <= now).unwrap_or(0);
+        if let Some(role) = role {
+            self.flows[role].chosen.store(gateway, Relaxed);
+        }
+        self.backends[gateway].address
     }
 
     /// Returns the address that the phone sees.
     pub fn on_reply(&self, now: Micros, from: SocketAddr, role: Option<usize>) -> SocketAddr {
         let Some(&gateway) = self.by_address.get(&from) else { return from };
-        if let Some((holder, since)) = role.map(|role| &self.holders[role])
+        if let Some(Flow { holder, since, .. }) = role.map(|role| &self.flows[role])
             && holder.swap(gateway, Relaxed) != gateway
         {
             since.store(now, Relaxed);
@@ -57,8 +70,12 @@ impl Balancer {
         self.backends[gateway].used_from.store(NEVER, Relaxed);
     }
 
+    /// A connection follows its packets, so it may have just moved to that gateway. Another's next reply shows that it had not.
     pub fn on_killed(&self, gateway: usize, now: Micros) {
         self.backends[gateway].history.lock().kill(now);
+        for flow in self.flows.iter().filter(|it| it.chosen.load(Relaxed) == gateway) {
+            flow.holder.store(gateway, Relaxed);
+        }
     }
 
     pub fn on_started(&self, gateway: usize, now: Micros) {
@@ -73,7 +90,28 @@ impl Balancer {
 
     /// When the process was killed that had the connection which this role began at `answered`.
     pub fn orphaned(&self, role: usize, answered: Micros) -> Option<Micros> {
-        let (holder, since) = &self.holders[role];
+        let Flow { holder, since, .. } = &self.flows[role];
         self.backends[holder.load(Relaxed)].history.lock().killed_since(answered.max(since.load(Relaxed)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_phone_whose_packets_went_to_a_killed_gateway_is_its_orphan_until_another_replies() {
+        let addresses = [1, 2].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let balancer = Balancer::new(&addresses, 1);
+        balancer.on_reply(10, addresses[0], Some(0));
+        balancer.remove(0);
+        assert_eq!(balancer.choose(20, Ipv4Addr::LOCALHOST, Some(0)), addresses[1]);
+        balancer.on_killed(1, 30);
+        assert_eq!(balancer.orphaned(0, 5), Some(30));
+        // It was sent before the kill, and is read after.
+        balancer.on_reply(40, addresses[1], Some(0));
+        assert_eq!(balancer.orphaned(0, 5), Some(30));
+        balancer.on_reply(50, addresses[0], Some(0));
+        assert_eq!(balancer.orphaned(0, 5), None);
     }
 }
