@@ -80,7 +80,8 @@ impl Ring {
     pub fn push(&mut self, bytes: &[u8]) {
         let len = self.len() + bytes.len();
         if len > self.capacity() {
-            self.refit(len.max(self.last_len.into()));
+            // It fills from one ACK to the next, so half as much room does for most of that time.
+            self.refit(len.max(usize::from(self.last_len) / 2));
         }
         let at = self.index(self.len());
         match self.buffer.get_mut(at..at + bytes.len()) {
