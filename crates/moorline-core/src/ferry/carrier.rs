@@ -194,7 +194,9 @@ impl Carrier {
         tracing::debug!(remote = %route.remote, reason, "a tunnel has ended");
         self.hang_up(route);
         let crossing = self.crossings.get_mut(&route).expect("it had a tunnel");
-        if matches!(crossing.tunnel, Tunnel::Dialling(_)) {
+        // One quick failure says little: a balancer may have given the flow to another machine in mid-handshake.
+        let has_tried = crossing.failures > 0 || now - crossing.unanswered_since >= PATIENCE;
+        if has_tried && matches!(crossing.tunnel, Tunnel::Dialling(_)) {
             crossing.waiting.clear();
             self.notices.push((route, Notice::Unreachable(reason)));
         }

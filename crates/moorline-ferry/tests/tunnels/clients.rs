@@ -167,3 +167,22 @@ fn once_tcp_has_won_a_dial_to_any_name_gives_it_the_head_start() {
         }
     });
 }
+
+/// As when a balancer gives the flow to another machine in the tunnel's own handshake.
+#[test]
+fn a_dial_outlasts_a_tunnel_that_is_cut_before_it_opens() {
+    block_on(async {
+        let (gateway, front) = (gateway(), TcpListener::bind(ANY_PORT).await.unwrap());
+        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        let ferry = running.address;
+        let running = Running { address: front.local_addr().unwrap(), ..running };
+        tokio::spawn(async move {
+            front.accept().await?.0.readable().await?;
+            let mut second = front.accept().await?.0;
+            tokio::io::copy_bidirectional(&mut second, &mut tokio::net::TcpStream::connect(ferry).await?).await
+        });
+        let phone = phone(&running);
+        let (ours, theirs) = connect(&phone, &gateway).await;
+        assert_carries(&ours, &theirs, 10).await;
+    });
+}
