@@ -15,4 +15,5 @@ mod requests;
 mod restart;
 mod siblings;
 mod stalls;
+mod zz;
 mod starved_phones;

@@ -58,6 +58,7 @@ fn a_heavy_phone_whose_port_changes_every_second_keeps_moving() {
     // The others make 3.2, 4 and 4.8 times the worker's capacity.
     for (per_second, period) in [(20.0, 700 * MS), (25.0, SECOND), (30.0, SECOND)] {
         let wait = longest_wait(per_second, period);
+        println!("HOP {wait}");
         assert!(wait <= WAIT_MAX, "{wait} µs at {per_second} a second");
     }
 }
@@ -65,6 +66,7 @@ fn a_heavy_phone_whose_port_changes_every_second_keeps_moving() {
 #[track_caller]
 fn expect_no_stall(talkers: &Crowd) {
     let longest = talkers.record().longest_stall;
+    println!("STALL {} {longest}", std::thread::current().name().unwrap());
     assert!(longest <= WAIT_MAX, "a stream stalled for {longest} µs");
 }
 
