@@ -47,7 +47,7 @@ metrics! {
     DroppedUnknownConfig "datagrams_dropped_total{cause=\"unknown_config\"}" "Datagrams whose ID names a secret that the keyring lacks.",
     DroppedUndecryptable "datagrams_dropped_total{cause=\"undecryptable\"}" "Packets that did not decrypt.",
     DroppedQueueFull "datagrams_dropped_total{cause=\"queue_full\"}" "Datagrams that found their connection's queue full.",
-    DroppedOverload "datagrams_dropped_total{cause=\"overload\"}" "Datagrams that found no memory in which to wait for their connection's turn, or repeated an idle phone's move.",
+    DroppedOverload "datagrams_dropped_total{cause=\"overload\"}" "Datagrams that were dropped to slow a heavy sender, found no memory in which to wait, or repeated an idle phone's move.",
     DroppedTruncated "datagrams_dropped_total{cause=\"truncated\"}" "Datagrams larger than the receive buffer.",
     DroppedBySocket "datagrams_dropped_total{cause=\"socket\"}" "Datagrams that the kernel dropped from the socket of established connections.",
     DroppedByHandshakeSocket "datagrams_dropped_total{cause=\"handshake_socket\"}" "Datagrams that the kernel dropped from the handshake socket.",

@@ -179,10 +179,9 @@ fn start_gateway(slowdown: u64, writers: Writers, change: impl FnOnce(&mut Endpo
         change(setup);
         setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone(), None))));
     });
-    world.add_client(|s| if std::env::var("CUBIC").is_ok() { s.config.transport.congestion_control = moorline_core::CongestionControl::Cubic });
+    world.add_client(|_| {});
     (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, slowdown);
     world.recording = false;
-    world.run_for(std::env::var("SH2").map_or(0, |s| s.parse().unwrap()));
     world
 }
 

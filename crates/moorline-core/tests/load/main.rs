@@ -15,5 +15,4 @@ mod requests;
 mod restart;
 mod siblings;
 mod stalls;
-mod zz;
 mod starved_phones;

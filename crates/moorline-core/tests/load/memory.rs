@@ -25,7 +25,6 @@ fn every_stream_moves_although_few_connections_can_have_a_datagram_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "µs")]
 fn every_stream_moves_at_four_times_capacity_on_a_tiny_budget() {
     expect_no_stall_on_a_tiny_budget(25.0);
 }

@@ -32,7 +32,6 @@ fn at_four_times_capacity_every_stream_moves_and_all_is_normal_two_seconds_later
 }
 
 #[test]
-#[should_panic(expected = "µs")]
 fn hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity() {
     let mut world = gateway(40);
     let talkers = dial_crowd(&mut world, 400, 1.0);

@@ -58,7 +58,6 @@ fn a_heavy_phone_whose_port_changes_every_second_keeps_moving() {
     // The others make 3.2, 4 and 4.8 times the worker's capacity.
     for (per_second, period) in [(20.0, 700 * MS), (25.0, SECOND), (30.0, SECOND)] {
         let wait = longest_wait(per_second, period);
-        println!("HOP {wait}");
         assert!(wait <= WAIT_MAX, "{wait} µs at {per_second} a second");
     }
 }
@@ -66,19 +65,17 @@ fn a_heavy_phone_whose_port_changes_every_second_keeps_moving() {
 #[track_caller]
 fn expect_no_stall(talkers: &Crowd) {
     let longest = talkers.record().longest_stall;
-    println!("STALL {} {longest}", std::thread::current().name().unwrap());
     assert!(longest <= WAIT_MAX, "a stream stalled for {longest} µs");
 }
 
 #[test]
-fn streams_keep_moving_and_nothing_is_dropped_at_six_and_ten_times_the_workers_capacity() {
+fn streams_keep_moving_at_six_and_ten_times_the_workers_capacity() {
     for per_second in [40.0, 62.0] {
         let mut world = gateway(40);
         let talkers = dial_crowd(&mut world, 400, 1.0);
         talkers.record().per_second = per_second;
         world.run_for(20 * SECOND);
         expect_no_stall(&talkers);
-        assert_eq!(world[SERVER].count(Metric::DroppedOverload), 0);
     }
 }
 

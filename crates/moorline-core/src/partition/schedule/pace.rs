@@ -5,7 +5,7 @@
 
 use crate::Micros;
 use crate::cpu::usual::rare;
-use crate::partition::tuning::{k, HEAVY_ROUND, OVERDUE, ROUND_MAX, SLICE};
+use crate::partition::tuning::{HEAVY_ROUND, OVERDUE, ROUND_MAX, SLICE};
 
 /// The lag that halves a turn.
 const HALVING: Micros = OVERDUE;
@@ -28,7 +28,7 @@ impl Pace {
     #[inline]
     pub fn on_turn(&mut self, waiting: usize) {
         if rare!(self.lag_ns > 0) {
-            self.lag_ns = self.lag_ns.saturating_sub(if k('r') > 0 { k('r') * 1000 } else { ROUND_MAX } * 1000 / (waiting as u64 + 1));
+            self.lag_ns = self.lag_ns.saturating_sub(ROUND_MAX * 1000 / (waiting as u64 + 1));
         }
     }
 

@@ -7,7 +7,7 @@ use super::{ConnectionTable, Entry, Position, Scheduler};
 use crate::connection::{Connection, Context};
 use crate::cpu::usual::rare;
 use crate::partition::tuning::{HEAVY_ROUND, HURRY_INTERVAL, LATE};
-use crate::{Instant, Route};
+use crate::{Instant, Micros, Route};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -20,8 +20,7 @@ pub(super) struct Hurries {
 impl Hurries {
     #[inline]
     pub fn after_turn(&mut self, now: Instant, entry: &Entry, position: Position) {
-        if rare!(entry.hurried_at > Instant::default())
-            && now - entry.hurried_at < HEAVY_ROUND / 2
+        if entry.was_hurried_within(now, HEAVY_ROUND / 2)
             && let Some(rtt) = entry.connection.as_deref().and_then(Connection::awaited_path_rtt)
         {
             self.answers_due.push(Reverse((now + rtt + 2 * LATE, position)));
@@ -30,10 +29,15 @@ impl Hurries {
 }
 
 impl Entry {
+    #[inline]
+    pub(super) fn was_hurried_within(&self, now: Instant, span: Micros) -> bool {
+        rare!(self.hurried_at > Instant::default()) && now - self.hurried_at < span
+    }
+
     /// Called before a datagram is set aside.
     #[inline]
     pub(super) fn note_route(&mut self, scheduler: &Scheduler, route: Route) {
-        if scheduler.wait(self.queued.map_or(self.flow.class, |ticket| ticket.class)) > HEAVY_ROUND / 2 {
+        if scheduler.has_long_rounds(self.queued.map_or(self.flow.class, |ticket| ticket.class)) {
             let last = self.deferred.last_origin().map(|last| last.route);
             let last = last.or_else(|| Some(self.connection.as_ref()?.route()));
             self.has_moved |= last.is_some_and(|last| last.remote != route.remote);
