@@ -67,6 +67,8 @@ pub struct Record {
     /// The mean rate of each phone's messages.
     pub per_second: f64,
     pub request: Request,
+    /// Each phone finishes its stream.
+    pub is_over: bool,
     pub delays: Vec<Micros>,
     /// The longest that a phone which was owed an echo went without one.
     pub longest_stall: Micros,
@@ -130,6 +132,9 @@ impl Handler for Phone {
                 self.last_progress = turn.now();
             }
             (self.unanswered, record.unanswered) = (self.unanswered + 1, record.unanswered + 1);
+        }
+        if record.is_over {
+            _ = turn.finish(self.stream.unwrap());
         }
         if self.unanswered > 0 {
             record.longest_stall = record.longest_stall.max(turn.now() - self.last_progress);

@@ -80,6 +80,19 @@ fn streams_keep_moving_at_six_and_ten_times_the_workers_capacity() {
 }
 
 #[test]
+fn streams_keep_moving_when_all_are_finished_behind_their_backlogs() {
+    let mut world = gateway(40);
+    let talkers = dial_crowd(&mut world, 400, 1.0);
+    talkers.record().per_second = 40.0;
+    world.run_for(20 * SECOND);
+    talkers.record().per_second = 0.0;
+    talkers.record().is_over = true;
+    world.run_for(15 * SECOND);
+    expect_no_stall(&talkers);
+    assert_eq!(talkers.record().unanswered, 0);
+}
+
+#[test]
 fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
     for (phones, per_second) in [(1200, 5.5), (1500, 4.0)] {
         let mut world = gateway(10);
