@@ -131,7 +131,7 @@ impl Roles {
     }
 
     /// Each entry, and then what its role needs. Later releases must read this, and earlier ones what they write.
-    pub fn save(&self, out: &mut Vec<u8>) {
+    pub fn save(&self, out: &mut Vec<u8>, origin_ms: u64) {
         out.reserve(16 * self.entries.len());
         self.streams(Role::Echo).for_each(|stream| out.put_u64(Entry::new(stream, Role::Echo).0));
         for (stream, member) in self.streams(Role::Room).zip(&self.rooms) {
@@ -140,7 +140,7 @@ impl Roles {
         }
         for (stream, Cadence { start_ms, period_ms, size }) in self.ticks() {
             out.put_u64(Entry::new(stream, Role::Tick).0);
-            out.put_u64(start_ms);
+            out.put_u64(start_ms.wrapping_sub(origin_ms));
             out.put_u32(period_ms);
             out.put_u16(size);
         }
@@ -151,7 +151,7 @@ impl Roles {
         }
     }
 
-    pub fn restore(&mut self, connection: &mut Turn<'_>, mut from: &[u8]) -> Result<(), TryGetError> {
+    pub fn restore(&mut self, connection: &mut Turn<'_>, mut from: &[u8], origin_ms: u64) -> Result<(), TryGetError> {
         while !from.is_empty() {
             let entry = Entry(from.try_get_u64()?);
             let stream = entry.stream();
@@ -160,7 +160,7 @@ impl Roles {
                 Role::Room => self.add_room(stream, connection.rejoin(stream, from.try_get_u64()?)),
                 Role::Tick => {
                     let (start_ms, period_ms, size) = (from.try_get_u64()?, from.try_get_u32()?, from.try_get_u16()?);
-                    self.add_tick(stream, Cadence { start_ms, period_ms, size });
+                    self.add_tick(stream, Cadence { start_ms: start_ms.wrapping_add(origin_ms), period_ms, size });
                 }
                 Role::Download => {
                     let (left, phase, is_done) = (from.try_get_u64()?, from.try_get_u8()?, from.try_get_u8()?);

@@ -4,8 +4,9 @@ use super::{Phone, Ticker};
 use crate::harbor::CODE_TOO_SLOW;
 use moorline::{Client, ClientTls, Handler, SendError, Server, ServerTls, StreamId, Turn};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::AsyncReadExt;
+use tokio::sync::mpsc;
 
 const HEADER: &[u8] = b"R\0\0\0\0\0\0\0\x07";
 const WORD: &[u8] = b"\0\x02hi";
@@ -35,16 +36,19 @@ impl Handler for Overloaded {
     }
 }
 
-#[tokio::test]
-async fn a_slow_members_messages_are_all_relayed_although_they_are_offered_in_pieces() {
+fn pair<H: Handler>(accept: impl Fn(&mut Turn<'_>) -> H + Send + Sync + 'static) -> (Server, Client) {
     let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let (cert, key, any) = (identity.cert.pem(), identity.signing_key.serialize_pem(), "127.0.0.1:0".parse().unwrap());
-    let ticker = Arc::new(Ticker::spawn(false).unwrap());
-    let accept = move |turn: &mut Turn<'_>| Overloaded(Phone::new(turn.handle(), ticker.clone()));
     let tls = ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap().alpn(["harbor/1"]).build().unwrap();
     let server = Server::builder(tls).workers(1).serve(any, accept).unwrap();
     let tls = ClientTls::trusting_pem(cert.as_bytes()).unwrap().alpn(["harbor/1"]).build().unwrap();
-    let client = Client::builder(tls).bind(any).unwrap();
+    (server, Client::builder(tls).bind(any).unwrap())
+}
+
+#[tokio::test]
+async fn a_slow_members_messages_are_all_relayed_although_they_are_offered_in_pieces() {
+    let ticker = Arc::new(Ticker::spawn(false).unwrap());
+    let (server, client) = pair(move |turn| Overloaded(Phone::new(turn.handle(), ticker.clone())));
     let join = async || {
         let connection = client.connect(server.local_addr(), "localhost").await.unwrap();
         let (mut send, mut recv) = connection.open_bi().await.unwrap();
@@ -70,4 +74,29 @@ async fn a_slow_members_messages_are_all_relayed_although_they_are_offered_in_pi
     witness.1.finish().unwrap();
     let heard = tokio::time::timeout(Duration::from_secs(60), witness.2.recv_to_end(usize::MAX)).await;
     assert_eq!(heard.unwrap().unwrap().len(), WORDS * WORD.len());
+}
+
+/// It is saved after each call.
+struct Leaving(Phone, mpsc::UnboundedSender<Vec<u8>>);
+
+impl Handler for Leaving {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        let (taken, mut saved) = (self.0.on_data(turn, stream, data, fin), Vec::new());
+        assert!(self.0.save(&mut saved));
+        self.1.send(saved).ok();
+        taken
+    }
+}
+
+#[tokio::test]
+async fn a_tick_moves_with_its_age_and_no_reading_of_a_clock() {
+    let (ticker, (sender, mut saves)) = (Arc::new(Ticker::spawn(true).unwrap()), mpsc::unbounded_channel());
+    let (server, client) = pair(move |turn| Leaving(Phone::new(turn.handle(), ticker.clone()), sender.clone()));
+    let began = Instant::now();
+    let connection = client.connect(server.local_addr(), "localhost").await.unwrap();
+    let (mut send, _records) = connection.open_bi().await.unwrap();
+    send.send_all(b"T\0\0\x03\xe8\0\x10").await.unwrap();
+    let saved = tokio::time::timeout(Duration::from_secs(60), saves.recv()).await.unwrap().unwrap();
+    let age_ms = u64::from_be_bytes(saved[8..16].try_into().unwrap()).wrapping_neg();
+    assert!(u128::from(age_ms) <= began.elapsed().as_millis() + 1, "{age_ms}");
 }
