@@ -56,6 +56,7 @@ Rooms and echoes are parked between messages, and requests are held. Each row ha
 | SIGTERM exits with 0. Nothing panics, is repaired or is left over | cluster.md | the harness, from exit codes and metrics |
 
 After each clean run, 15 lies are planted in its record one at a time, and 7 more in its store. The run fails unless the right rule catches each.
+Once a bug was planted in the server too: its echo parked while it awaited the store. That broke saved state, sequence and stream ended 31 times each, and stored wrongly 5 times.
 
 It does not judge the bound of one round trip and 50 ms, overload, bad handshakes, datagrams or Firefox. The audit, the simulator and the browsers' cases do.
 All machines share one clock, and the network adds no delay.
@@ -89,5 +90,13 @@ It had the 15th scenario, and the strict rule of the next section. 25 of 30 runs
 "Last words" excuses every fault that costs rooms, though the manual excused only a lost gateway. With the rule as strict as the manual, the same records have 8 cases in 4 runs.
 Each time a phone closed without a FIN during a partition or a long pause, was told that all was delivered, and never saw code 3. Members lacked its last 7 to 34 messages. Where there was a store, it had them all.
 
-Both causes are deliberate. A member that has had `GroupLost` publishes nothing more, since that could follow a gap. And when a home goes out, unconfirmed messages are given up, since they could repeat.
-"Trust only the FIN" held, but three other sentences promised more. They were corrected, and the rule stays as it was.
+The second run had 11 more. "Trust only the FIN" held in all, but other sentences promised more. There are two causes:
+
+1. A member that had had `GroupLost` dropped all that it published later, since that could follow a gap. The guide's loop read on, so those bytes were acknowledged. The room itself had lived on.
+2. When a home goes out, unconfirmed messages are given up, since they could repeat.
+
+The first plan was to correct the manual for both, and keep the old excuse. The second reader refused that for the first cause, which is a bug.
+The second is a known issue. The rule now excuses only a kill within 1 s of the close, and a witness that joined after the sender, beside a fault, and so may be in a later order.
+On the old records it still fails `cut_off` on the handles, in both runs.
+
+The second reader agreed with the allowances for Chromium and the dead ferry, and with the firewall rule.

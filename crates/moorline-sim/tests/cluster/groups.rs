@@ -96,6 +96,18 @@ fn what_was_published_behind_a_cut_link_arrives_once_when_it_heals() {
     assert_eq!(scene.count(Metric::ClusterMessagesLost), 0);
 }
 
+/// A phone that has closed by then is not told.
+#[test]
+#[should_panic(expected = "messages were given up")]
+fn what_was_published_while_the_home_was_cut_off_arrives() {
+    let (mut scene, _, gateways, _) = room();
+    scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[1..]);
+    scene.run_for(2 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+    assert_eq!(scene.count(Metric::ClusterMessagesLost), 0, "messages were given up");
+}
+
 #[test]
 fn a_gateway_that_was_paused_until_it_was_out_gives_its_members_what_they_missed() {
     let (mut scene, _, gateways, phones) = room();

@@ -138,7 +138,7 @@ fn waits(member @ (connection, stream): Member<'_>, harms: &[Harm], findings: &m
     }
 }
 
-/// Chromium ends a session whose packets go unanswered, though it may still hear (docs/browsers.md).
+/// Chromium ends a session whose packets go unanswered, though it may still hear (docs/known-issues.md).
 /// Its tries grow further apart, so a fault that lasts for part of that time is enough.
 pub fn browser_gave_up(connection: &Connection, harms: &[Harm]) -> bool {
     let since = connection.ended - BROWSERS_PATIENCE;
@@ -266,11 +266,14 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
             let lacks = |end: usize| first < end && run.is_none_or(|it| it.start > first as u32 || it.end < end as u32);
             let ordered = ordered_by[id].iter().rposition(|&at| at < horizon).map_or(0, |last| last + 1);
             let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
+            // A known issue: what is unconfirmed when a home goes out is given up.
+            let is_in_later_order =
+                sender.opened < greeted && is_harmed(harms, Cost::Rooms, stream.opened, stream.opened);
             if lacks(ordered) {
                 findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
             } else if was_closed
                 && lacks(sender.sent.len())
-                && !is_harmed(harms, Cost::Rooms, source.ended, source.ended + SECOND)
+                && !(is_in_later_order || was_killed_near(harms, source.ended))
             {
                 let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
                 let what =
