@@ -25,3 +25,4 @@ mod receive_rate;
 mod room;
 mod shares;
 mod snapshots;
+mod troubled_line;
