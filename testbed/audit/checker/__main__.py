@@ -28,6 +28,8 @@ RARE = {"P1 deadline", "P5 prompt ACK", "P1 room complete", "P2 whole timeout"}
 RARE |= {"P5 overload bound", "P5 prompt return", "drain answers"}
 # Only Moorline confirms a close.
 RARE |= {"P1 true close"}
+# A quick run plays no take-over.
+OF_TAKE_OVERS = {name for name in CONNECTION_RULES | LANE_RULES if name.startswith("take-over")}
 
 
 @dataclass
@@ -125,10 +127,10 @@ def main() -> int:
     LANES.extend(Lane(path) for path in sorted(options.record.iterdir(), reverse=True) if path.is_dir())
     taken_over = [lane for lane in LANES if lane.take_overs]
     print(*map(describe, LANES), *map(describe_take_overs, taken_over), sep="\n", flush=True)
-    names = [name for name in CONNECTION_RULES | LANE_RULES if taken_over or not name.startswith("take-over")]
     with get_context("fork").Pool(min(PROCESSES, len(os.sched_getaffinity(0)))) as pool:
-        verdicts = pool.map(judge, names, chunksize=1)
-    if options.quick and (left_out := [it for it in verdicts if it.rule in RARE and not it.cases]):
+        verdicts = pool.map(judge, [*CONNECTION_RULES, *LANE_RULES], chunksize=1)
+    excused = RARE if taken_over else RARE | OF_TAKE_OVERS
+    if options.quick and (left_out := [it for it in verdicts if it.rule in excused and not it.cases]):
         print("\nLeft to the whole audit:", ", ".join(it.rule for it in left_out))
         verdicts = [it for it in verdicts if it not in left_out]
     print(f"\n{'rule':22}{'cases':>9}{'broken':>8}{'doctored caught':>17}")
