@@ -71,9 +71,12 @@ impl Resends {
         // What the last ACK left far behind is no reason for a probe, but may still be declared lost.
         let near = self.in_flight.split_off(&self.acknowledged_until.saturating_sub(PASSED_MAX));
         self.passed.extend(std::mem::replace(&mut self.in_flight, near));
-        self.passed.retain(|number, _| !ack.ranges().any(|range| range.contains(number)));
         self.acknowledged_until = self.acknowledged_until.max(ack.largest + 1);
-        self.in_flight.retain(|number, _| !ack.ranges().any(|range| range.contains(number)));
+        // By range, since packets that a probe gave up stay here for good, and a day of probing leaves 100,000.
+        for range in ack.ranges() {
+            self.passed.extract_if(range.clone(), |_, _| true).for_each(drop);
+            self.in_flight.extract_if(range, |_, _| true).for_each(drop);
+        }
     }
 
     /// Only a packet that a later one has passed can be lost (RFC 9002 6.1).
