@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Plants each bug in turn in a scratch copy of the source, and prints after how many seeds the simulator catches it.
 # Those in crowd/ are looked for with crowds, those in room/ with rooms, those in cluster/ with clusters, those in
-# moves/ with moves, those in ferry/ with 200 seeds of ferries, and those in groups/ with a cluster's groups.
+# moves/ with moves, those in ferry/ with 2000 seeds of ferries, and those in groups/ with a cluster's groups.
 #
 # Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives SEEDS seeds (default
 # 20000), CROWDS crowds (default 48), ROOMS rooms, CLUSTERS clusters, MOVES seeds of moves or SPANS of groups (default
@@ -38,7 +38,7 @@ first_failure() {
     if [[ $1 == *room/* ]]; then options=(--room --seeds "0..${ROOMS:-2000}"); fi
     if [[ $1 == *cluster/* ]]; then options=(--cluster --seeds "0..${CLUSTERS:-2000}"); fi
     if [[ $1 == moves/* || $1 == */planted/moves/* ]]; then options=(--moves --seeds "0..${MOVES:-2000}"); fi
-    if [[ $1 == ferry/* || $1 == */planted/ferry/* ]]; then options=(--ferry --seeds 0..200); fi
+    if [[ $1 == ferry/* || $1 == */planted/ferry/* ]]; then options=(--ferry --seeds 0..2000); fi
     if [[ $1 == groups/* || $1 == */planted/groups/* ]]; then options=(--groups --seeds "0..${SPANS:-2000}"); fi
     ("$CARGO_TARGET_DIR/quick/moorline-sim" "${options[@]}" --failures-max 1 2>/dev/null || true) |
         sed -nE 's/^seed ([0-9]+) failed: ([^:]+):.*/\1 \2/p' | sed -n 1p

@@ -27,6 +27,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
         "judged: a drain's notice",
         "judged: a stream that a drain cut at its time",
         "judged: a lasting stream in a drain",
+        "judged: a reader near its receive rate",
         "empty send",
         "FIN alone",
         "asked for fewer ACKs",

@@ -30,6 +30,19 @@ fn a_path_that_carries_only_small_packets_is_given_up_long_before_an_idle_timeou
     world.expect(600 * SECOND, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
 }
 
+/// The client's probes are full of its upload, so the server has only the client's ACKs to acknowledge.
+#[test]
+fn a_path_that_carries_only_acks_is_given_up_long_before_an_idle_timeout_of_a_day() {
+    let (mut world, client, _) = World::connected(|config| {
+        config.transport.idle_timeout = Duration::from_secs(86_400);
+        config.transport.keep_alive = Some(Duration::from_secs(1));
+    });
+    let gateway = world[SERVER].address;
+    world.lose(move |datagram| datagram.from != gateway && datagram.has(|frame| frame.is_ack_eliciting()));
+    world.upload(&client, 20_000);
+    world.expect(900 * SECOND, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
+}
+
 #[test]
 fn an_outage_that_the_idle_timeout_allows_is_not_taken_for_a_narrow_path() {
     let (mut world, client, server) =

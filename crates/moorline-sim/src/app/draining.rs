@@ -39,7 +39,10 @@ impl State {
     }
 
     pub(super) fn on_draining(&mut self, turn: &mut Turn<'_>) {
-        self.note(Call::Draining { until: turn.now() + turn.draining().expect("it has just been told") });
+        self.note(Call::Draining {
+            at: turn.now(),
+            until: turn.now() + turn.draining().expect("it has just been told"),
+        });
         let sendings = Vec::from_iter(self.sendings.keys().copied().filter(|&it| Some(it) != self.match_stream));
         match self.drain_manner.on_notice {
             Reaction::None => {}

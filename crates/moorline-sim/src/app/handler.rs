@@ -4,6 +4,7 @@ use super::actions::Mail;
 use super::sending::Sending;
 use super::{Action, App, Stage, State};
 use crate::check::{Call, Payload};
+use crate::choice::pick;
 use moorline_core::{ConnectionError, Direction, Handler, ReadError, SendError, Side, StreamId, Turn};
 use rand::Rng;
 use std::any::Any;
@@ -24,6 +25,14 @@ impl Handler for AppHandler {
         let mut state = self.0.state();
         state.handle = Some(turn.handle());
         state.note(Call::Established);
+        // From a copy, which leaves every other draw of the seed as it was.
+        let rates = [None, Some(200), Some(3_000), Some(30_000), Some(1_000_000)];
+        if let Some(rate) = pick(&mut state.rng.clone(), &rates).filter(|_| state.habits.limits_rate) {
+            // Or the run would last for days.
+            let rate = rate.max(state.habits.size_max as u32 / 10);
+            turn.set_receive_rate(Some(rate));
+            state.note(Call::ReceiveRate(rate));
+        }
         if state.stage == Stage::Closing {
             state.close(Some(turn));
         } else if state.end.side == Side::Client || state.rng.random_bool(0.3) {

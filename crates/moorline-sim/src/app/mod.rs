@@ -36,6 +36,8 @@ pub(crate) struct Habits {
     pub size_max: usize,
     pub reply_share: f64,
     pub partial_read_share: f64,
+    /// Most of them set a receive rate.
+    pub limits_rate: bool,
 }
 
 /// A run takes its applications through these in turn.

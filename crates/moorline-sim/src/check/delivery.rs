@@ -12,6 +12,7 @@ impl Checker {
         if !data.is_empty() {
             self.last_read_at = self.now;
         }
+        self.judge_rate(reader, data.len())?;
         let (now, at_close) = (self.now, self.party(reader).received_at_close.as_ref());
         let limit = at_close.map_or(u64::MAX, |received| received.get(&stream).copied().unwrap_or(0));
         let flow = self.flow(reader.peer(), stream);
@@ -110,6 +111,7 @@ impl Checker {
         let is_clean = |end: End| {
             self.party(end).is_open()
                 && self.party(end.peer()).is_open()
+                && self.party(end.peer()).rate.is_none()
                 && self.troubled_until(end) < self.pair(end).dialed_at
         };
         let senders = self.ends().filter(|&end| self.host_of(end) == Some(host) && is_clean(end));

@@ -19,6 +19,8 @@ pub(super) struct Drained {
     streams: BTreeMap<StreamId, bool>,
     /// When it was told, and when it was told that its time would be up.
     told: Option<(Instant, Instant)>,
+    /// By its worker's clock.
+    grace_ends: Instant,
 }
 
 impl Flow {
@@ -57,12 +59,12 @@ impl Checker {
     }
 
     /// Whether the drain's word forbids it to have begun to close this connection.
-    fn is_surely_served(&self, server: End, machine: &Machine) -> bool {
+    fn is_surely_served(&self, server: End, machine: &Machine, clock: Instant) -> bool {
         let party = self.party(server);
         let has_time = match party.drained.told {
             None => self.now + SLACK < machine.drain_began + machine.drain_span,
-            Some((told, promised)) => {
-                let is_in_grace = || self.now < told + GRACE && self.unfinished_stream(server, true).is_some();
+            Some((_, promised)) => {
+                let is_in_grace = || clock < party.drained.grace_ends && self.unfinished_stream(server, true).is_some();
                 self.now + SLACK < promised && (is_in_grace() || self.unfinished_stream(server, false).is_some())
             }
         };
@@ -70,22 +72,25 @@ impl Checker {
     }
 
     /// A drain does not say when it begins a close. Until it may have, every rule for an open connection holds.
-    pub(super) fn note_drains_closes(&mut self) {
+    /// The end that is `acting` goes by its worker's clock.
+    pub(super) fn note_drains_closes(&mut self, acting: Option<End>) {
         if self.machines.values().all(|machine| machine.drained_until != Instant::NEVER) {
             return;
         }
+        let clock = |end| if acting == Some(end) { self.worked_until } else { self.now };
         let may_close = |&end: &End| {
             !self.party(end).close_codes.contains(&DRAIN_CODE)
                 && self.party(end).life == Life::Established
-                && self.draining_machine(end).is_some_and(|machine| !self.is_surely_served(end, machine))
+                && self.draining_machine(end).is_some_and(|machine| !self.is_surely_served(end, machine, clock(end)))
         };
         for end in Vec::from_iter(self.ends().filter(may_close)) {
             self.on_closing(end, DRAIN_CODE);
         }
     }
 
-    pub(super) fn on_told_of_drain(&mut self, end: End, until: Instant) -> Verdict {
+    pub(super) fn on_told_of_drain(&mut self, end: End, at: Instant, until: Instant) -> Verdict {
         let now = self.now;
+        self.party_mut(end).drained.grace_ends = now.max(at) + GRACE;
         demand!(
             self.party_mut(end).drained.told.replace((now, until)).is_none(),
             "drain notice",
@@ -133,7 +138,7 @@ impl Checker {
 
     /// A send has been accepted, so the close has not begun.
     pub(super) fn judge_lasting(&mut self, end: End) -> Verdict {
-        let Drained { streams, told } = &self.party(end).drained;
+        let Drained { streams, told, .. } = &self.party(end).drained;
         if let Some((told, _)) = told.filter(|_| end.side == Side::Server && streams.values().all(|&lasts| lasts)) {
             let is_in_time = self.now <= told + GRACE + SLACK || self.dropped_until(end) >= told;
             demand!(is_in_time, "drain held", "{end} has only lasting streams, and is served since {told:?}");

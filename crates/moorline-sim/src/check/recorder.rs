@@ -36,6 +36,7 @@ impl Recorder {
                 record.write(self.threads.now(), format_args!("{line}"));
             }
             record.checker.running = self.threads.running();
+            record.checker.worked_until = self.threads.worked_until();
             record.verdict = record.checker.observe(observation);
         }
     }

@@ -89,6 +89,7 @@ impl Mix {
                 size_max: pick(rng, &[40, 40, 1_500, 1_500, 20_000, 20_000, 300_000]),
                 reply_share: if is_silent { 0.0 } else { pick(rng, &[0.0, 0.3, 0.9]) },
                 partial_read_share: pick(rng, &[0.0, 0.0, 0.1]),
+                limits_rate: false,
             },
             scheduling: Scheduling {
                 step_max: pick(rng, &[2, 30, 400]),

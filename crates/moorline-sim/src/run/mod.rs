@@ -15,7 +15,7 @@ pub(crate) use fleet::resolver;
 pub(crate) use mix::STOCK_SOCKET_BYTES;
 
 use crate::app::{App, Surroundings};
-use crate::check::{Intent, Recorder, Verdict, Violation, demand};
+use crate::check::{HostEvent, Intent, Recorder, Verdict, Violation, demand};
 use crate::choice::pick;
 use crate::world::{HostId, MS, RawId, SECOND, World};
 use dials::Dials;
@@ -117,6 +117,7 @@ impl Run {
         (mix.phone_transport.imitate_other_stack, mix.config.transport.imitate_other_stack) =
             (seed % 7 < 2, seed % 7 == 1 || seed % 7 == 2);
         mix.config.transport.confirm_answers_lazily = seed % 5 < 2;
+        mix.habits.limits_rate = seed % 13 == 12;
         if seed % 101 == 100 {
             mix.stop_in_masses();
         }
@@ -273,6 +274,7 @@ impl Run {
     fn reload(&mut self) {
         for host in self.hosts() {
             if self.is_gateway(host) && !self.process(host).is_paused {
+                self.note_host(host, HostEvent::Reloaded);
                 let now = self.world.now();
                 self.world[host].configure_workers(now, |mut worker| {
                     worker.partition_mut().reload_all(now).iter().for_each(|_| self.recorder.reach("reload"));
