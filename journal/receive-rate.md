@@ -28,4 +28,4 @@ None of the losers was built. Each fails by arithmetic or by reading.
 
 The bucket is in the cold part, so a connection without a limit loads nothing new. One with a limit takes the general code for every packet, and its bytes are copied once before they are offered. That was not measured.
 
-The tests are in `moorline-core/tests/streams/receive_rate.rs`. The seeded runs do not draw a limit.
+The tests are in `moorline-core/tests/streams/receive_rate.rs`. One seed in 13 draws limits, and the rule `receive rate` judges them. They showed two things that the text above glosses over: the last piece can overdraw the bucket by 48 bytes, and at 200 bytes a second a resumed reader waits half a second for each reset that is ahead of it.
