@@ -44,7 +44,7 @@ Then we switched among orders in a real gateway, on `harbor.toml`. Against a pla
 | "Chain the wheel's buckets from cache lines that are used again at once" | Timers allocate nothing, and an empty wheel takes 20 KB for 98. The wheel's own lines stayed at 0.6% of CPU. |
 | "Make the guard and a flow's charge cheaper" | A delivery's charges fell from 183 instructions to 89. |
 | "Spare a plain member the questions that only rare ones need" | About 100 instructions a delivery. |
-| "Write restart hints every 50 ms" | Their thread's time in the kernel fell from 0.63% of the core to 0.22%. A crash loses up to 50 ms of hints. |
+| "Write restart hints every 50 ms" | Their thread's time in the kernel fell from 0.63% of the core to 0.22%. A crash loses up to 50 ms of hints. **Reverted:** [an audit](words-and-hooks.md) then saw two silent phones wait 8.9 s for their reset. That this was the cause is not proved, but 0.4% is not worth the doubt. |
 | "Overlap the cache misses of a publisher, the tick thread and the slow sweeps" | Those lines had 0.4%, 0.7% and 0.8%. Not timed alone. |
 | "Keep what handshakes write off the lines that all workers read" | Found by reading. Not measured. |
 

@@ -70,7 +70,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | A take-over delays messages | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` | `deploy`, `starved-deploy` |
 | Megabytes of parked state | **None** | |
 | AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
-| Silent phones that restart hints miss | None | [One run of the audit](words-and-hooks.md#the-audits-unjudged-rules) |
+| Silent phones that restart hints miss. It has no known issue, since its likely cause was reverted | None | [One run of the audit](words-and-hooks.md#the-audits-unjudged-rules) |
 | A retired secret after a restart | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` | |
 
 ## Expected failures with no row

@@ -16,8 +16,8 @@ use std::{io, mem, thread};
 
 /// After a failed write. The workers' next flush then tries again.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// After a good one. A phone whose hint a crash loses has just connected or moved, and so is about to send anyway.
-const GATHER_FOR: Duration = Duration::from_millis(50);
+/// After a good one. A wake-up for each handshake would add a twentieth to its cost.
+const GATHER_FOR: Duration = Duration::from_millis(4);
 /// Without a write, so that the hints of quiet phones are put back too.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
