@@ -79,9 +79,12 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 ## Seeds that are not traced
 
-Of 42,000 fresh seeds at ac7842c4, four did not pass. None has a test.
+These are from [the last sweeps](old-bugs-at-0.2.0.md#fresh-seeds). None has a test.
 
 | Seed | What was seen |
 |---|---|
-| 179944740423214 | `P5 needless end`: a draining server closed a connection, with data unconfirmed. |
-| 179944740406242, 179944740413682, 179944740429684 | They ran for over 15 s, and their sweep for over 280. Packets still flow, and most time goes to one map's `extract_if`. |
+| 8100072430 | `P2 owed reset`: an ID drew no reset with its token. |
+| 8100198360 | `P4 good handshake`: AEAD_LIMIT_REACHED, "too many packets before the handshake was confirmed". |
+| 8100204517 | `P5 eighth`: a server sent 44,457 bytes, and none of one waiting stream. |
+| 8100037406, 8100202210 | Stopped after 60 s, with no verdict. |
+| 7100000574, with `--groups` | `unconfirmed kept`: a member lacked a message. It passes on later code, which may only have made it another run. |
