@@ -67,3 +67,25 @@ give two clusters in a split, and a test that is expected to fail shows it.
 All but one of the new judges include one of any majority of the old ones, as long as those are still judges. A gateway that reloads after a change that was already safe keeps the
 rule above, and tells newcomers so. So up to eight gateways may have any numbers. The price is that a cluster which has never had all its judges no longer survives some pairs of losses.
 Newcomers that push several judges off the bench can still form a cluster of their own, and the test that is expected to fail now shows that.
+
+## Lower numbers beyond eight gateways
+
+Eight newcomers with low numbers never spoke to an old gateway at all, since a gateway beats only to its judges. So they formed a second cluster
+even on a sound network. Working it through showed two more ways to two clusters. Once the new judges had agreed, a bare majority of them was enough,
+although a gateway that the push had missed still had the old judges. And a list of 0, 1 and 20 that gained 2 to 7 did not count as reshuffled.
+
+| option | why not |
+|---|---|
+| A first start hears all but one of the list | The only complete rule, since any two unheard gateways may be a cluster. But two dead machines of 40 would stop every cold start, and so would turning `--cluster` on in turn. |
+| A judge refuses leases to gateways with far older judges | To a judge, an asker that has already dropped two low numbers looks the same, and that change is safe. |
+| Newcomers wait for some seconds | A split can last longer. |
+| **A first start hears more than half of the list** | Built. |
+
+1. Beats and answers carry the judges themselves, not a digest. New judges *displace* old ones if all but one of them can miss a majority of the old: that is four seats of eight.
+2. A bench of a list of over eight lets nobody in until it is *founded*. It inherits that from any gateway whose judges it does not displace, so restarts and small changes wait for nothing.
+3. Otherwise its judges count who beats to them. More than half of the list includes an old gateway, which tells of the *former* judges. Half of those must then have the new list too,
+   for 1.3 s. A gateway takes no lease from a judge whose list displaces its own, so the old judges have no majority left.
+4. While anybody tells of former judges, all but one of the new are needed, until the whole list has been heard with them.
+
+**What is left.** If more than half of the list *start* with it, as newcomers or by a restart, and none of them hears an old gateway, they take it for a first start.
+The test that is expected to fail, with three gateways and eight newcomers, is unchanged and still shows that.

@@ -2,7 +2,7 @@
 //!
 //! A later release may append fields to either, or to an entry, and may add kinds of message. This one skips them.
 
-use super::bench::Summary;
+use super::bench::{Bench, Summary};
 use super::{Peer, Term};
 use crate::Instant;
 use crate::wire::Reader;
@@ -36,7 +36,7 @@ pub(super) struct Entry {
     pub is_enrolled: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Beat {
     /// What the sender asks to have on the roll. The answer goes to this address, which is signed, unlike the source.
     pub entry: Entry,
@@ -45,8 +45,7 @@ pub(super) struct Beat {
     pub stamp: Stamp,
     /// How much of the roll of that stamp's judge is in the sender's view.
     pub version: u64,
-    /// A digest of the sender's judges.
-    pub bench: u32,
+    pub summary: Summary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +72,7 @@ pub(super) struct Answer {
     /// The entries that bring a roll from the first version, or any later one, to the second.
     pub versions: (u64, u64),
     pub entries: Vec<Entry>,
-    pub bench: Summary,
+    pub summary: Summary,
 }
 
 impl Message {
@@ -86,7 +85,7 @@ impl Message {
                 put_stamp(&mut out, beat.stamp);
                 out.put_u64(beat.sent_at.0);
                 out.put_u64(beat.version);
-                out.put_u32(beat.bench);
+                put_summary(&mut out, &beat.summary);
             }
             Self::Answer(answer) => {
                 out.put_u8(ANSWER);
@@ -99,8 +98,7 @@ impl Message {
                 out.put_u64(answer.versions.1);
                 out.put_u8(answer.entries.len() as u8);
                 answer.entries.iter().for_each(|entry| put_entry(&mut out, entry));
-                out.put_u32(answer.bench.digest);
-                out.put_u8(answer.bench.shortest);
+                put_summary(&mut out, &answer.summary);
             }
         }
         out
@@ -114,7 +112,7 @@ impl Message {
                 stamp: stamp(from)?,
                 sent_at: Instant(from.u64()?),
                 version: from.u64()?,
-                bench: from.u32()?,
+                summary: summary(from)?,
             })),
             ANSWER => Some(Self::Answer(Answer {
                 judge: from.u16()?,
@@ -124,11 +122,28 @@ impl Message {
                 verdict: *VERDICTS.get(usize::from(from.u8()?))?,
                 versions: (from.u64()?, from.u64()?),
                 entries: (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?,
-                bench: Summary { digest: from.u32()?, shortest: from.u8()? },
+                summary: summary(from)?,
             })),
             _ => None,
         }
     }
+}
+
+fn put_summary(out: &mut Vec<u8>, Summary { bench, is_only }: &Summary) {
+    out.put_slice(&[u8::from(*is_only) | u8::from(bench.is_founded) << 1, bench.shortest]);
+    for judges in [&bench.judges, &bench.former] {
+        out.put_u8(judges.len() as u8);
+        judges.iter().for_each(|&judge| out.put_u16(judge));
+    }
+}
+
+fn summary(from: &mut Reader<'_>) -> Option<Summary> {
+    let [flags, shortest] = from.array()?;
+    let [judges, former] = [(); 2].map(|()| (0..from.u8()?).map(|_| from.u16()).collect::<Option<_>>());
+    Some(Summary {
+        bench: Bench { judges: judges?, former: former?, is_founded: flags & 2 != 0, shortest },
+        is_only: flags & 1 != 0,
+    })
 }
 
 fn put_stamp(out: &mut Vec<u8>, stamp: Stamp) {
@@ -179,8 +194,11 @@ mod tests {
         let entry = Entry { peer: Peer { gateway: 3, term }, address: "[::4]:5".parse().unwrap(), is_enrolled: true };
         let (stamp, sent_at) = (Stamp { incarnation: 6, at: Instant(7) }, Instant(8));
         let (verdict, versions, entries) = (Verdict::Partial, (9, 10), vec![entry; PAGE]);
-        let bench = Summary { digest: 12, shortest: 3 };
-        Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries, bench })
+        let summary = Summary {
+            bench: Bench { shortest: 3, former: (8..16).collect(), ..Bench::default().next(0..8) },
+            is_only: false,
+        };
+        Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries, summary })
     }
 
     #[test]
@@ -197,7 +215,7 @@ mod tests {
         let beat = |entry_len, in_entry, at_end| {
             let entry = format!("{entry_len}0003000000000000000100000002010a0000040005{in_entry}");
             let rest = [6, 7, 8, 9].map(|word: u64| format!("{word:016x}")).concat();
-            hex::decode(format!("01{entry}{rest}0000000a{at_end}")).unwrap()
+            hex::decode(format!("01{entry}{rest}030101000a00{at_end}")).unwrap()
         };
         let ours = Message::decode(&beat("15", "", "")).unwrap();
         assert_eq!(ours.encode(), beat("15", "", ""));

@@ -1,16 +1,19 @@
 //! One partition's work for the whole gateway: it sends and answers beats, and publishes who is in.
 
-use super::beat::{Answer, Beat, Message};
+use super::beat::{Answer, Beat, Message, Verdict};
 use super::judge::Judge;
 use super::standing::Standing;
 use super::{Cluster, Event, HOLD, LEASE, Peer, View, lock};
 use crate::connection::Context;
 use crate::driver::{Clock, canonical};
 use crate::keys::Lane;
-use crate::{Ecn, Instant, Metric, Outbox};
+use crate::{Ecn, Instant, Metric, Micros, Outbox, SECOND};
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+
+/// How often a judge says which gateways it waits for.
+const REMIND_EVERY: Micros = 5 * SECOND;
 
 pub(super) struct Clerk {
     cluster: Cluster,
@@ -24,6 +27,7 @@ pub(super) struct Clerk {
     lists_differ_until: Instant,
     /// When the last regular beats left.
     beat_at: Instant,
+    next_reminder: Instant,
     deadline: Instant,
 }
 
@@ -38,6 +42,7 @@ impl Clerk {
             view: None,
             lists_differ_until: Instant::default(),
             beat_at: Instant::default(),
+            next_reminder: Instant::NEVER,
             deadline: Instant::default(),
         }
     }
@@ -64,6 +69,7 @@ impl Clerk {
         if is_new_list {
             self.list = cx.siblings.clone();
             self.standing.set_list(now, &self.list);
+            self.next_reminder = now + REMIND_EVERY;
         }
         self.own_judge(now);
         for (message, lane) in messages {
@@ -72,8 +78,8 @@ impl Clerk {
                 Message::Answer(answer) => self.standing.on_answer(answer),
             }
         }
-        let bench = self.standing.summary();
-        for (to, answer) in self.own_judge(now).take_news(now, bench) {
+        let summary = self.standing.summary();
+        for (to, answer) in self.own_judge(now).take_news(now, summary) {
             if to.peer.gateway == self.cluster.0.gateway {
                 self.standing.on_answer(answer);
             } else {
@@ -98,6 +104,13 @@ impl Clerk {
         if has_judged_itself {
             self.publish(cx, now);
         }
+        if let Some(gateways) = self.standing.awaited().filter(|_| now >= self.next_reminder) {
+            tracing::warn!(
+                ?gateways,
+                "the cluster cannot form until more of these gateways have started with this list"
+            );
+            self.next_reminder = now + REMIND_EVERY;
+        }
         let is_answered = self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE);
         self.cluster.pace_dials(self.list.len(), is_beat, is_answered);
         self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline());
@@ -108,13 +121,17 @@ impl Clerk {
     }
 
     fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
-        let bench = self.standing.summary();
-        self.own_judge(now).answer(now, beat, bench)
+        let summary = self.standing.summary();
+        let answer = self.own_judge(now).answer(now, beat, summary);
+        if answer.verdict != Verdict::Stale {
+            self.standing.on_beat(now, beat);
+        }
+        answer
     }
 
     fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, lane: Lane, out: &mut Outbox) {
         let answer = self.answer(now, beat);
-        if beat.bench != self.standing.bench_digest() && answer.verdict != super::beat::Verdict::Stale {
+        if beat.summary.bench.judges != answer.summary.bench.judges && answer.verdict != Verdict::Stale {
             self.lists_differ_until = now + HOLD;
         }
         send(cx, beat.entry.peer.gateway, beat.entry.address, lane, &Message::Answer(answer), out);

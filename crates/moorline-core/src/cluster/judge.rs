@@ -54,9 +54,9 @@ impl Judge {
     }
 
     /// `now` must have been read after the beat arrived, or the lease could outlast its place on the roll.
-    pub fn answer(&mut self, now: Instant, beat: &Beat, bench: Summary) -> Answer {
+    pub fn answer(&mut self, now: Instant, beat: &Beat, summary: Summary) -> Answer {
         self.strike_off_silent(now);
-        let mut answer = self.blank_answer(now, beat.entry.peer.term, beat.sent_at, bench);
+        let mut answer = self.blank_answer(now, beat.entry.peer.term, beat.sent_at, summary);
         if !self.is_fresh(now, beat) {
             return answer;
         }
@@ -70,9 +70,9 @@ impl Judge {
         answer
     }
 
-    fn blank_answer(&self, now: Instant, term: Term, sent_at: Instant, bench: Summary) -> Answer {
+    fn blank_answer(&self, now: Instant, term: Term, sent_at: Instant, summary: Summary) -> Answer {
         let (judge, stamp) = (self.gateway, Stamp { incarnation: self.incarnation, at: now });
-        Answer { judge, stamp, term, sent_at, verdict: Verdict::Stale, versions: (0, 0), entries: Vec::new(), bench }
+        Answer { judge, stamp, term, sent_at, verdict: Verdict::Stale, versions: (0, 0), entries: Vec::new(), summary }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -81,7 +81,7 @@ impl Judge {
 
     /// A lost gateway's groups wait until every member knows that it is out. So once somebody is struck off, each
     /// holder gets a second answer to its last beat, with no lease.
-    pub fn take_news(&mut self, now: Instant, bench: Summary) -> Vec<(Entry, Answer)> {
+    pub fn take_news(&mut self, now: Instant, summary: Summary) -> Vec<(Entry, Answer)> {
         self.strike_off_silent(now);
         if !std::mem::take(&mut self.has_struck) || now < self.next_news {
             return Vec::new();
@@ -89,7 +89,7 @@ impl Judge {
         self.next_news = now + NEWS_INTERVAL;
         let news = |line: &Line| {
             let (entries, versions) = self.changes_since(line.has_version);
-            let blank = self.blank_answer(now, line.entry.peer.term, line.sent_at, bench);
+            let blank = self.blank_answer(now, line.entry.peer.term, line.sent_at, summary.clone());
             (versions.1 == self.version)
                 .then_some((line.entry, Answer { verdict: Verdict::Heard, entries, versions, ..blank }))
         };

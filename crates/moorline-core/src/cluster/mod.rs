@@ -5,7 +5,8 @@
 //! journal/cluster-membership.md has the argument, and what it assumes of lists and clocks.
 //!
 //! A gateway is in while it has leases from enough of its judges, as `bench` counts them. `standing` asks for them,
-//! `judge` gives them, and `beat` has their messages. `clerk` runs both on one partition, and publishes the view.
+//! `judge` gives them, and `beat` has their messages. `clerk` runs both on one partition, and publishes the view. A
+//! `census` shows that no other judges have a cluster already.
 //!
 //! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
 //! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
@@ -14,6 +15,7 @@
 mod beat;
 mod bench;
 pub(crate) mod bundle;
+mod census;
 mod clerk;
 mod evacuation;
 pub(crate) mod groups;

@@ -2,10 +2,11 @@
 
 use super::beat::{Answer, Beat, Entry, Stamp, Verdict};
 use super::bench::{Bench, Summary};
+use super::census::Census;
 use super::{HOLD, LEASE, Peer, Term};
 use crate::keys::Lane;
 use crate::{Instant, MILLISECOND, Micros};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 /// The wait before an unanswered beat is repeated, and between the beats of a gateway that is entering.
@@ -31,7 +32,7 @@ struct Hearing {
     version: u64,
     roll: BTreeMap<u16, Entry>,
     /// In its latest answer.
-    bench: Summary,
+    said: Summary,
     heard_until: Instant,
     leased_until: Instant,
     /// Whether its roll is among [`Standing::enrolled`].
@@ -104,6 +105,7 @@ pub(super) struct Standing {
     phase: Phase,
     is_large: bool,
     bench: Bench,
+    census: Census,
     /// The judges of the list before, who count until the new ones have given their leases, or until this time.
     last_bench: Option<(Bench, Instant)>,
     seats: BTreeMap<u16, Seat>,
@@ -119,6 +121,7 @@ impl Standing {
             phase: Phase::Out,
             is_large: false,
             bench: Bench::default(),
+            census: Census::default(),
             last_bench: None,
             seats: BTreeMap::new(),
             next_beat: Instant::default(),
@@ -133,8 +136,9 @@ impl Standing {
         for judge in &bench.judges {
             self.seats.entry(*judge).or_insert_with(|| Seat::new(list[judge])).address = list[judge];
         }
-        if bench.judges != self.bench.judges {
-            let last = std::mem::replace(&mut self.bench, bench);
+        self.census = Census::new(list.keys().copied().collect());
+        let last = std::mem::replace(&mut self.bench, bench);
+        if last.judges != self.bench.judges {
             self.last_bench.get_or_insert((last, now + PATIENCE));
         }
     }
@@ -150,7 +154,9 @@ impl Standing {
     }
 
     fn quorum_until(&self, bench: &Bench, until: fn(&Hearing) -> Instant) -> Instant {
-        bench.quorum_until(|judge| self.seats[&judge].hearings().map(until).max().unwrap_or_default())
+        // A judge whose own list displaces this bench may have been counted in the census of the next.
+        let counts = |hearing: &&Hearing| bench.is_founded && !hearing.said.bench.displaces(bench);
+        bench.quorum_until(|judge| self.seats[&judge].hearings().filter(counts).map(until).max().unwrap_or_default())
     }
 
     /// Call it before a new list or a batch of answers too, so that neither can cover a gap between leases.
@@ -183,10 +189,22 @@ impl Standing {
         }
     }
 
-    /// Fewer judges may then be enough. So that this revives no term, [`Self::review`] must have seen `now`.
+    /// Takes a beat that is no replay. Fewer judges may then be enough, so [`Self::review`] must have seen `now`.
+    pub fn on_beat(&mut self, now: Instant, beat: &Beat) {
+        self.bench.learn(&beat.summary);
+        self.census.on_beat(now, beat.entry.peer.gateway, &beat.summary, &mut self.bench);
+    }
+
+    /// The gateways that a judge waits for before it lets a cluster form.
+    pub fn awaited(&self) -> Option<&BTreeSet<u16>> {
+        let counts = !self.bench.is_founded && self.bench.judges.contains(&self.own.gateway);
+        self.census.awaited(&self.bench).filter(|_| counts)
+    }
+
+    /// As for [`Self::on_beat`], [`Self::review`] must have seen `now`.
     pub fn learn_of_lists(&mut self, now: Instant) {
-        let heard = |judge| Some(&self.seats[&judge].current).filter(|hearing| now < hearing.heard_until);
-        self.bench.learn(|judge| heard(judge).map(|hearing| hearing.bench).unwrap_or_default());
+        let heard = self.seats.values().filter(|seat| now < seat.current.heard_until);
+        heard.for_each(|seat| self.bench.learn(&seat.current.said));
     }
 
     fn is_kept_waiting(&self, now: Instant) -> bool {
@@ -224,6 +242,9 @@ impl Standing {
         seat.answered = seat.answered.max(answer.sent_at);
         let hearing = &mut seat.current;
         hearing.stamp.at = hearing.stamp.at.max(answer.stamp.at);
+        if answer.stamp.at == hearing.stamp.at {
+            hearing.said = answer.summary;
+        }
         if answer.verdict == Verdict::Stale || answer.versions.0 > hearing.version {
             return;
         }
@@ -232,9 +253,6 @@ impl Standing {
             hearing.roll.extend(answer.entries.iter().map(|entry| (entry.peer.gateway, *entry)));
         }
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
-        if answer.sent_at == seat.answered {
-            hearing.bench = answer.bench;
-        }
         if answer.verdict == Verdict::Leased && answer.term == self.own.term {
             hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
         }
@@ -268,7 +286,7 @@ impl Standing {
         }
         let Some(address) = self.address else { return Vec::new() };
         let is_enrolled = matches!(self.phase, Phase::Entering { .. } | Phase::In);
-        let (entry, bench, phase) = (Entry { peer: self.own, address, is_enrolled }, self.bench_digest(), self.phase);
+        let (entry, summary, phase) = (Entry { peer: self.own, address, is_enrolled }, self.summary(), self.phase);
         let is_large = self.is_large;
         let is_due = |seat: &Seat| {
             now >= seat.due(phase, is_large)
@@ -280,7 +298,7 @@ impl Standing {
             }
             (seat.sent_at, seat.is_hurried) = (now, false);
             let Hearing { stamp, version, .. } = seat.current;
-            (judge, seat.address, seat.lane, Beat { entry, sent_at: now, stamp, version, bench })
+            (judge, seat.address, seat.lane, Beat { entry, sent_at: now, stamp, version, summary: summary.clone() })
         };
         self.seats.iter_mut().filter(|(_, seat)| is_due(seat)).map(beat).collect()
     }
@@ -293,13 +311,8 @@ impl Standing {
         beats.chain(ends).fold(self.next_beat, Instant::min)
     }
 
-    pub fn bench_digest(&self) -> u32 {
-        self.bench.summary().digest
-    }
-
-    /// What it tells those that it judges: nothing while its last judges still count.
     pub fn summary(&self) -> Summary {
-        if self.last_bench.is_none() { self.bench.summary() } else { Summary::default() }
+        Summary { bench: self.bench.clone(), is_only: self.last_bench.is_none() }
     }
 
     /// How many judges it has, and how many of them it holds leases from.

@@ -119,7 +119,74 @@ fn any_numbers_can_be_added_at_once_under_faults_while_all_are_judges() {
     assert!((0..70).into_par_iter().map(push).sum::<usize>() > 200);
 }
 
-/// Their judges are all up, so the newcomers take this for a start. docs/cluster.md has them take higher numbers.
+#[test]
+fn lower_numbers_can_be_added_at_once_under_faults_beyond_eight_gateways() {
+    let push = |seed| {
+        let (mut site, count) = (Site::new(seed), 7 + seed as u16 % 6);
+        let old = start_newcomers(&mut site, &[], 20..20 + count);
+        run(&mut site, 3 * SECOND);
+        let all = start_newcomers(&mut site, &old, 0..2 + seed as u16 / 6 % (count - 3));
+        push_under_faults(seed, &mut site, all, old)
+    };
+    assert!((0..90).into_par_iter().map(push).sum::<usize>() > 200);
+}
+
+#[test]
+fn a_gateway_that_a_push_has_missed_is_no_cluster_of_its_own() {
+    for (count, added) in [(9, 9), (9, 2), (9, 3), (9, 4)] {
+        let mut site = Site::new(1);
+        let old = start_newcomers(&mut site, &[], 20..20 + count);
+        run(&mut site, 3 * SECOND);
+        let mut all = start_newcomers(&mut site, &old, 0..added);
+        old[..old.len() - 1].iter().for_each(|&host| site.set_list(host, &all));
+        run(&mut site, 8 * SECOND);
+        assert!(site.view(old[0]).is_some());
+        // A bare majority of the new judges.
+        all.sort_by_key(|&host| site.machine(host).number);
+        split_anew(&mut site, &all, 5);
+        run(&mut site, 5 * SECOND);
+    }
+}
+
+#[test]
+fn newcomers_that_displace_the_judges_and_double_the_list_wait_for_half_of_the_old_judges() {
+    let mut site = Site::new(1);
+    let old = start_newcomers(&mut site, &[], 10..18);
+    let all = start_newcomers(&mut site, &old, 0..8);
+    split_anew(&mut site, &all, 8);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&old));
+
+    // With these they are most of the list.
+    split_anew(&mut site, &all, 5);
+    old[5..].iter().for_each(|&host| site.set_list(host, &all));
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&old[..5]));
+
+    site.wires.borrow_mut().faults.clear();
+    run(&mut site, SECOND);
+    site.set_list(old[4], &all);
+    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all[4..]));
+}
+
+#[test]
+fn a_first_start_waits_for_most_of_the_list_and_a_later_one_does_not() {
+    let mut site = Site::new(1);
+    let hosts = start_newcomers(&mut site, &[], 0..20);
+    hosts[10..].iter().for_each(|&host| site.kill(host));
+    run(&mut site, 10 * SECOND);
+    assert!(hosts.iter().all(|&host| site.view(host).is_none()));
+    site.restart(hosts[10], |_| {});
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[..11]));
+
+    hosts[9..].iter().for_each(|&host| site.kill(host));
+    hosts[..8].iter().for_each(|&host| site.restart(host, |_| {}));
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[..9]));
+    hosts[..3].iter().for_each(|&host| site.kill(host));
+    within(&mut site, 2 * SECOND, |site| site.are_the_cluster(&hosts[3..9]));
+}
+
+/// They are most of the list and have all their judges, so they take this for a first start. docs/cluster.md forbids it.
 #[test]
 #[should_panic(expected = "two homes")]
 fn newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split() {
