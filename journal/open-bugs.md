@@ -53,7 +53,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Code 3 before any fault, as 400 gateways start on one machine | **None.** [One run](replacements-traced.md#after-the-changes-to-moves) showed it. | |
 | Late code 3 among 400 gateways on one machine | **None.** [One run](replacements-traced.md#on-a-quiet-machine) showed it. | |
 | A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
-| 2.5 s after a killed home restarts at once | **None.** `faults.py killed_in_evacuation` showed it in two runs of two, and `kills` up to 2.1 s. | |
 | Newcomers with low numbers that are most of the list | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
 | A take-over is refused in a cluster | `a_take_over_is_refused_if_either_server_is_in_a_cluster` | |
 

@@ -57,9 +57,11 @@ pub(super) enum Verdict {
     /// The roll is complete, and there is no lease.
     Heard,
     Leased,
+    /// As `Heard`, from a judge that has just started and gives nobody a lease yet.
+    Early,
 }
 
-const VERDICTS: [Verdict; 4] = [Verdict::Stale, Verdict::Partial, Verdict::Heard, Verdict::Leased];
+const VERDICTS: [Verdict; 5] = [Verdict::Stale, Verdict::Partial, Verdict::Heard, Verdict::Leased, Verdict::Early];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Answer {

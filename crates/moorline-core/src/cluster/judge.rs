@@ -65,6 +65,7 @@ impl Judge {
         answer.verdict = match () {
             () if answer.versions.1 < self.version => Verdict::Partial,
             () if is_enrolled && self.lease(now, beat.entry.peer.gateway) => Verdict::Leased,
+            () if now < self.leases_from => Verdict::Early,
             () => Verdict::Heard,
         };
         answer

@@ -33,6 +33,7 @@ struct Hearing {
     roll: BTreeMap<u16, Entry>,
     /// In its latest answer.
     said: Summary,
+    is_early: bool,
     heard_until: Instant,
     leased_until: Instant,
     /// Whether its roll is among [`Standing::enrolled`].
@@ -207,8 +208,10 @@ impl Standing {
         heard.for_each(|seat| self.bench.learn(&seat.current.said));
     }
 
+    /// The groups that it ranks first for cannot begin meanwhile, so it does not wait for a judge that has no holders.
     fn is_kept_waiting(&self, now: Instant) -> bool {
-        self.seats.values().any(|seat| now < seat.current.heard_until && seat.current.leased_until <= now)
+        let mut hearings = self.seats.values().map(|seat| &seat.current);
+        hearings.any(|it| now < it.heard_until && it.leased_until <= now && !it.is_early)
     }
 
     pub fn retire(&mut self) {
@@ -243,13 +246,16 @@ impl Standing {
         let hearing = &mut seat.current;
         hearing.stamp.at = hearing.stamp.at.max(answer.stamp.at);
         if answer.stamp.at == hearing.stamp.at {
-            hearing.said = answer.summary;
+            (hearing.said, hearing.is_early) = (answer.summary, answer.verdict == Verdict::Early);
         }
         if answer.verdict == Verdict::Stale || answer.versions.0 > hearing.version {
             return;
         }
         if answer.versions.1 > hearing.version {
             (hearing.version, self.has_news) = (answer.versions.1, true);
+            // A newcomer waits until every member has said that it knows.
+            seat.is_hurried |=
+                !self.is_large && self.phase == Phase::In && answer.entries.iter().any(|it| it.is_enrolled);
             hearing.roll.extend(answer.entries.iter().map(|entry| (entry.peer.gateway, *entry)));
         }
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
