@@ -32,7 +32,7 @@ pub fn endings(scene: &Scene, phone: HostId) -> Vec<Option<Ending>> {
     scene.record().parties.iter().filter(|party| party.phone == Some(phone)).map(|party| party.ending).collect()
 }
 
-fn is_in(scene: &Scene, phone: HostId) -> bool {
+pub fn is_in(scene: &Scene, phone: HostId) -> bool {
     scene.record().parties.iter().any(|it| it.phone == Some(phone) && it.ending.is_none() && it.is_greeted())
 }
 

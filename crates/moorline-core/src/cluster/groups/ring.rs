@@ -34,6 +34,10 @@ impl Ring {
         self.view.as_ref().map(|view| view.own().term)
     }
 
+    pub fn has_been_in(&self) -> bool {
+        self.stay > 0
+    }
+
     pub fn home(&self, name: u64) -> Option<u16> {
         first_for(name, self.homes.iter().copied())
     }

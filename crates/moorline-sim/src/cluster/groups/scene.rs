@@ -143,6 +143,13 @@ impl Scene {
         host
     }
 
+    /// The same, and the balancer gives it to that machine of the pool.
+    pub fn dial_through(&mut self, gateway: HostId) -> HostId {
+        let phone = self.dial();
+        self.balancer.borrow_mut().flows.insert(phone, gateway);
+        phone
+    }
+
     /// A metric of the gateways' latest processes.
     pub fn count(&self, metric: Metric) -> u64 {
         self.gateways.iter().map(|&host| self.site.world[host].count(metric)).sum()

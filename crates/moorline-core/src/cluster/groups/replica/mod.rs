@@ -24,6 +24,8 @@ pub(super) const ACK_EVERY: u64 = 16 << 10;
 const ACK_VISITS: u16 = 5;
 /// Members wait this long for a home during a fault. A lost one is out within 2 s, and a gateway that starts is in within 2.6 s.
 const MEMBER_VISITS: u16 = 30;
+/// The same on a gateway that has never been in, whose siblings may still be starting.
+const FIRST_MEMBER_VISITS: u16 = 60;
 /// Unconfirmed messages wait this long.
 const MESSAGE_VISITS: u16 = 600;
 /// The group's own publisher keeps the replica attached this long after its last message.
@@ -222,6 +224,7 @@ impl Replica {
         if counts {
             self.visits = self.visits % MESSAGE_VISITS + 1;
         }
+        let patience = if cx.scope.ring.has_been_in() { MEMBER_VISITS } else { FIRST_MEMBER_VISITS };
         match self.tie {
             // A gateway that is out would not hear that the home is.
             Tie::Attached(..) if is_in => {
@@ -231,7 +234,7 @@ impl Replica {
                     self.acknowledge();
                 }
             }
-            _ if counts && self.visits.is_multiple_of(MEMBER_VISITS) => {
+            _ if counts && self.visits.is_multiple_of(patience) => {
                 self.for_each_seat(cx, |this, cx, index| this.lose(cx, index, this.visits == MESSAGE_VISITS));
                 self.relieve_sources();
             }

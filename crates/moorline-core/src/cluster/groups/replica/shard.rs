@@ -58,6 +58,9 @@ impl Replicas {
     }
 
     pub fn follow(&mut self, scope: Scope<'_>, last: &Ring) {
+        if scope.ring.has_been_in() && !last.has_been_in() {
+            self.all.values_mut().for_each(|replica| replica.visits = 0);
+        }
         if scope.ring.breaks != last.breaks || scope.ring.view != last.view {
             let cut = self.all.iter().filter(|(_, replica)| replica.way().is_some_and(|way| !scope.ring.is_open(way)));
             for name in BTreeSet::from_iter(cut.map(|(&name, _)| name)) {

@@ -1,0 +1,66 @@
+//! Rooms while gateways start.
+
+use crate::groups::{endings, is_in, room};
+use moorline_core::{Metric, Micros};
+use moorline_sim::cluster::groups::{Plan, Scene};
+use moorline_sim::world::{HostId, MS, SECOND};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+
+/// Each gateway gets a phone as it starts. Returns how many members were lost before their gateway was first in, and after.
+fn first_start(seed: u64, gateways: u16, period: Micros) -> [u64; 2] {
+    let mut scene = Scene::new(seed, gateways, 1, 1 << 30);
+    let mut order = scene.gateways.clone();
+    order.shuffle(&mut StdRng::seed_from_u64(seed));
+    order.iter().for_each(|&host| scene.kill(host));
+    scene.record().plan = Plan { rooms: (0..100).collect(), streams: 3, ..Plan::default() };
+    let mut early = BTreeMap::new();
+    let mut pass = |scene: &mut Scene, span: Micros| {
+        for _ in 0..span.div_ceil(10 * MS) {
+            scene.run_for(10 * MS).unwrap();
+            let is_new = |host: &&HostId| scene.site.view(**host).is_none() && scene.site.terms_ended(**host) == 0;
+            for &host in scene.gateways.iter().filter(is_new) {
+                early.insert(host, scene.site.world[host].count(Metric::ClusterMembersLost));
+            }
+        }
+    };
+    for (index, &host) in order.iter().enumerate() {
+        scene.restart(host);
+        scene.set_pool(order[..=index].to_vec());
+        scene.dial_through(host);
+        pass(&mut scene, period / u64::from(gateways));
+    }
+    pass(&mut scene, 5 * SECOND);
+    scene.settle().unwrap();
+    let early = early.values().sum();
+    [early, scene.count(Metric::ClusterMembersLost) - early]
+}
+
+#[test]
+fn a_first_start_loses_no_member_unless_the_cluster_takes_six_seconds_to_form() {
+    let cases = [8, 16, 40].map(|gateways| [2, 3, 10].map(|period_s| (gateways, period_s))).concat();
+    cases.into_par_iter().for_each(|(gateways, period_s)| {
+        let lost @ [early, late] = first_start(2, gateways, period_s * SECOND);
+        assert!(late == 0 && (early == 0 || period_s > 6), "{gateways} gateways in {period_s} s lost {lost:?}");
+    });
+}
+
+#[test]
+fn a_room_whose_home_is_killed_and_restarts_works_again_within_two_seconds() {
+    let outage = |step: u64| {
+        let (mut scene, _, gateways, phones) = room();
+        scene.run_for(step % 3 * 100 * MS).unwrap();
+        let killed_at = scene.site.world.now();
+        scene.kill(gateways[0]);
+        scene.run_for(step / 3 * 200 * MS).unwrap();
+        scene.restart(gateways[0]);
+        let works = |scene: &Scene| phones[1..].iter().all(|&it| endings(scene, it).len() > 1 && is_in(scene, it));
+        assert!(scene.run_until(5 * SECOND, works).unwrap());
+        (scene.site.world.now() - killed_at) / MS
+    };
+    let outages: Vec<_> = (0..21).into_par_iter().map(outage).collect();
+    assert!(outages.iter().all(|&ms| ms <= 2000), "{outages:?}");
+}
