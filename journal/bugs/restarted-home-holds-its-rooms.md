@@ -15,3 +15,6 @@
 | **A member beats at once when it learns of a newcomer** | Built, up to 200 gateways. Beyond that, extra beats [feed an overload](large-cluster-stayed-out.md). |
 
 Over 21 timings the rooms took 1,235 to 2,480 ms before, and 1,160 to 1,585 with both changes. They were not measured apart.
+
+The new timing failed `a_gateway_whose_siblings_are_all_off_is_out_and_still_accepts_and_serves`, by an older fault. Beats for dead machines fill the handshake socket, and
+answers then leave by the other. But the answer that first found it full was held until ARP gave up. That one now takes the other socket too.

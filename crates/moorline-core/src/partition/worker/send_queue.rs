@@ -97,9 +97,13 @@ impl SendQueue {
 
     /// Tries again with what is held.
     pub fn resume(&mut self, io: &mut dyn Datapath, metrics: &Metrics) -> Option<io::Error> {
-        let held = mem::take(&mut self.held);
-        self.held_bytes = 0;
+        let held = self.take_held();
         self.send(io, &held, metrics)
+    }
+
+    pub fn take_held(&mut self) -> Outbox {
+        self.held_bytes = 0;
+        mem::take(&mut self.held)
     }
 
     /// Returns the error unless it is about a dial's or a probe's destination, or a datagram's size, which say nothing against the socket.
