@@ -225,6 +225,9 @@ pub enum ReadError {
     /// A predecessor had dropped this half, and parked the other.
     #[error("a predecessor had dropped the stream's receiving half")]
     Dropped,
+    /// A message of the stream's member was lost with its group, so the peer was asked to stop.
+    #[error("the stream was stopped because its group has lost a message")]
+    GroupLost,
 }
 
 /// Why an unreliable datagram was not taken.

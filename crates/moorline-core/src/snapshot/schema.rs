@@ -809,5 +809,6 @@ schema! {
         2 Overflow,
         3 Connection { 1 error: ConnectionError<'a> },
         4 Dropped,
+        5 GroupLost,
     }
 }

@@ -57,7 +57,7 @@ impl Handles {
 saved!(Handles => Handles<'a> { state, streams, path_changes, datagrams, outcomes });
 saved!(HandlesStream => HandlesStream<'a> { id, send_state, recv_state, is_reading, inbox, send_end, group });
 saved!(Unread => Inbox<'a> { bytes, owed, prepaid, end } if |it: &Unread| it.prepaid as usize <= it.bytes.len());
-saved!(enum ReadError => ReadError<'a> { Reset(code), Overflow, Connection(error), Dropped } else Unknown);
+saved!(enum ReadError => ReadError<'a> { Reset(code), Overflow, Connection(error), Dropped, GroupLost } else Unknown);
 
 macro_rules! ends {
     ($($error:ty => $form:ident),*) => {$(

@@ -517,3 +517,26 @@ fn a_killed_gateway_publishes_nothing_that_was_unread() {
     scene.kill(gateways[3]);
     assert_eq!(accepted(&scene), before);
 }
+
+#[test]
+fn what_a_member_publishes_after_group_lost_is_delivered_if_its_log_has_lasted() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.record().plan.ignores_loss = true;
+    scene.site.wires.borrow_mut().cut(&gateways[..3], &gateways[3..]);
+    scene.run_for(8 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(4 * SECOND).unwrap();
+    assert_eq!(endings(&scene, phones[3]), [Some(Ending::Lost)]);
+    scene.settle().unwrap();
+    assert_eq!(scene.count(Metric::ClusterMessagesLost), 0);
+}
+
+#[test]
+fn a_phone_is_told_to_stop_once_a_message_of_its_member_is_lost_with_the_log() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.record().plan.ignores_loss = true;
+    scene.kill(gateways[0]);
+    scene.run_for(2 * SECOND).unwrap();
+    let is_stopped = |&phone| scene.record().parties.iter().any(|it| it.phone == Some(phone) && it.is_stopped);
+    assert!(phones[1..].iter().all(is_stopped));
+}

@@ -5,10 +5,10 @@ use super::limits::LOG_LEN_MIN;
 use super::roster::Place;
 use super::{Group, LastCall, Member, Subscription};
 use crate::cluster::Cluster;
-use crate::connection::{Connection, Context, Key, Source};
+use crate::connection::{Connection, Context, Event, Key, Source};
 use crate::endpoint::Operation;
 use crate::sync::lock;
-use crate::{Endpoint, SendError, StreamId};
+use crate::{Endpoint, ReadError, SendError, StreamId};
 
 /// What the cluster tells a member's stream.
 pub(crate) enum Seating {
@@ -23,6 +23,8 @@ pub(crate) enum Seating {
         fin: bool,
     },
     Lost,
+    /// What it publishes is dropped from now on, so its peer's bytes must not be confirmed.
+    Muted,
 }
 
 impl Seating {
@@ -30,7 +32,7 @@ impl Seating {
         Operation::Seating(stream, Box::new(self))
     }
 
-    pub(in crate::endpoint) fn apply(self, connection: &mut Connection, cx: &Context, stream: StreamId) {
+    pub(in crate::endpoint) fn apply(self, connection: &mut Connection, cx: &mut Context, stream: StreamId) {
         if let Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
             && !owed.is_empty()
             && connection.streams.post_from_group(stream, &Source::Borrowed(owed), connection.room()).is_err()
@@ -41,6 +43,11 @@ impl Seating {
             Self::Joined { by_writer } => _ = connection.streams.join_group(stream, by_writer),
             Self::Seated(_, subscription) => _ = subscription.supply(connection, cx),
             Self::Ended { fin, .. } => connection.streams.leave_group(stream, fin),
+            Self::Muted => {
+                if connection.streams.stop_reader(stream, connection.config.group_lost_code) {
+                    connection.notify(cx, Event::ReadFailed(stream, ReadError::GroupLost));
+                }
+            }
             Self::Lost => _ = connection.streams.reset(stream, connection.config.group_lost_code, SendError::GroupLost),
         }
     }

@@ -112,7 +112,10 @@ impl Handler for Relay {
         data.len() - rest.len()
     }
 
-    fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, _: ReadError) {
+    fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        if error == ReadError::GroupLost {
+            return self.on_send_ended(turn, stream, Err(SendError::GroupLost));
+        }
         self.abandon(turn, stream, 0);
     }
 
@@ -120,6 +123,7 @@ impl Handler for Relay {
         self.closed_for.take_if(|it| *it == stream && !matches!(outcome, Err(SendError::Connection(_))));
         match outcome {
             Ok(()) | Err(SendError::Connection(_)) => {}
+            Err(SendError::GroupLost) if self.gateway.journal.open().plan.ignores_loss => {}
             Err(SendError::GroupLost) => {
                 let party = self.members.get(&stream).map(|(party, _)| *party);
                 party.into_iter().for_each(|party| self.gateway.journal.open().parties[party].is_lost = true);

@@ -3,7 +3,7 @@
 use super::message::{CODE_LOST, GREETING, first_in, message, put};
 use super::record::{Ending, Journal, Record};
 use crate::world::{HostId, MS};
-use moorline_core::{ConnectionError, Direction, Handler, Instant, ReadError, StreamId, Turn};
+use moorline_core::{ConnectionError, Direction, Handler, Instant, ReadError, SendError, StreamId, Turn};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::BTreeMap;
@@ -127,8 +127,17 @@ impl Handler for Phone {
     }
 
     fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        if error == ReadError::Reset(CODE_LOST) && self.journal.open().plan.ignores_loss {
+            return self.journal.open().note_ending(self.stays[&stream].party, Ending::Lost);
+        }
         turn.reset(stream, 0);
         self.end(stream, if error == ReadError::Reset(CODE_LOST) { Ending::Lost } else { Ending::Other });
+    }
+
+    fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        if let Some(stay) = self.stays.get(&stream) {
+            self.journal.open().parties[stay.party].is_stopped = outcome == Err(SendError::Stopped(CODE_LOST));
+        }
     }
 
     fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {

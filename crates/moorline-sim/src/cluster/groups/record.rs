@@ -32,6 +32,8 @@ pub struct Plan {
     pub slow_reader: Option<HostId>,
     /// Relays leave their members' messages unread until their last calls.
     pub is_holding: bool,
+    /// Relays and phones go on sending after `GroupLost`, as a task does that only reads.
+    pub ignores_loss: bool,
     /// Nobody joins, leaves or sends.
     pub is_quiet: bool,
 }
@@ -66,6 +68,8 @@ pub struct Party {
     pub phone: Option<HostId>,
     /// `None` while its stream lasts.
     pub ending: Option<Ending>,
+    /// Its phone has been told to stop sending, with the code for `GroupLost`.
+    pub is_stopped: bool,
     pub(super) greeted_at: Option<Moment>,
     pub(super) finished_at: Option<Moment>,
     /// Its handler has had `GroupLost`.

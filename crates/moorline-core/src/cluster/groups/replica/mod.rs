@@ -14,6 +14,7 @@ use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
 use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
+use crate::endpoint::Seating;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -193,11 +194,18 @@ impl Replica {
             seat.lose_feed(&self.group);
             cx.outcomes.members_lost += 1;
         }
-        seat.is_lost |= seat.stream.is_some();
         while let Some(is_message) = self.seat(index).oldest().filter(|_| forget).map(|it| !it.message.is_empty()) {
             cx.outcomes.messages_lost += u64::from(is_message);
             self.drop_oldest(index);
             self.seat(index).has_lost_message = true;
+        }
+        let seat = &mut self.seats[index as usize];
+        if seat.has_lost_message
+            && seat.stream.is_some()
+            && !std::mem::replace(&mut seat.is_lost, true)
+            && seat.handle != Handle::Gone
+        {
+            seat.tell(&self.group, |stream| Seating::Muted.of(stream));
         }
         if forget && self.seat(index).position != Position::New {
             self.reach_head(index);
