@@ -32,17 +32,46 @@ impl Handler for Reader {
     }
 }
 
-#[test]
-fn a_handler_that_waits_for_whole_messages_gets_each_and_is_never_shown_less_than_before() {
-    let (mut world, log) = (World::new(), Arc::<Mutex<Log>>::default());
-    let (tls, threads, shared) = (world.credentials.server().build().unwrap(), world.threads().clone(), log.clone());
+fn slow_gateway<H: Handler>(handler: impl Fn(Threads) -> H + Send + Sync + 'static) -> World {
+    let mut world = World::new();
+    let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
     world.add_server(|setup| {
         setup.partitions = 1;
-        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Reader(threads.clone(), shared.clone()))));
+        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| handler(threads.clone()))));
     });
     world.add_client(|_| {});
     (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, 40);
     world.recording = false;
+    world
+}
+
+/// It echoes the crowd at a cost, three messages at a time, so it can take nothing of the smallest piece.
+struct Threes(Threads);
+
+impl Handler for Threes {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        let taken = data.as_chunks::<72>().0.as_flattened();
+        self.0.spend(taken.len() as u64 * 60);
+        _ = turn.post(stream, taken);
+        taken.len()
+    }
+}
+
+#[test]
+fn streams_keep_moving_when_messages_are_longer_than_the_smallest_piece() {
+    let mut world = slow_gateway(Threes);
+    let talkers = dial_crowd(&mut world, 400, 0.0);
+    talkers.record().per_second = 40.0;
+    world.run_for(30 * SECOND);
+    let longest = talkers.record().longest_stall;
+    assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs");
+}
+
+#[test]
+fn a_handler_that_waits_for_whole_messages_gets_each_and_is_never_shown_less_than_before() {
+    let log = Arc::<Mutex<Log>>::default();
+    let shared = log.clone();
+    let mut world = slow_gateway(move |threads| Reader(threads, shared.clone()));
     let (client, talkers) = (world.dial(), dial_crowd(&mut world, 400, 1.0));
     let stream = world.turn(&client, |turn| turn.open_stream(Unidirectional)).unwrap();
     let (talk, sent) = (world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap(), pattern(5 * MESSAGE_LEN));
