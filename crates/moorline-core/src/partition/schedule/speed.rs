@@ -33,6 +33,10 @@ impl Speed {
 
     /// `done` is all the work that the worker has ever done.
     pub fn end_period(&mut self, now: Instant, busy_permille: u32, done: u64) {
+        // A worker reports once before its scheduler has seen the clock, whose zero may be days ago.
+        if now == Instant::default() {
+            return;
+        }
         let elapsed = (now - std::mem::replace(&mut self.period_start, now)) as f32;
         let work = (done - std::mem::replace(&mut self.done_before, done)) as f32;
         let kept = HABIT_TIME as f32 / (HABIT_TIME as f32 + elapsed);
