@@ -99,7 +99,7 @@ The steady state is no slower: an echo in `benches/packets.rs` takes 9,350 instr
 
 ## Why slow talkers catch up late
 
-This is still open. The figures are single runs of the scene of `hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity`, which offers 10,000 messages a second.
+[Skimming](skimming.md) has since fixed this, and the waits on small budgets up to four times the capacity. The figures are single runs of the scene of `hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity`, which offers 10,000 messages a second.
 Rates are counted over the last 5 s of the overload. Shares of the worker are those counts times the scene's prices: 40 µs to read a datagram, 220 to send one, and 60 to handle a message.
 
 **Half of the worker goes to reading,** before the scheduler has any say. Afterwards the backlog shrinks by 13,500 messages a second with 83% of the worker in the handler, so the recovery has little to give.

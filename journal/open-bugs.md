@@ -12,8 +12,8 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | 125,000 phones change network | | `all-move` |
 | Loud halls, and a port that changes every second, on an overloaded worker | | `halls`, `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders` |
-| Slow talkers catch up late | `hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity` | |
-| A surge on a small budget | `every_stream_moves_at_four_times_capacity_on_a_tiny_budget` | |
+| [A deep overload delivers less than 0.1.0, and a slow handler stalls streams](skimming.md#real-sockets) | | |
+| A surge on a small budget | **None.** [The figures](skimming.md). | |
 | The process passes its budget at its peak | | `memory` |
 | A slowed worker heeds a reset late. This is a limit: a step of 150 µs takes 60 ms at a 400th of the speed | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
 | Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |

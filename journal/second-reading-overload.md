@@ -29,6 +29,12 @@ Their expected failures became tests of what [the limits](../docs/limits.md) say
 
 ## Looser, and not agreed
 
-- A reordered packet counts as trouble for two round trips and 50 ms, where it was 40. `P5 turn` also remembers a peak window for longer.
-- A quarter of the groups' planned seeds became overloaded ones, with no loss during the fault and an idle timeout of 120 s.
 - [An evacuation test was changed after it failed](bugs/record-waits-for-the-window.md).
+
+## Judged later
+
+| Change | Verdict |
+|---|---|
+| A reordered packet counted as trouble for two round trips and 50 ms | **Restored to 40.** A sender waits two round trips and 25 ms at most, so nothing needed the other 10. |
+| `P5 turn` remembers a peak window until that many bytes have left | Agreed. P1 forbids holding back accepted bytes, and on a slow path they outlast 2 s, so the old rule failed right behaviour. |
+| A quarter of the groups' planned seeds became overloaded ones | Agreed. The other planned seeds keep their loss and their idle timeout. The new ones delay links by up to 2.5 s, which none did before. The cost is that a sweep needs a third more seeds for as many planned ones. |

@@ -11,6 +11,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## The cluster
 
+- [Members were lost while a cluster first formed](code-3-at-a-first-start.md)
 - [400 gateways on a busy machine stayed out after an outage](large-cluster-stayed-out.md)
 
 ## Drains
@@ -19,6 +20,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A drain's close can overtake the confirmation of the last stream](drain-closes-on-the-last-fin.md)
 - [A drain confirmed a member's FIN that never left](drain-confirms-a-member.md)
 - [A drain that met an unanswered move](drain-during-a-move.md)
+- [The checker timed a drain's grace by the wrong clock](drain-timed-by-two-clocks.md)
 - [A drain waited for a reset that quinn never sends](drain-waits-for-a-reset.md)
 - [A drained gateway came back](drained-unit-comes-back.md)
 - [A short outage during a drain cuts a slow upload (halts-4)](halts-4-outage-in-a-drain-cuts-upload.md)
@@ -188,6 +190,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A failover's standby connection confirmed data, and was thrown away (leads-1, confirm-2)](leads-1-standby-confirms-data.md)
 - [A dropped client answered its own close with a stateless reset (leads-4)](leads-4-reset-after-close.md)
 - [The probe before a failover's dial ate `dial_timeout`, and far phones stopped resuming (mixes-3)](mixes-3-probe-eats-dial-timeout.md)
+- [A narrow path that only ACKs crossed was kept for two idle timeouts](narrow-path-that-only-acks-cross.md)
 - [operator-1: after a reload, `systemctl stop` killed the gateway](operator-1-stop-after-reload.md)
 - [operator-12: with a hung key log, each reload stops a worker for 1 s](operator-12-hung-key-log.md)
 - [overload-1: a member that stopped and then moved held its room for good](overload-1-moved-member.md)
@@ -219,6 +222,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [K37: a starved phone that kept moving ran out of connection IDs](K37-challenges-spend-the-ids.md)
 - [A quiet phone's last ACK paid for only two challenges](K43-quiet-phones-last-ack.md)
 - [leads-9: a short broadcast took memory for each member](leads-9-short-broadcast.md)
+- [After `GroupLost`, a member's messages were acknowledged and dropped](lost-member-dropped-what-it-published.md)
 - [overload-13: past half of the budget, an eager member had 0.3 s](overload-13-pressed-room.md)
 - [overload-3: a join made a sweep skip members](overload-3-join-during-sweep.md)
 - [overload-4: rooms' logs passed the memory budget for good](overload-4-logs-pass-budget.md)
@@ -227,6 +231,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [overload-8: a member was reset for bytes that it was not owed](overload-8-own-lag.md)
 - [A replacement under overload reset room streams](overload-loses-rooms.md)
 - [A room stalled for good behind a place that nobody would use](places-kept-for-good.md)
+- [A home that was killed and restarted held its rooms up for 2.5 s](restarted-home-holds-its-rooms.md)
 - [A new address on a narrow path was challenged for two days (seeds-8)](seeds-8-narrow-new-path.md)
 - [tally-1: an overloaded gateway drops a slow member's acknowledged messages](tally-1-slow-members-last-messages.md)
 - [tally-2: past half of the memory budget, rooms on an overloaded worker stand still](tally-2-full-rooms-stand-still.md)
@@ -272,6 +277,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [metrics-1: a holdout on a retired secret counted as a protocol violation](metrics-1-holdouts-count-as-errors.md)
 - [operator-4: `keys roll` drops the keyring's ACL](operator-4-acl.md)
 - [operator-8: two `keys roll` or `keys create` at once both succeed](operator-8-two-rolls-at-once.md)
+- [A quinn phone got two key updates ahead, and was never heard again](peer-two-key-updates-ahead.md)
 - [Resumed streams were offered one a turn](resumed-streams-one-a-turn.md)
 - [sources-10: Handshake keys have no confidentiality limit](sources-10-handshake-key-limit.md)
 - [sources-5: a container with the same user number was given the fleet's secret](sources-5-neighbouring-container.md)
@@ -365,6 +371,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [`open_bi` hung with free streams, behind futures that nobody polled (handles-8)](handles-8-open-behind-unpolled.md)
 - [A cancelled send waited for ever, and a polling one never did (leads-3, handles-15)](leads-3-handles-15-who-still-waits.md)
 - [Among 1,500 busy streams, one of another priority fills a core (mixes-4, open)](mixes-4-one-priority-fills-a-core.md)
+- [A tick that moved between machines followed their wall clocks](moved-ticks-and-wall-clocks.md)
 - [AF_XDP's frames overtook a download that went on in small batches](ring-overtakes-small-batches.md)
 - [Searches and dials that stuck on a dead route](routes-that-stick.md)
 - [seeds-11: hundreds of tiny sends missed their deadline](seeds-11-headers-of-tiny-sends.md)
@@ -376,7 +383,9 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## Operating a gateway
 
+- [A whole backlog was offered in one call](backlog-offered-whole.md)
 - [A gateway that was cut off one way held its phones (clients-15)](clients-15-heard-is-not-answered.md)
+- [The demo blamed a living gateway for a phone that had died with another](demo-blames-a-living-gateway.md)
 - [disks-1: a restart on a frozen disk replayed no hint](disks-1-frozen-restart.md)
 - [disks-4: a gateway that was killed on a frozen disk kept its AF_XDP queues](disks-4-frozen-queues.md)
 - [A full backlog was refused as `Other` (handles-11)](handles-11-backlog-refusal.md)
@@ -433,4 +442,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Bytes were sent again that were fresh, or had arrived (seeds-1)](seeds-1-needless-repeats.md)
 - [An audit between steps made an idle worker drop a packet (seeds-9)](seeds-9-audit-between-steps.md)
 - [sources-4: the manifests allow versions that do not compile](sources-4-older-dependencies.md)
+- [A dial by TCP failed if its tunnel was cut before it opened](tunnel-cut-before-it-opens.md)
 - [Messages that an unanswered move took along unread](unread-in-an-unanswered-move.md)
+- [A new worker took the host's uptime for its first period](uptime-as-first-period.md)
