@@ -37,6 +37,13 @@ From 8100000000, at 1a31b74f with the two commits that end in "Give up a narrow 
 |---|---|---|
 | Plain | 249,995 | 3, and 2 more were stopped after 60 s |
 | `--groups` | The sweep did not finish | |
+| `--moves` | 2,000 | 0 |
+| `--room` | 1,999 | 1 |
+| `--cluster` | 2,000 | 0 |
+| `--ferry` | 1,000 | 0 |
+| `--crowd` | 120 | 0 |
+
+On slightly earlier code, from 7100000000: 2,000 rooms, 2,000 clusters, 1,000 seeds of moves, 300 of ferries and 24 crowds passed. One of 1,000 seeds of groups failed.
 
 [The failures](open-bugs.md#seeds-that-are-not-traced) are not traced. Of the four seeds from the sweep before, one was
 [the transport's bug](bugs/narrow-path-that-only-acks-cross.md) and one [the checker's](bugs/drain-timed-by-two-clocks.md).

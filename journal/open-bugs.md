@@ -87,3 +87,4 @@ These are from [the last sweeps](old-bugs-at-0.2.0.md#fresh-seeds). None has a t
 | 8100204517 | `P5 eighth`: a server sent 44,457 bytes, and none of one waiting stream. |
 | 8100037406, 8100202210 | Stopped after 60 s, with no verdict. |
 | 7100000574, with `--groups` | `unconfirmed kept`: a member lacked a message. It passes on later code, which may only have made it another run. |
+| 8100001625, with `--room` | P5 memory: the gateway still holds 90632 bytes |
