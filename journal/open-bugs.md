@@ -56,12 +56,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Newcomers with low numbers that are most of the list | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
 | A take-over is refused in a cluster | `a_take_over_is_refused_if_either_server_is_in_a_cluster` | |
 
-## Hosts
-
-| Issue | Tests | Cases |
-|---|---|---|
-| Probes for a larger size where fragments cannot be forbidden | **None.** [Why it is left](bugs/refused-socket-option.md). | |
-
 ## Deploys and restarts
 
 | Issue | Tests | Cases |

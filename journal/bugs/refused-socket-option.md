@@ -26,5 +26,6 @@
 **Test.** Three in moorline-io's `tests.rs`, named `…option_that_is_refused…`, each on a thread with a seccomp filter. All three failed before the fix.
 The filter now comes from seccompiler, in place of our own. Nothing was run under gVisor itself, and the errors for IPV6_V6ONLY, TCP and the line have no test.
 
-**What is left.** Without DF the core still probes for larger datagrams, and a probe may pass as fragments. A datapath has no way to tell the core
-of that. The warning says to set `datagram_size_max` to 1,200.
+**The second half.** Without DF the core still probed for larger datagrams, and a probe may pass as fragments. We first left that to a warning, since a datapath has no way to tell the core.
+It needs none: a sandbox refuses the option for every socket, so an endpoint asks a fresh one as it starts, and then keeps to 1,200 bytes as portable sockets do.
+`no_larger_datagram_size_is_sought_where_probes_could_pass_as_fragments` shows it.

@@ -4,7 +4,17 @@ use socket2::Socket;
 use std::net::SocketAddr;
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
-pub(super) const COST: &str = "datagrams may be fragmented. Set datagram_size_max to 1200";
+const COST: &str = "datagrams keep to 1,200 bytes";
+
+/// Whether a sandbox refuses to forbid fragments. It would for every socket, so a fresh one speaks for those to come.
+#[cfg(target_os = "linux")]
+pub fn cannot_forbid_fragments() -> bool {
+    use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+    use socket2::{Domain, Type};
+    let open = |domain| Socket::new(domain, Type::DGRAM, None);
+    open(Domain::IPV4).is_ok_and(|it| sockopt::set_ip_mtu_discover(it, Ipv4PathMtuDiscovery::PROBE).is_err())
+        || open(Domain::IPV6).is_ok_and(|it| sockopt::set_ipv6_mtu_discover(it, Ipv6PathMtuDiscovery::PROBE).is_err())
+}
 
 /// The path's MTU is left to our own probes, not to ICMP. The IPv4 option also governs an IPv6 socket's IPv4 traffic.
 #[cfg(any(target_os = "linux", target_os = "android"))]

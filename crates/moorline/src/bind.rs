@@ -137,6 +137,10 @@ impl Settings {
             setup.config.transport.datagram_size_max = DATAGRAM_SIZE_MIN as u16;
             setup.config.transport.ecn = false;
         }
+        #[cfg(target_os = "linux")]
+        if moorline_io::cannot_forbid_fragments() {
+            setup.config.transport.datagram_size_max = DATAGRAM_SIZE_MIN as u16;
+        }
         setup.wakers = signals.iter().map(|signals| signals.clone().into()).collect();
         setup.tls_pool = Some(Arc::new(ThreadPool::new()));
         setup.taps = self.taps.clone();

@@ -4,7 +4,6 @@
 
 use super::refusal::{optional, required};
 use super::{SOCKET_BUFFER, SocketOptions};
-use crate::fragments;
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, c_int};
 use moorline_core::driver::SocketStats;
 use socket2::Socket;
@@ -28,7 +27,11 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     if address.is_ipv4() {
         return required("IP_PKTINFO", switch(IPPROTO_IP, libc::IP_PKTINFO, options.local_addresses));
     }
-    optional("IPV6_DONTFRAG", fragments::COST, switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true));
+    optional(
+        "IPV6_DONTFRAG",
+        "only IPV6_MTU_DISCOVER forbids fragments",
+        switch(IPPROTO_IPV6, libc::IPV6_DONTFRAG, true),
+    );
     let marks = switch(IPPROTO_IPV6, libc::IPV6_RECVTCLASS, options.ecn);
     optional("IPV6_RECVTCLASS", "ECN marks go unread over IPv6", marks);
     required("IPV6_RECVPKTINFO", switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses))
