@@ -15,7 +15,6 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | [A deep overload delivers less than 0.1.0, and a slow handler stalls streams](skimming.md#real-sockets) | | |
 | A surge on a small budget | **None.** [The figures](skimming.md). | |
 | The process passes its budget at its peak | | `memory` |
-| A slowed worker heeds a reset late. This is a limit: a step of 150 µs takes 60 ms at a 400th of the speed | `a_reset_does_not_wait_for_a_slowed_workers_handshake` | |
 | Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
 
 ## Streams and paths
@@ -54,7 +53,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Late code 3 among 400 gateways on one machine | **None.** [One run](replacements-traced.md#on-a-quiet-machine) showed it. | |
 | A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
 | Newcomers with low numbers that are most of the list | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split` | |
-| A take-over is refused in a cluster | `a_take_over_is_refused_if_either_server_is_in_a_cluster` | |
+| A take-over is refused in a cluster | `a_take_over_leaves_its_gateway_in_the_cluster` | |
 
 ## Deploys and restarts
 
@@ -64,11 +63,10 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Megabytes of parked state | **None** | |
 | AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
 | Silent phones that restart hints miss. It has no known issue, since its likely cause was reverted | None | [One run of the audit](words-and-hooks.md#the-audits-unjudged-rules) |
-| A retired secret after a restart | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` | |
 
 ## Expected failures with no row
 
-`halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic.
+`halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic. So do two tests of `moorline-patience`.
 
 ## Seeds that are not traced
 

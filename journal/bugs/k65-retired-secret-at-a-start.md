@@ -25,6 +25,7 @@ Rust moves values by copying, so no code can promise that a stack holds no copy.
 
 **Tests.** `moorline/src/tests/retired_secrets.rs`. Two of them failed without the fix, and `a_stale_record_of_erasure_costs_no_phone_its_reset` without the look at the hints.
 A real gateway held one secret after a kill and after a stop, where `c590128` held two.
-`a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` is expected to fail.
+What stays is a limit, as a second reader agreed: the two starts have the same inputs, and P2 decides which way to err.
+`a_restart_without_hints_holds_a_retired_secret_for_one_grace_to_reset_its_phones` asserts it.
 
 **Cost.** One file of up to 54 bytes, which an orderly stop leaves behind while the keyring lists an erased secret.

@@ -105,8 +105,8 @@ fn a_server_recognises_its_clients_reset() {
     assert_eq!(server.error(), Some(ConnectionError::Reset));
 }
 
-/// Whether a worker that is slowed so many times heeds a reset within 50 ms, if that comes just after a ClientHello.
-fn heeds_reset_in_time(slowdown: u64, has_newcomer: bool) -> bool {
+/// Whether a worker that is slowed so many times heeds a reset within `span`, if that comes just after a ClientHello.
+fn heeds_reset_within(span: Micros, slowdown: u64, has_newcomer: bool) -> bool {
     let mut world = World::new();
     let server = world.add_server(|setup| setup.partitions = 1);
     world.add_client(|_| {});
@@ -120,18 +120,18 @@ fn heeds_reset_in_time(slowdown: u64, has_newcomer: bool) -> bool {
     }
     let token = world[raw].reset_token(1);
     send_reset(&mut world, raw, &[0x41; 20], token);
-    world.run_until(50 * MS, |_| app.error() == Some(ConnectionError::Reset))
+    world.run_until(span, |_| app.error() == Some(ConnectionError::Reset))
 }
 
 #[test]
 fn a_slowed_worker_heeds_a_reset_in_time_unless_a_handshakes_step_takes_longer() {
-    assert!(heeds_reset_in_time(100, true) && heeds_reset_in_time(400, false));
+    assert!(heeds_reset_within(50 * MS, 100, true) && heeds_reset_within(50 * MS, 400, false));
 }
 
+/// A signature cannot be interrupted, and that step's 150 µs are 60 ms at a 400th of the speed.
 #[test]
-#[should_panic(expected = "the reset waited")]
-fn a_reset_does_not_wait_for_a_slowed_workers_handshake() {
-    assert!(heeds_reset_in_time(400, true), "the reset waited");
+fn a_reset_waits_only_for_the_handshakes_step_that_is_under_way() {
+    assert!(heeds_reset_within(50 * MS + 400 * 150, 400, true));
 }
 
 #[test]

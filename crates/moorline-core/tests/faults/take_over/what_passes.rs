@@ -265,17 +265,25 @@ fn a_successors_limit_need_cover_only_the_connections_that_are_left() {
     assert_eq!((apps[5].error(), newcomers), (None, [true, false]));
 }
 
+/// With an empty disk, a start cannot tell whether the last process had erased the secret or still had phones under it.
 #[test]
-#[should_panic(expected = "a restart took the secret on again")]
-fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints() {
-    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
-        let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
-        setup.keyring = Keyring::new(vec![secret(0, Stage::Retired), secret(1, Stage::Minting)]).unwrap();
-    });
-    scene.world.run_for(130 * SECOND);
-    assert_eq!(scene.world[scene.gateway].endpoint.keyring().secrets().len(), 1);
-    let restarted = scene.start_process(|_| {});
-    assert!(scene.world[restarted].endpoint.keyring().secrets().len() == 1, "a restart took the secret on again");
+fn a_restart_without_hints_holds_a_retired_secret_for_one_grace_to_reset_its_phones() {
+    fn keyring(stages: [Stage; 2]) -> Keyring {
+        let secret = |(config_id, stage)| Secret { config_id, stage, bytes: [config_id; 32] };
+        Keyring::new((0..).zip(stages).map(secret).collect()).unwrap()
+    }
+    let mut scene =
+        Scene::bare(0, Arc::new(Relay::default()), |setup| setup.keyring = keyring([Stage::Minting, Stage::Accepted]));
+    let phone = scene.guest(|_| {});
+    scene.world.run_for(SECOND);
+    scene.world.kill(scene.gateway);
+    let restarted = scene.start_process(|setup| setup.keyring = keyring([Stage::Retired, Stage::Minting]));
+    scene.pass_address_to(restarted);
+    scene.world.run_for(110 * SECOND);
+    assert_eq!(phone.error(), Some(ConnectionError::Reset));
+    assert_eq!(scene.world[restarted].endpoint.keyring().secrets().len(), 2);
+    scene.world.run_for(20 * SECOND);
+    assert_eq!(scene.world[restarted].endpoint.keyring().secrets().len(), 1);
 }
 
 #[test]
