@@ -491,7 +491,7 @@ Where the promises that a record cannot show were tested then. A name is the sta
 | Lost answers to path challenges, and floods of datagrams | `lost_responses`, `datagram_floods` |
 | A disk that hangs, or a log that nobody reads, stalls no phone | `a_disk_that_hangs`, `a_log_that_nobody_reads` |
 | A panic in the transport is a close, and portable sockets set DF | `a_panic_in_the_transport`, `both_back_ends_forbid_fragmentation` |
-| Forwarding, preferred addresses, and no reset for a sibling's connection | [The fleet lab](../docs/operations.md#the-fleet-lab), `a_handshake_that_a_rehash_splits`, `a_sibling_with_the_same_secret` |
+| Forwarding, preferred addresses, and no reset for a sibling's connection | [The fleet lab](../testbed/fleet_lab/README.md), `a_handshake_that_a_rehash_splits`, `a_sibling_with_the_same_secret` |
 | The [limits](../docs/limits.md) on what a peer can make us hold | `each_documented_bound_is_exact`, and the rest of `cargo test -p moorline-core` |
 | Cancel-safety, `post` and its overflow, datagrams, resumption, certificates, slow hooks, socket errors, corrupt hints, the address lock, and Moorline as the client | `cargo test -p moorline` |
 | Refused reloads, private key files, one-line errors, and slow room members | `cargo test -p moorline-cli` |

@@ -90,7 +90,7 @@ On one connection, ECN costs less than the runs differ.
 
 ## The fleet lab
 
-[Operations](../docs/operations.md#the-fleet-lab) has the commands. Each phone has 4 echoes and a tick a second (no ticks where clocks differ), with some requests and
+[Its README](../testbed/fleet_lab/README.md) has the commands. Each phone has 4 echoes and a tick a second (no ticks where clocks differ), with some requests and
 downloads, and changes address every 10 s. In the scenarios below, gateways also rotate reset keys every
 2 s, update packet keys every 200 packets and move 200 connections a second. A scenario fails on any wrong
 byte, stall or audit repair, and unless exactly the expected connections end, for the expected cause.

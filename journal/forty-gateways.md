@@ -203,7 +203,7 @@ dropped packets, which `moorline phones` reports as `valid: false`.
 
 #### What it does not show
 
-- Phones dialled each gateway's own address. [The fleet lab](../docs/operations.md#the-fleet-lab) tests a balancer.
+- Phones dialled each gateway's own address. [The fleet lab](../testbed/fleet_lab/README.md) tests a balancer.
 - A machine's phones shared its address and two ports, so a rebind changed only the port, and resets met the limit
   for one address and port.
 - With `--expect-outages`, which only the eight struck gateways' phones had, nothing times an old connection's end.
