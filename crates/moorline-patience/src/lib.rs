@@ -1,5 +1,8 @@
 //! For tests: every wait for a child process has a limit, and its failure names the case.
 
+mod ports;
+
+pub use ports::free_address;
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};

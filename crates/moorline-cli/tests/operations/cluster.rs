@@ -2,13 +2,12 @@
 
 use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use rustix::process::Signal;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 /// Writes a list of free addresses, numbered from 0.
 pub fn list<const COUNT: usize>(site: &Site) -> [SocketAddr; COUNT] {
-    let sockets = [(); COUNT].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-    let addresses = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
+    let addresses = [(); COUNT].map(|()| patience::free_address());
     site.write("list", String::from_iter((0..).zip(addresses).map(|(id, address)| format!("{id} {address}\n"))));
     addresses
 }

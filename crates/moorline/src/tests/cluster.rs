@@ -4,7 +4,7 @@ use super::support::*;
 use crate::*;
 use moorline_core::cluster::{Cluster, ClusterUser, Event, Link, LinkError, Purpose};
 use std::collections::HashMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 const PURPOSE: Purpose = Purpose(1);
@@ -27,8 +27,7 @@ impl ClusterUser for Inbox {
 }
 
 fn free_addresses() -> HashMap<u16, SocketAddr> {
-    let sockets = [(); 2].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
-    (0..).zip(sockets.iter().map(|socket| socket.local_addr().unwrap())).collect()
+    (0..2).map(|id| (id, patience::free_address())).collect()
 }
 
 fn start(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>) -> (Server, Arc<Inbox>) {

@@ -4,7 +4,6 @@ use super::loopback::patiently;
 use super::support::*;
 use crate::*;
 use std::collections::HashMap;
-use std::net::UdpSocket;
 use std::sync::Arc;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Barrier;
@@ -22,8 +21,7 @@ fn message(sender: usize, number: u16) -> Message {
 }
 
 fn cluster() -> Vec<Listener> {
-    let sockets = [(); 3].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
-    let list = HashMap::from_iter((0..).zip(sockets.map(|socket| socket.local_addr().unwrap())));
+    let list = HashMap::from_iter((0..3).map(|id| (id, patience::free_address())));
     let builder = || server().workers(2).keyring(Keyring::single([1; 32])).restart_hints(false);
     Vec::from_iter((0..3).map(|id| builder().gateway_id(id).cluster(list.clone()).listen(list[&id]).unwrap()))
 }

@@ -58,8 +58,7 @@ fn serve(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>, wante
 
 /// Returns the list, the wanted gateway, and the servers once all are in.
 fn cluster() -> (HashMap<u16, SocketAddr>, Arc<AtomicU16>, [Server; 3]) {
-    let sockets = [(); 3].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
-    let list: HashMap<u16, _> = (0..).zip(sockets.map(|socket| socket.local_addr().unwrap())).collect();
+    let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
     let wanted = Arc::new(AtomicU16::new(0));
     let servers = [0, 1, 2].map(|id| serve(server(), id, &list, &wanted));
     eventually(|| servers.iter().all(|server| server.cluster_members() == Some(vec![0, 1, 2])));

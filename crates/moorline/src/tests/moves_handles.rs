@@ -6,7 +6,7 @@ use super::support::*;
 use crate::*;
 use bytes::Buf;
 use std::collections::HashMap;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
@@ -28,8 +28,7 @@ fn carrying(_: u16) -> ListenerOptions {
 
 impl Scene {
     async fn new(options: fn(u16) -> ListenerOptions) -> (Self, Connection) {
-        let sockets = [(); 3].map(|()| UdpSocket::bind(ANY_PORT).unwrap());
-        let list: HashMap<u16, _> = (0..).zip(sockets.map(|socket| socket.local_addr().unwrap())).collect();
+        let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
         let listeners = [0, 1, 2].map(|id| {
             let builder = server().own_threads(true).keyring(Keyring::single([1; 32])).restart_hints(false);
             let builder = builder
