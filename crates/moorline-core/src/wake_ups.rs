@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::task::Waker;
 
 thread_local! {
-    pub static ACK: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
     /// `None` unless this thread is in [`gather_wake_ups`].
     static GATHERED: RefCell<Option<Vec<Waker>>> = const { RefCell::new(None) };
 }

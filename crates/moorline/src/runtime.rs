@@ -67,8 +67,6 @@ struct Delegation {
     is_given_back: bool,
     /// Whether the task's runtime has several.
     has_threads: Option<bool>,
-    woken: Vec<Waker>,
-    heard: Instant,
 }
 
 /// Wakes the task for other threads' operations, and notes since when it has been wanted.
@@ -93,12 +91,7 @@ impl Handover {
             let task = Task(self.clone());
             runtime.spawn(async move {
                 while poll_fn(|context| task.poll(context)).await {
-                    if crate::sync::trial(4) {
-                        let mut done = false;
-                        poll_fn(|cx| if std::mem::replace(&mut done, true) { Poll::Ready(()) } else { cx.waker().wake_by_ref(); Poll::Pending }).await;
-                    } else {
-                        tokio::task::yield_now().await;
-                    }
+                    tokio::task::yield_now().await;
                 }
             });
         }
@@ -274,8 +267,6 @@ impl Delegation {
             is_asleep,
             is_given_back,
             has_threads: None,
-            woken: Vec::new(),
-            heard: Instant(0),
         }
     }
 
@@ -312,24 +303,10 @@ impl Delegation {
         loop {
             let received = self.driver.received();
             IS_IN_TASK.set(true);
-            crate::sync::ITEMS.set(0);
-            let next = if crate::sync::trial(32) { moorline_core::driver::gather_wake_ups(&mut self.woken, || self.driver.step()) } else { self.driver.step() };
+            let next = self.driver.step();
             IS_IN_TASK.set(false);
             let has_received = self.driver.received() != received;
-            if !self.woken.is_empty() && (has_received || self.driver.is_between_rounds()) {
-                let len = self.woken.len().min(if crate::sync::trial(64) { 4 } else { 8 });
-                self.woken.drain(..len).for_each(Waker::wake);
-                return Ok(Poll::Ready(()));
-            }
-            if has_received {
-                self.heard = now();
-            }
             match next {
-                Next::Again if crate::sync::trial(2) && crate::sync::ITEMS.get() >= if crate::sync::trial(1) { 1 } else { 4 } => {}
-                Next::Sleep(_) if crate::sync::trial(16) && now() - self.heard < 200 => {
-                    std::thread::yield_now();
-                    return Ok(Poll::Ready(()));
-                }
                 // Nothing is about to leave, and on several threads a needless yield is dear (`journal/handles-tail.md`).
                 Next::Again if has_received && !self.driver.has_turns_to_give() && self.has_threads() => {}
                 // The tasks that were woken run first, so that their replies carry the ACK.
