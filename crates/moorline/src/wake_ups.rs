@@ -5,8 +5,7 @@
 //! what the courier has not taken by the next round, so no task depends on that runtime (`journal/handles-speed.md`).
 
 use crate::sync::lock;
-use moorline_core::driver::{Next, gather_wake_ups};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use moorline_core::driver::{Next, gather_wake_ups, wake_now};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 
@@ -45,14 +44,14 @@ fn wake_all(wakers: &mut Vec<Waker>) {
             branches::prefetch_write_data::<u8, 0>(waker.data().cast::<u8>().wrapping_add(offset));
         }
     }
-    wakers.drain(..).for_each(|waker| _ = catch_unwind(AssertUnwindSafe(|| waker.wake())));
+    wakers.drain(..).for_each(wake_now);
 }
 
 /// The worker's side.
 #[derive(Default)]
 pub(crate) struct Gathering {
-    /// The courier may still have wakers.
-    has_sent: bool,
+    /// The courier, while it may still have wakers.
+    sent_to: Option<Arc<Courier>>,
     wakers: Vec<Waker>,
 }
 
@@ -66,7 +65,7 @@ impl Gathering {
         step: impl FnOnce() -> Next,
     ) -> Next {
         if begins_round {
-            self.take_back(courier);
+            self.take_back();
         }
         let next = match courier.dispatch.get().filter(|_| has_crowd) {
             Some(dispatch) => {
@@ -77,7 +76,7 @@ impl Gathering {
             None => step(),
         };
         if matches!(next, Next::Sleep(_) | Next::Stopped) {
-            self.take_back(courier);
+            self.take_back();
         }
         next
     }
@@ -91,17 +90,24 @@ impl Gathering {
         bag.wakers.append(&mut self.wakers);
         let is_awaited = std::mem::replace(&mut bag.is_awaited, true);
         drop(bag);
-        self.has_sent = true;
+        self.sent_to.get_or_insert_with(|| courier.clone());
         if !is_awaited {
             dispatch(courier.clone());
         }
     }
 
-    fn take_back(&mut self, courier: &Courier) {
-        if std::mem::take(&mut self.has_sent) {
+    fn take_back(&mut self) {
+        if let Some(courier) = self.sent_to.take() {
             self.wakers.append(&mut lock(&courier.bag).wakers);
             wake_all(&mut self.wakers);
         }
+    }
+}
+
+/// A host may drop its driver after any step, and the courier's runtime may never run again.
+impl Drop for Gathering {
+    fn drop(&mut self) {
+        self.take_back();
     }
 }
 
@@ -164,6 +170,14 @@ mod tests {
     fn a_worker_that_has_had_no_rest_since_its_sleep_gathers() {
         let mut worker = Worker::with_courier();
         assert_eq!([SLEEP, Next::Again].map(|next| worker.step(true, true, 2, next)), [2, 2]);
+    }
+
+    #[test]
+    fn a_worker_that_is_dropped_wakes_what_its_courier_has_not() {
+        let mut worker = Worker::with_courier();
+        assert_eq!(worker.step(true, true, 2, PAUSE), 0);
+        drop(worker.gathering);
+        assert_eq!(worker.wakes.0.load(Relaxed), 2);
     }
 
     #[test]

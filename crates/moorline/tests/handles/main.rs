@@ -20,3 +20,4 @@ mod runtimes;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
+mod wake_ups;
