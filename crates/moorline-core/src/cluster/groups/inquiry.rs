@@ -2,6 +2,8 @@
 //!
 //! It asks every member, on a way that has already said that it serves. Each answers once it has handed over what the
 //! asker wins, and has heard that those logs were taken. From then on that member neither begins nor takes such a log.
+//!
+//! The answers bring the remains of lost logs, so it asks itself too.
 
 use super::frame::Frame;
 use super::way::Way;
@@ -37,7 +39,7 @@ impl Rivals {
 }
 
 pub(super) struct Inquiry {
-    round: u64,
+    pub round: u64,
     pub rivals: Rivals,
     asked: BTreeMap<u16, Arc<Way>>,
     /// The processes that have answered, by number and incarnation.
@@ -56,7 +58,7 @@ impl Inquiry {
     /// Asks whoever has not been asked on a way that is still up. Returns whether all have answered.
     pub fn go_on(&mut self, view: &View, way_to: impl Fn(u16) -> Option<Arc<Way>>) -> bool {
         let mut is_done = true;
-        for peer in view.members().iter().filter(|peer| peer.gateway != self.rivals.own) {
+        for peer in view.members() {
             if self.clear.contains(&(peer.gateway, peer.term.incarnation)) {
                 continue;
             }
@@ -64,7 +66,8 @@ impl Inquiry {
             if self.asked.get(&peer.gateway).is_none_or(|way| way.is_down())
                 && let Some(way) = way_to(peer.gateway)
             {
-                way.send(&Frame::Ask { round: self.round, rivals: self.rivals.all.iter().copied().collect() });
+                let (rivals, members) = (self.rivals.all.iter().copied().collect(), view.gateways().collect());
+                way.send(&Frame::Ask { round: self.round, rivals, members });
                 self.asked.insert(peer.gateway, way);
             }
         }
