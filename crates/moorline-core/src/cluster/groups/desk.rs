@@ -114,7 +114,6 @@ struct Ask {
     way: Arc<Way>,
     round: u64,
     rivals: Rivals,
-    members: Vec<u16>,
 }
 
 pub(in crate::cluster) struct Desk {
@@ -238,20 +237,16 @@ impl Desk {
                 *ring = self.ring(now);
             }
             Frame::Clear { round } => {
-                lock(siblings).on_clear(way, round);
+                way.link.iter().for_each(|link| lock(siblings).on_clear(link, round));
                 *ring = self.ring(now);
             }
-            Frame::Ask { round, rivals, members } => {
-                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals), members });
+            Frame::Ask { round, rivals } => {
+                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals) });
                 self.next_ask_review = now;
             }
             Frame::Attach { name, attempt, from } => at.home(name, |homes, scope| {
                 homes.on_attach(scope, endpoint, name, Request { way: way.clone(), attempt, from })
             }),
-            Frame::Remains { name, round, remains } => {
-                at.home(name, |homes, _| homes.on_remains(endpoint, name, round, &remains))
-            }
-            Frame::Ended { name, end } => _ = cluster.with_replica(name, |it, _| it.on_ended(end)),
             Frame::Detach { name } => at.home(name, |homes, _| homes.on_detach(name, way)),
             Frame::Publish { name, entries } => at.home(name, |homes, _| {
                 homes.ordered += homes.log(name).map_or(0, |log| log.on_publish(endpoint, way, entries));
@@ -266,8 +261,8 @@ impl Desk {
             Frame::Refused { name, gateway } => {
                 at.home(name, |homes, scope| homes.on_refused(scope, way, name, gateway))
             }
-            Frame::Attached { name, attempt, from, forgotten, sequel } => {
-                at.replica(name, |it, cx| it.on_attached(cx, attempt, from, forgotten, sequel));
+            Frame::Attached { name, attempt, from, forgotten } => {
+                at.replica(name, |it, cx| it.on_attached(cx, attempt, from, forgotten));
             }
             Frame::Elsewhere { name, attempt, gateway } => {
                 at.replica(name, |it, cx| it.on_elsewhere(cx.scope, attempt, gateway));
@@ -302,15 +297,10 @@ impl Desk {
     /// Every shard first follows a ring that has the asker, so none begins or takes one of its logs afterwards.
     fn answer_asks(&mut self, ring: &Arc<Ring>) {
         let cluster = &self.cluster;
-        self.asks.retain(|Ask { way, round, rivals, members }| {
+        self.asks.retain(|Ask { way, round, rivals }| {
             let is_clear = |shard| cluster.with_shard(shard, Some(ring), |_, homes, _| homes.is_clear_for(rivals));
             let is_clear = (0..cluster.groups().shards.len()).all(is_clear);
             if is_clear {
-                for shard in 0..cluster.groups().shards.len() {
-                    cluster.with_shard(shard, None, |replicas, _, scope| {
-                        replicas.hand_in_remains(scope, way, *round, rivals, members)
-                    });
-                }
                 way.send(&Frame::Clear { round: *round });
             }
             !is_clear && !way.is_down()

@@ -3,7 +3,7 @@
 
 use crate::take_over::put_bytes;
 use crate::wire::Reader;
-use bytes::{BufMut, BytesMut};
+use bytes::BufMut;
 
 /// A part of a frame, or of what is saved.
 pub(super) trait Field<'a>: Sized {
@@ -45,16 +45,6 @@ impl<'a> Field<'a> for &'a [u8] {
     fn take(from: &mut Reader<'a>) -> Option<Self> {
         let len = from.u32()?;
         from.bytes(len as usize)
-    }
-}
-
-impl Field<'_> for BytesMut {
-    fn put(&self, out: &mut Vec<u8>) {
-        Field::put(&&self[..], out);
-    }
-
-    fn take(from: &mut Reader<'_>) -> Option<Self> {
-        <&[u8]>::take(from).map(Self::from)
     }
 }
 
@@ -130,14 +120,13 @@ frames! {
     /// The first on a way, and again at each change. It has the count of the sender's latest term, and says
     /// whether the sender is out, or cannot reach a member.
     0 Status { term: Option<u32>, is_leaving: bool, is_cut_off: bool },
-    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those rivals. The members
-    /// are its view's, in order.
-    1 Ask { round: u64, rivals: Vec<u16>, members: Vec<u16> },
+    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those gateways.
+    1 Ask { round: u64, rivals: Vec<u16> },
     2 Clear { round: u64 },
     /// Asks for a group's entries from that mark on, or else from the head.
     3 Attach { name: u64, attempt: u64, from: Option<Mark> },
     /// Entries follow from that mark. The home may take a repeat of an entry before `forgotten` for a new one.
-    4 Attached { name: u64, attempt: u64, from: Mark, forgotten: u64, sequel: Option<Sequel> },
+    4 Attached { name: u64, attempt: u64, from: Mark, forgotten: u64 },
     /// That attach has ended. The next should go to that gateway.
     5 Elsewhere { name: u64, attempt: u64, gateway: u16 },
     6 Detach { name: u64 },
@@ -168,15 +157,11 @@ frames! {
     20 LinkEnded {},
     /// That attach has taken its `Rehomed`, which an earlier attach or detach on this way may have crossed.
     21 GoneOver { name: u64, attempt: u64 },
-    /// Comes before the `Clear` of that round, from a replica whose log may be lost.
-    22 Remains { name: u64, round: u64, remains: Remains<'a> },
-    /// The log is dropped, and no replica was given anything past that mark.
-    23 Ended { name: u64, end: Mark },
 }
 
 fields! {
     /// A place in one log.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     struct Mark {
         epoch: u64,
         /// In bytes of entries.
@@ -212,49 +197,6 @@ fields! {
     }
 }
 
-fields! {
-    /// A seat's entries that were sent and have not come back.
-    struct Doubtful<'a> {
-        /// None of them is in the log before this offset.
-        from: u64,
-        entries: &'a [u8],
-    }
-}
-
-fields! {
-    /// What a replica has of a log.
-    struct Remains<'a> {
-        head: Mark,
-        /// `seen` has every sender with an entry between this offset and the head.
-        seen_from: u64,
-        seen: Vec<Latest>,
-        doubtful: Vec<Doubtful<'a>>,
-    }
-}
-
-fields! {
-    /// How a group has gone on, for a replica of its lost log.
-    struct Sequel {
-        /// A member that had read no further has had nothing of `missed`.
-        end: Mark,
-        /// By sender: the latest that is in the lost log before its end, or in the prelude.
-        saved: Vec<Latest>,
-        /// The messages of the prelude and of the next log so far, unless they are too many.
-        missed: Option<BytesMut>,
-    }
-}
-
-impl Sequel {
-    pub fn has_saved(&self, entry: &Entry<'_>) -> bool {
-        let found = self.saved.binary_search_by_key(&entry.sender, |latest| latest.sender);
-        found.is_ok_and(|at| self.saved[at].number >= entry.number)
-    }
-
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.saved[..]) + self.missed.as_ref().map_or(0, BytesMut::len)
-    }
-}
-
 /// One message. An empty one says that its sender has finished.
 pub(super) struct Entry<'a> {
     pub sender: u64,
@@ -270,7 +212,7 @@ impl<'a> Entry<'a> {
         Self::HEADER_LEN + self.message.len()
     }
 
-    pub fn put(&self, out: &mut BytesMut) {
+    pub fn put(&self, out: &mut bytes::BytesMut) {
         out.reserve(self.len());
         out.put_u64(self.sender);
         out.put_u64(self.number);

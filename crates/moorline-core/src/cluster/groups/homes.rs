@@ -3,10 +3,9 @@
 //! Whoever holds a log serves it, whatever the ring says.
 
 use super::Scope;
-use super::frame::{Frame, Remains, SavedLog};
+use super::frame::{Frame, SavedLog};
 use super::inquiry::Rivals;
 use super::log::{Log, Request};
-use super::prelude::Gathered;
 use super::ring::Ring;
 use super::way::Way;
 use crate::Endpoint;
@@ -29,7 +28,6 @@ pub(super) struct Homes {
     misplaced: Vec<u64>,
     deferred: Vec<u64>,
     unanswered: BTreeSet<u64>,
-    gathered: Gathered,
     pub ordered: u64,
     pub handed_over: u64,
     pub lost: u64,
@@ -45,12 +43,12 @@ impl Homes {
     }
 
     pub fn is_due(&self) -> bool {
-        !self.due.is_empty() || !self.deferred.is_empty() || !self.misplaced.is_empty() || !self.gathered.is_empty()
+        !self.due.is_empty() || !self.deferred.is_empty() || !self.misplaced.is_empty()
     }
 
     #[cfg(feature = "test-hooks")]
-    pub fn served(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, log)| (name, log.epoch()))
+    pub fn served(&self) -> impl Iterator<Item = u64> {
+        self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, _)| name)
     }
 
     /// It gets a visit, whatever is done to it.
@@ -64,7 +62,6 @@ impl Homes {
 
     pub fn insert(&mut self, name: u64, log: Log) {
         self.logs.insert(name, log);
-        self.gathered.forget(name);
         let waiting = self.waiting.remove(&name).unwrap_or_default();
         if let Some(log) = self.log(name) {
             waiting.into_iter().for_each(|request| log.attach(request));
@@ -85,8 +82,7 @@ impl Homes {
                 return request.send_to(name, home);
             }
             (None, Some(_)) if scope.ring.is_cleared(name) => {
-                let preludes = self.gathered.preludes(name, scope.ring.cleared_round);
-                self.insert(name, Log::new(endpoint, name, scope.unique(), preludes));
+                self.insert(name, Log::new(endpoint, name, scope.unique()));
                 return self.on_attach(scope, endpoint, name, request);
             }
             (None, Some(_)) => lock(&scope.cluster.groups().siblings).inquire_about(scope.cluster, name),
@@ -95,12 +91,6 @@ impl Homes {
             request.way.send(&put_off);
         }
         self.waiting.entry(name).or_default().push(request);
-    }
-
-    pub fn on_remains(&mut self, endpoint: &Endpoint, name: u64, round: u64, remains: &Remains<'_>) {
-        if !self.logs.contains_key(&name) {
-            self.gathered.add(endpoint, name, round, remains);
-        }
     }
 
     fn forget_waiting(&mut self, name: u64, way: &Arc<Way>) {
@@ -245,14 +235,13 @@ impl Homes {
 
     fn lose_all(&mut self, own: u16) {
         for name in self.names(|_, _| true) {
-            self.logs.remove(&name).into_iter().for_each(|log| log.end(own));
+            self.logs.remove(&name).into_iter().for_each(|mut log| log.send_readers_to(own));
             self.lost += 1;
         }
         (self.misplaced, self.deferred, self.unanswered) = Default::default();
     }
 
     pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
-        self.gathered.visit(scope.ring, scope.cluster.gateway());
         // A log that went away and came back may be listed twice.
         self.due.sort_unstable();
         self.due.dedup();

@@ -2,8 +2,6 @@
 //!
 //! It asks every member, on a way that has already said that it serves. Each answers once it has handed over what the
 //! asker wins, and has heard that those logs were taken. From then on that member neither begins nor takes such a log.
-//!
-//! The answers bring the remains of lost logs, so it asks itself too.
 
 use super::frame::Frame;
 use super::way::Way;
@@ -39,7 +37,7 @@ impl Rivals {
 }
 
 pub(super) struct Inquiry {
-    pub round: u64,
+    round: u64,
     pub rivals: Rivals,
     asked: BTreeMap<u16, Arc<Way>>,
     /// The processes that have answered, by number and incarnation.
@@ -58,7 +56,7 @@ impl Inquiry {
     /// Asks whoever has not been asked on a way that is still up. Returns whether all have answered.
     pub fn go_on(&mut self, view: &View, way_to: impl Fn(u16) -> Option<Arc<Way>>) -> bool {
         let mut is_done = true;
-        for peer in view.members() {
+        for peer in view.members().iter().filter(|peer| peer.gateway != self.rivals.own) {
             if self.clear.contains(&(peer.gateway, peer.term.incarnation)) {
                 continue;
             }
@@ -66,8 +64,7 @@ impl Inquiry {
             if self.asked.get(&peer.gateway).is_none_or(|way| way.is_down())
                 && let Some(way) = way_to(peer.gateway)
             {
-                let (rivals, members) = (self.rivals.all.iter().copied().collect(), view.gateways().collect());
-                way.send(&Frame::Ask { round: self.round, rivals, members });
+                way.send(&Frame::Ask { round: self.round, rivals: self.rivals.all.iter().copied().collect() });
                 self.asked.insert(peer.gateway, way);
             }
         }

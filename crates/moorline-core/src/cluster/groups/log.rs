@@ -1,7 +1,6 @@
 //! A group's log at its home: the order of its messages, and the replicas that read it.
 
 use super::frame::{Entry, Frame, Latest, Mark, SavedLog, SavedReader};
-use super::prelude::Prelude;
 use super::replica::ACK_EVERY;
 use super::ring::Ring;
 use super::way::Way;
@@ -31,8 +30,6 @@ const HOLD_VISITS: u8 = 10;
 const CALL_VISITS: u32 = 5;
 /// A sender's number is remembered at least this long after its entry has gone, which is as long as a replica tries.
 const SENDER_VISITS: u32 = 60 * VISITS_A_SECOND;
-/// How long the replicas of a lost log have to ask what became of it.
-const PRELUDE_VISITS: u32 = 10 * VISITS_A_SECOND;
 
 /// A replica's attach.
 pub(super) struct Request {
@@ -99,9 +96,6 @@ pub(super) struct Log {
     /// What all had acknowledged at each of the last seconds' ends, oldest first. Entries are kept from the first.
     history: [u64; 3],
     window: u64,
-    /// No replica has been given anything past this offset.
-    given: u64,
-    preludes: Vec<Prelude>,
     visits: u32,
     visits_unread: u8,
     held: Held,
@@ -111,18 +105,9 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(endpoint: &Endpoint, name: u64, epoch: u64, preludes: Vec<Prelude>) -> Self {
+    pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
         let (start, senders, readers) = (Mark { epoch, offset: 0 }, Vec::new(), Vec::new());
-        let mut log = Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] });
-        // The lost log's last word may come after its remains were handed in, and those entries are then sent here.
-        log.senders.extend(preludes.iter().flat_map(Prelude::senders).map(|(sender, number)| (sender, (number, 0))));
-        log.preludes = preludes;
-        log.charge();
-        log
-    }
-
-    fn charge(&mut self) {
-        self.held.set(self.entries.len() + self.preludes.iter().map(Prelude::len).sum::<usize>());
+        Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
     }
 
     fn load(endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
@@ -138,8 +123,6 @@ impl Log {
             forgotten: [forgotten; 2],
             history: [start.offset; 3],
             window: WINDOW,
-            given: start.offset + entries.len() as u64,
-            preludes: Vec::new(),
             visits: 0,
             visits_unread: 0,
             held,
@@ -176,7 +159,7 @@ impl Log {
         }
     }
 
-    pub fn epoch(&self) -> u64 {
+    fn epoch(&self) -> u64 {
         self.start.epoch
     }
 
@@ -191,12 +174,9 @@ impl Log {
 
     /// The replica judges whether the mark that it gets leaves its members a gap.
     pub fn attach(&mut self, Request { way, attempt, from }: Request) {
-        let entries = Some(&self.entries[..]).filter(|_| self.start.offset == 0);
-        let sequel = self.preludes.iter().find_map(|prelude| prelude.sequel(from?, entries));
         let wanted = from.filter(|from| from.epoch == self.epoch()).map_or(self.head(), |from| from.offset);
         let from = Mark { offset: wanted.clamp(self.start.offset, self.head()), ..self.start };
-        way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.forgotten[0], sequel });
-        self.given = self.given.max(from.offset);
+        way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.forgotten[0] });
         // An attach on another way that is up may be the later one.
         self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && it.is_away()));
         self.readers.push(Reader::new(way.gateway, Some((way, attempt)), from.offset));
@@ -253,7 +233,7 @@ impl Log {
                 way.send(&Frame::Repeated { name: self.name, sender, number });
             }
         }
-        self.charge();
+        self.held.set(self.entries.len());
         if self.is_backed_up() {
             self.window = if endpoint.is_under_pressure() { FLIGHT_MIN } else { WINDOW };
         }
@@ -292,7 +272,6 @@ impl Log {
                     entries,
                 });
                 reader.sent += entries.len() as u64;
-                self.given = self.given.max(reader.sent);
             }
         }
     }
@@ -309,22 +288,7 @@ impl Log {
             self.entries.advance(len);
             self.start.offset += len as u64;
         }
-        self.charge();
-    }
-
-    /// Its last word tells each replica which of its entries nobody has had. A log that was sent away may go on there.
-    pub fn end(mut self, own: u16) {
-        let (name, end) = (self.name, Mark { offset: self.given, ..self.start });
-        for reader in self.readers.iter().filter(|_| self.sent_by.is_none()) {
-            let Some((way, _)) = &reader.way else { continue };
-            if reader.sent < end.offset {
-                let [from, to] = [reader.sent, end.offset].map(|offset| (offset - self.start.offset) as usize);
-                let (entries, from) = (&self.entries[from..to], Mark { offset: reader.sent, ..end });
-                way.send(&Frame::Entries { name, from, entries });
-            }
-            way.send(&Frame::Ended { name, end });
-        }
-        self.send_readers_to(own);
+        self.held.set(self.entries.len());
     }
 
     /// Tells every replica to attach there. They keep their places meanwhile.
@@ -392,11 +356,6 @@ impl Log {
             self.forgotten = [self.forgotten[1], self.start.offset];
             self.senders.retain(|_, (_, offset)| *offset >= self.forgotten[0]);
         }
-        if self.visits == PRELUDE_VISITS {
-            self.preludes = Vec::new();
-            self.charge();
-        }
-        let holds_bytes = !(self.entries.is_empty() && self.preludes.is_empty());
-        holds_bytes || self.readers.is_empty() || self.readers.iter().any(|reader| reader.way.is_none())
+        !self.entries.is_empty() || self.readers.is_empty() || self.readers.iter().any(|reader| reader.way.is_none())
     }
 }

@@ -58,11 +58,7 @@ impl Cluster {
         self.with_shard_of(group.name(), |replicas, _, scope| {
             let seat = Seat::new(scope.unique(), stream, feed);
             replicas.open(group);
-            let added = replicas.with(scope, group.name(), |replica, cx| {
-                let lost_at = stream.filter(|_| seat.is_fed()).and_then(|(key, _)| replica.take_lost_mark(cx, key));
-                replica.add(cx, Seat { lost_at, ..seat }, None, None)
-            });
-            added.unwrap_or_default()
+            replicas.with(scope, group.name(), |replica, cx| replica.add(cx, seat, None, None)).unwrap_or_default()
         })
     }
 

@@ -26,8 +26,6 @@ pub(super) struct Ring {
     /// There is a home, and neither this gateway nor any member that it has a way to is out, or cut off from a member.
     /// Whatever it waits for will then come, however late, or a link will end.
     pub is_sound: bool,
-    /// That of the last inquiry that all have answered.
-    pub cleared_round: u64,
     cleared: Option<Rivals>,
 }
 
@@ -91,7 +89,6 @@ pub(super) struct Siblings {
     /// The first of this term. Its members count as homes until they say otherwise, and later ones once they say so.
     first_view: Option<Arc<View>>,
     inquiry: Option<Inquiry>,
-    cleared_round: u64,
     cleared: Option<Rivals>,
 }
 
@@ -150,10 +147,8 @@ impl Siblings {
         self.has_changed |= last != Some(status);
     }
 
-    pub fn on_clear(&mut self, way: &Way, round: u64) {
-        if let Some((inquiry, term)) = self.inquiry.as_mut().zip(self.ring.term()) {
-            inquiry.on_clear(way.link.as_ref().map_or((way.gateway, term.incarnation), process), round);
-        }
+    pub fn on_clear(&mut self, link: &Link, round: u64) {
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_clear(process(link), round));
     }
 
     fn send_status(&self, way: &Arc<Way>) {
@@ -245,12 +240,8 @@ impl Siblings {
         }
         if let Some((view, mut inquiry)) = view.as_ref().zip(self.inquiry.take()) {
             inquiry.rivals.extend(self.rivals(view));
-            let way_to = |gateway| match gateway == cluster.gateway() {
-                true => Some(cluster.groups().own_ways[0].clone()),
-                false => self.way_to(cluster, gateway),
-            };
-            if inquiry.go_on(view, way_to) {
-                (self.cleared, self.cleared_round, self.has_changed) = (Some(inquiry.rivals), inquiry.round, true);
+            if inquiry.go_on(view, |gateway| self.way_to(cluster, gateway)) {
+                (self.cleared, self.has_changed) = (Some(inquiry.rivals), true);
             } else {
                 self.inquiry = Some(inquiry);
             }
@@ -279,7 +270,6 @@ impl Siblings {
         let is_member = |way: &&Arc<Way>| view.as_ref().is_some_and(|view| view.has(way.gateway));
         let hears_of_fault = self.ways.values().flatten().filter(is_member).any(|way| way.is_cut_off.load(Relaxed));
         let (is_sound, cleared) = (self.reaches_all && !hears_of_fault && !homes.is_empty(), self.cleared.clone());
-        let cleared_round = self.cleared_round;
-        self.ring = Arc::new(Ring { version, stay, breaks, view, homes, is_leaving, is_sound, cleared_round, cleared });
+        self.ring = Arc::new(Ring { version, stay, breaks, view, homes, is_leaving, is_sound, cleared });
     }
 }

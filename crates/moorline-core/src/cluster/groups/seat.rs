@@ -1,6 +1,6 @@
 //! One publisher's place in a replica, and its stream's if it is a member.
 
-use super::frame::{Entry, Mark, fields};
+use super::frame::Entry;
 use crate::connection::Key;
 use crate::endpoint::{Operation, Seating};
 use crate::{Group, Member, StreamId};
@@ -37,21 +37,6 @@ pub(super) enum Handle {
     Gone,
 }
 
-fields! {
-    /// The first of a seat's unconfirmed entries, which a log may have.
-    #[derive(Clone, Default)]
-    struct Sent {
-        /// In bytes.
-        len: u64,
-        /// They went to this mark's log, and none is before it.
-        from: Mark,
-        /// The gateways that may make a prelude of entries that it sent to that log.
-        handed_to: Vec<u16>,
-        /// It has sent more since one of them got those.
-        has_sent_since: bool,
-    }
-}
-
 pub(super) struct Seat {
     /// `None` for a publisher that is no member.
     pub stream: Option<(Key, StreamId)>,
@@ -60,14 +45,9 @@ pub(super) struct Seat {
     pub number: u64,
     /// Its entries that have not come back.
     pub unconfirmed: BytesMut,
-    pub sent: Sent,
-    /// Its member has moved, with a copy of those entries.
-    pub is_left_behind: bool,
     /// It had no room for the latest of them.
     pub has_overrun: bool,
     pub position: Position,
-    /// How far its stream had been fed when it was lost, or else the one that it follows on its connection.
-    pub lost_at: Option<Mark>,
     pub feed: Feed,
     pub handle: Handle,
     /// What it publishes is dropped, since it could follow a gap.
@@ -78,63 +58,9 @@ pub(super) struct Seat {
 
 impl Seat {
     pub fn new(sender: u64, stream: Option<(Key, StreamId)>, feed: Feed) -> Self {
-        Self {
-            stream,
-            sender,
-            number: 0,
-            unconfirmed: BytesMut::new(),
-            sent: Sent::default(),
-            is_left_behind: false,
-            has_overrun: false,
-            position: Position::New,
-            lost_at: None,
-            feed,
-            handle: Handle::Held,
-            is_lost: false,
-            has_lost_message: false,
-        }
-    }
-
-    /// Of the entry that it takes next, in a replica with that head.
-    pub fn mark(&self, head: Mark) -> Option<Mark> {
-        match self.position {
-            Position::New => None,
-            Position::At(offset) => Some(Mark { offset, ..head }),
-            Position::Head => Some(head),
-        }
-    }
-
-    pub fn has_unsent(&self) -> bool {
-        self.sent.len < self.unconfirmed.len() as u64
-    }
-
-    /// All its entries have gone to the log of `head`. A gateway that has the log makes no prelude of it.
-    pub fn note_sent(&mut self, head: Mark, home: u16) {
-        if self.sent.len == 0 {
-            self.sent.from = head;
-        }
-        self.sent.handed_to.retain(|&gateway| gateway != home);
-        self.sent.has_sent_since = !self.sent.handed_to.is_empty() && (self.sent.has_sent_since || self.has_unsent());
-        self.sent.len = self.unconfirmed.len() as u64;
-    }
-
-    /// Whether it has sent entries to that log, and must see to them if that is lost. Of two seats with the same entries,
-    /// only the member's present one knows what follows them.
-    pub fn answers_for_entries_in(&self, epoch: u64) -> bool {
-        self.sent.len > 0 && self.sent.from.epoch == epoch && !self.is_left_behind
-    }
-
-    /// None of its unconfirmed entries is before this offset. A seat that is fed has skipped nothing.
-    pub fn unseen_from(&self, head: Mark) -> u64 {
-        let fed = self.mark(head).filter(|mark| self.is_fed() && mark.epoch == self.sent.from.epoch);
-        fed.map_or(0, |mark| mark.offset).max(self.sent.from.offset)
-    }
-
-    /// A publisher with no stream asks instead.
-    pub fn tell_of_loss(&mut self, group: &Group) {
-        if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) && self.handle != Handle::Gone {
-            self.tell(group, |stream| Seating::Muted.of(stream));
-        }
+        let (unconfirmed, position, handle) = (BytesMut::new(), Position::New, Handle::Held);
+        let (number, has_overrun, is_lost, has_lost_message) = Default::default();
+        Self { stream, sender, number, unconfirmed, has_overrun, position, feed, handle, is_lost, has_lost_message }
     }
 
     pub fn is_fed(&self) -> bool {

@@ -70,8 +70,6 @@ pub struct Party {
     pub ending: Option<Ending>,
     /// Its phone has been told to stop sending, with the code for `GroupLost`.
     pub is_stopped: bool,
-    pub(super) opened_at: Moment,
-    pub(super) ended_at: Option<Moment>,
     pub(super) greeted_at: Option<Moment>,
     pub(super) finished_at: Option<Moment>,
     /// Its handler has had `GroupLost`.
@@ -117,8 +115,6 @@ pub struct Record {
     pub phones: BTreeMap<HostId, PhoneRecord>,
     /// In the order in which they began.
     pub parties: Vec<Party>,
-    /// By room and epoch, when each log was first seen.
-    pub(super) logs_begun: BTreeMap<u64, BTreeMap<u64, Moment>>,
     /// The processes that were ended without waiting for confirmations.
     pub(super) killed: BTreeSet<u64>,
     /// Workers are being dropped, which gives their handlers last calls that a killed process would not run.
@@ -140,14 +136,8 @@ impl Record {
     }
 
     pub(super) fn add_party(&mut self, room: u64, phone: Option<HostId>) -> usize {
-        let opened_at = self.moment();
-        self.parties.push(Party { room, phone, opened_at, ..Party::default() });
+        self.parties.push(Party { room, phone, ..Party::default() });
         self.parties.len() - 1
-    }
-
-    pub(super) fn note_log(&mut self, room: u64, epoch: u64) {
-        let now = self.moment();
-        self.logs_begun.entry(room).or_default().entry(epoch).or_insert(now);
     }
 
     pub(super) fn note_accepted(&mut self, party: usize, process: u64) {
@@ -166,8 +156,6 @@ impl Record {
     }
 
     pub(super) fn note_ending(&mut self, party: usize, ending: Ending) {
-        let now = self.moment();
-        self.parties[party].ended_at.get_or_insert(now);
         self.parties[party].ending.get_or_insert(ending);
         self.parties[party].accepted.iter_mut().for_each(|message| message.is_confirmed |= ending == Ending::Fin);
         self.reach(match ending {
@@ -191,13 +179,12 @@ pub(super) struct Journal(Arc<Mutex<Record>>);
 
 impl Journal {
     pub fn new(seed: u64) -> Self {
-        let (plan, phones, parties, logs_begun, killed, is_killing, reached) = Default::default();
+        let (plan, phones, parties, killed, is_killing, reached) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
         Self(Arc::new(Mutex::new(Record {
             plan,
             phones,
             parties,
-            logs_begun,
             killed,
             is_killing,
             rng,

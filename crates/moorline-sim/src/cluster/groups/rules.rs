@@ -17,10 +17,9 @@ impl Record {
         }
         for (parties, &member) in rooms.values().flat_map(|parties| parties.iter().map(move |it| (parties, it))) {
             let places = self.places(member)?;
-            self.judge_repeats(member, parties)?;
             for &other in parties.iter().filter(|&&other| other != member) {
-                self.judge_order(member, &places, other)?;
-                self.judge_delivery(member, &places, other)?;
+                let share_a_log = self.judge_order(member, &places, other)?;
+                self.judge_delivery(member, &places, other, share_a_log)?;
             }
         }
         Ok(())
@@ -55,11 +54,11 @@ impl Record {
         Ok(heard.iter().copied().zip(0..).collect())
     }
 
-    /// Around a message that both have heard, they have heard the same, but for their own.
-    fn judge_order(&self, member: usize, places: &Places, other: usize) -> Verdict {
+    /// Around a message that both have heard, they have heard the same, but for their own. Returns whether there is one.
+    fn judge_order(&self, member: usize, places: &Places, other: usize) -> Result<bool, crate::Violation> {
         let (ours, theirs) = (&self.parties[member].heard, &self.parties[other].heard);
         let Some((our, their)) = theirs.iter().zip(0..).find_map(|(id, at)| Some((*places.get(id)?, at))) else {
-            return Ok(());
+            return Ok(false);
         };
         let is_for_both = |id: &&MessageId| id.0 != member && id.0 != other;
         let later = ours[our..].iter().filter(is_for_both).zip(theirs[their..].iter().filter(is_for_both));
@@ -67,32 +66,14 @@ impl Record {
             ours[..our].iter().rev().filter(is_for_both).zip(theirs[..their].iter().rev().filter(is_for_both));
         let difference = later.chain(earlier).find(|(one, other)| one != other);
         demand!(difference.is_none(), "group order", "{member} and {other} heard {difference:?} in one place");
-        Ok(())
+        Ok(true)
     }
 
-    /// What a lost log gave to one member, a later log gives to no stream that may be that member's next: one of the same
-    /// phone, or of a phone that was not in the room, which could be any phone that has dialled again.
-    fn judge_repeats(&self, member: usize, parties: &[usize]) -> Verdict {
-        let party = &self.parties[member];
-        let begun = self.logs_begun.get(&party.room).into_iter().flat_map(|logs| logs.values().copied());
-        let Some(begun_at) = begun.filter(|&at| at < party.opened_at).max() else { return Ok(()) };
-        let earlier = parties.iter().map(|&it| &self.parties[it]);
-        let earlier = Vec::from_iter(earlier.filter(|it| it.phone == party.phone && it.opened_at < party.opened_at));
-        for id @ &(sender, number) in &party.heard {
-            if self.parties[sender].accepted[number].heard_at < Some(begun_at) {
-                let has_had = |it: &&Party| it.ended_at.is_some_and(|at| at < party.opened_at) && it.heard.contains(id);
-                let is_new = earlier.iter().any(|it| it.opened_at < begun_at) && !earlier.iter().any(has_had);
-                demand!(is_new, "heard again", "{member} had {id:?} from a lost log of room {}", party.room);
-            }
-        }
-        Ok(())
-    }
-
-    fn judge_delivery(&self, member: usize, places: &Places, other: usize) -> Verdict {
+    fn judge_delivery(&self, member: usize, places: &Places, other: usize, share_a_log: bool) -> Verdict {
         let (party, sender) = (&self.parties[member], &self.parties[other]);
         let Some(greeted_at) = party.greeted_at else { return Ok(()) };
         for (number, message) in sender.accepted.iter().enumerate().filter(|(_, message)| message.at > greeted_at) {
-            let is_kept = !self.killed.contains(&message.process);
+            let is_kept = share_a_log && !sender.is_lost && !self.killed.contains(&message.process);
             let rule = match party.ending {
                 Some(Ending::Fin) if message.heard_at.is_some() && message.heard_at < party.finished_at => "group FIN",
                 _ if !self.is_live(party) => continue,

@@ -2,21 +2,19 @@
 //! publish until that has come back.
 
 mod attaching;
-mod doubt;
 mod movers;
 mod publishing;
 mod reading;
-mod rejoining;
-mod seen;
 mod shard;
 
 pub(super) use shard::Replicas;
 
-use super::frame::{Mark, Sequel};
+use super::frame::Mark;
 use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
 use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
+use crate::endpoint::Seating;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,7 +64,6 @@ pub(super) struct Replica {
     pub head: Option<Mark>,
     /// The home keeps the entries from this offset on, or has been asked for them.
     acked: u64,
-    seen: seen::Seen,
     pub seats: Slab<Seat>,
     /// Each seat with unconfirmed entries, after the sender of its oldest.
     awaiting: BTreeSet<(u64, SeatIndex)>,
@@ -87,7 +84,6 @@ pub(super) struct Replica {
     is_blocked: bool,
     has_met_fault: bool,
     movers: Option<Box<movers::Movers>>,
-    rejoining: Option<Box<rejoining::Rejoining>>,
     is_due: bool,
     held: Held,
 }
@@ -99,7 +95,6 @@ impl Replica {
             tie: Tie::Loose(None),
             head: None,
             acked: 0,
-            seen: seen::Seen::default(),
             seats: Slab::with_capacity(1),
             awaiting: BTreeSet::new(),
             unconfirmed: 0,
@@ -113,7 +108,6 @@ impl Replica {
             is_blocked: false,
             has_met_fault: false,
             movers: None,
-            rejoining: None,
             is_due: false,
             held: Held::new(group.endpoint()),
         }
@@ -159,21 +153,14 @@ impl Replica {
         self.seats.insert(seat);
         if at.is_some() { &mut self.unseated } else { &mut self.newcomers }.insert(index);
         if at.zip(needed).is_some_and(|(at, needed)| at.epoch != needed.epoch) {
-            self.lose_feed(cx, index, at);
-            self.reach_head(index);
+            self.lose(cx, index, true);
         } else if at.is_some() && at == self.head || at.is_none() && matches!(self.tie, Tie::Attached(..)) {
-            self.give_missed([index]);
             self.reach_head(index);
         }
-        // Only a home's answer shows which of the two logs is lost.
-        let sent = &self.seats[index as usize].sent;
-        let is_of_other_log = sent.len > 0 && needed.is_some_and(|needed| needed.epoch != sent.from.epoch);
         match &self.tie {
             Tie::Loose(next) => self.attach(cx.scope, next.or(home)),
-            Tie::Attached(way, _) if self.needed() != needed || is_of_other_log => {
-                self.attach_by(cx.scope, way.clone())
-            }
-            Tie::Attached(..) => self.send_unconfirmed(cx, index, 0),
+            Tie::Attached(way, _) if self.needed() != needed => self.attach_by(cx.scope, way.clone()),
+            Tie::Attached(..) => self.send_unconfirmed(index, 0),
             Tie::Asked(way, _) if self.needed().is_some_and(|needed| needed.offset < self.acked) => {
                 self.attach_by(cx.scope, way.clone());
             }
@@ -190,7 +177,7 @@ impl Replica {
     }
 
     pub fn free_if_unused(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        if self.seat(index).is_unused() && !self.awaits_rejoin(index) {
+        if self.seat(index).is_unused() {
             self.newcomers.remove(&index);
             self.unseated.remove(&index);
             self.wake(cx, index);
@@ -201,27 +188,27 @@ impl Replica {
 
     /// Resets the seat's stream. It must `forget` its unconfirmed entries if sending them again could repeat one.
     fn lose(&mut self, cx: &mut Cx<'_>, index: SeatIndex, forget: bool) {
-        let at = self.head.and_then(|head| self.seats[index as usize].mark(head));
-        self.lose_feed(cx, index, at);
-        if forget {
-            self.give_up_all(cx, index);
-            if self.seat(index).position != Position::New {
-                self.reach_head(index);
-            }
-        }
-    }
-
-    /// Its stream has been fed up to that mark.
-    fn lose_feed(&mut self, cx: &mut Cx<'_>, index: SeatIndex, at: Option<Mark>) {
         let seat = &mut self.seats[index as usize];
         // One whose last entry has come back has its whole run.
         if seat.is_fed() && !(seat.handle == Handle::Gone && seat.unconfirmed.is_empty()) {
-            if let Some(at) = at {
-                (seat.sent.from.offset, seat.lost_at) = (seat.unseen_from(at), Some(at));
-            }
             seat.lose_feed(&self.group);
             cx.outcomes.members_lost += 1;
-            self.await_rejoin(index);
+        }
+        while let Some(is_message) = self.seat(index).oldest().filter(|_| forget).map(|it| !it.message.is_empty()) {
+            cx.outcomes.messages_lost += u64::from(is_message);
+            self.drop_oldest(index);
+            self.seat(index).has_lost_message = true;
+        }
+        let seat = &mut self.seats[index as usize];
+        if seat.has_lost_message
+            && seat.stream.is_some()
+            && !std::mem::replace(&mut seat.is_lost, true)
+            && seat.handle != Handle::Gone
+        {
+            seat.tell(&self.group, |stream| Seating::Muted.of(stream));
+        }
+        if forget && self.seat(index).position != Position::New {
+            self.reach_head(index);
         }
     }
 
@@ -263,13 +250,12 @@ impl Replica {
             Tie::Asked(..) | Tie::Attached(..) => {}
         }
         self.free_idle_seats(cx);
-        self.visit_rejoining(cx);
         self.wake_those_with_room(cx);
         let owed = self.unseated.iter().map(|&index| match &self.seats[index as usize].feed {
             Feed::Owed(owed) => owed.len(),
             Feed::Shared(_) | Feed::None => 0,
         });
-        self.charge(owed.sum());
+        self.held.set(self.unconfirmed + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.waiting.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
         let is_busy = !is_in
@@ -277,7 +263,6 @@ impl Replica {
             || self.unconfirmed > 0
             || self.publisher.is_some()
             || has_waiters
-            || self.rejoining.is_some()
             || self.keeps_places();
         if !is_busy {
             // Each keeps a node when it is empty.
@@ -285,10 +270,6 @@ impl Replica {
             self.movers = None;
         }
         is_busy
-    }
-
-    fn charge(&mut self, owed: usize) {
-        self.held.set(self.unconfirmed + owed + self.seen.bytes() + self.sequel().map_or(0, Sequel::bytes));
     }
 
     fn free_idle_seats(&mut self, cx: &mut Cx<'_>) {

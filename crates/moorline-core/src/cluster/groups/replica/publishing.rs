@@ -2,7 +2,7 @@
 
 use super::{Cx, Replica, Tie};
 use crate::SendError;
-use crate::cluster::groups::frame::{Entry, Frame, Mark};
+use crate::cluster::groups::frame::{Entry, Frame};
 use crate::cluster::groups::seat::{Feed, Seat, SeatIndex};
 use crate::endpoint::Operation;
 use bytes::{Buf, BytesMut};
@@ -70,66 +70,15 @@ impl Replica {
             self.awaiting.insert((entry.sender, index));
         }
         self.unconfirmed += entry.len();
-        self.charge(0);
-        self.send_unconfirmed(cx, index, earlier);
+        self.held.set(self.unconfirmed);
+        self.send_unconfirmed(index, earlier);
     }
 
-    /// A gateway that is out sends nothing. Another log may have begun without its knowledge, whose members are owed it.
-    pub(super) fn send_unconfirmed(&mut self, cx: &mut Cx<'_>, index: SeatIndex, mut from: usize) {
-        let may_send = matches!(self.tie, Tie::Attached(..)) && cx.scope.ring.view.is_some();
-        let Some(head) = self.head.filter(|_| may_send) else { return };
-        if self.seat(index).sent.from.epoch != head.epoch {
-            self.settle_doubt(cx, index, head);
-            from = 0;
-        }
-        let seat = &mut self.seats[index as usize];
-        if let (Tie::Attached(way, _), entries @ [_, ..]) = (&self.tie, &seat.unconfirmed[from..]) {
+    pub(super) fn send_unconfirmed(&self, index: SeatIndex, from: usize) {
+        let entries = &self.seats[index as usize].unconfirmed[from..];
+        if let (Tie::Attached(way, _), false) = (&self.tie, entries.is_empty()) {
             way.send(&Frame::Publish { name: self.group.name(), entries });
-            seat.note_sent(head, way.gateway);
         }
-    }
-
-    fn awaiting_seats(&self) -> Vec<SeatIndex> {
-        self.awaiting.iter().map(|&(_, index)| index).collect()
-    }
-
-    pub(super) fn send_all_again(&mut self, cx: &mut Cx<'_>) {
-        for index in self.awaiting_seats() {
-            self.send_unconfirmed(cx, index, 0);
-            self.free_if_unused(cx, index);
-        }
-    }
-
-    /// The home would not know a repeat of an entry before that mark. A seat that is fed has had all those back.
-    pub(super) fn give_up_before(&mut self, cx: &mut Cx<'_>, forgotten: Mark) {
-        for index in self.awaiting_seats() {
-            let seat @ Seat { sent, .. } = &self.seats[index as usize];
-            if !seat.is_fed()
-                && sent.len > 0
-                && sent.from.epoch == forgotten.epoch
-                && sent.from.offset < forgotten.offset
-            {
-                self.give_up_all(cx, index);
-                self.free_if_unused(cx, index);
-            }
-        }
-    }
-
-    pub(super) fn give_up_oldest(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        let seat = self.seat(index);
-        cx.outcomes.messages_lost += u64::from(seat.oldest().is_some_and(|entry| !entry.message.is_empty()));
-        seat.has_lost_message = true;
-        self.drop_oldest(index);
-    }
-
-    /// If a member has any, its later ones are dropped too.
-    pub(super) fn give_up_all(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        while !self.seat(index).unconfirmed.is_empty() {
-            self.give_up_oldest(cx, index);
-        }
-        let seat = &mut self.seats[index as usize];
-        seat.is_lost |= seat.has_lost_message && seat.stream.is_some();
-        seat.tell_of_loss(&self.group);
     }
 
     /// The seat's oldest entry is in the log, or is given up.
@@ -137,7 +86,6 @@ impl Replica {
         let seat = &mut self.seats[index as usize];
         let Some((sender, len)) = seat.oldest().map(|entry| (entry.sender, entry.len())) else { return };
         seat.unconfirmed.advance(len);
-        seat.sent.len = seat.sent.len.saturating_sub(len as u64);
         self.unconfirmed -= len;
         let next = seat.oldest().map(|entry| entry.sender);
         if next.is_none() {

@@ -18,7 +18,7 @@ impl Replica {
         if at.offset.saturating_sub(self.acked) >= ACK_EVERY {
             self.acknowledge();
         }
-        self.charge(0);
+        self.held.set(self.unconfirmed);
         self.wake_those_with_room(cx);
     }
 
@@ -37,12 +37,9 @@ impl Replica {
             });
             self.group.deliver(members, entry.message);
             self.head = Some(next);
-            self.seen.up_to(at).note(entry);
-            self.add_to_missed(entry.message);
         }
         for &index in &senders {
             self.drop_oldest(index);
-            self.seat(index).sent.from = next;
             if entry.message.is_empty() {
                 self.finish(index);
             }

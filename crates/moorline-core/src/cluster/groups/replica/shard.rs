@@ -2,10 +2,8 @@
 
 use super::{Cx, Outcomes, Replica, Tie};
 use crate::Group;
-use crate::cluster::groups::inquiry::Rivals;
-use crate::cluster::groups::{Ring, Scope, Way};
+use crate::cluster::groups::{Ring, Scope};
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
 use std::task::Waker;
 
 /// A shard's replicas.
@@ -74,29 +72,11 @@ impl Replicas {
             }
         }
         for name in &self.due {
-            let Some(replica) = self.all.get_mut(name) else { continue };
-            match replica.tie {
-                Tie::Loose(next) => replica.attach(scope, next),
-                Tie::Attached(..) if last.view.is_none() => {
-                    replica.send_all_again(&mut Cx { scope, outcomes: &mut self.outcomes })
-                }
-                Tie::Attached(..) | Tie::Asked(..) => {}
+            if let Some(replica) = self.all.get_mut(name)
+                && let Tie::Loose(next) = replica.tie
+            {
+                replica.attach(scope, next);
             }
-        }
-    }
-
-    /// For the groups that the asker wins among those rivals.
-    pub fn hand_in_remains(
-        &mut self,
-        scope: Scope<'_>,
-        asker: &Arc<Way>,
-        round: u64,
-        rivals: &Rivals,
-        members: &[u16],
-    ) {
-        let lost = self.all.iter().filter(|&(&name, replica)| replica.may_have_lost_log(members) && rivals.lose(name));
-        for name in BTreeSet::from_iter(lost.map(|(&name, _)| name)) {
-            self.with(scope, name, |replica, _| replica.hand_in_remains(asker, round));
         }
     }
 
