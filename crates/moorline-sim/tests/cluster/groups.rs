@@ -96,16 +96,79 @@ fn what_was_published_behind_a_cut_link_arrives_once_when_it_heals() {
     assert_eq!(scene.count(Metric::ClusterMessagesLost), 0);
 }
 
-/// A phone that has closed by then is not told.
-#[test]
-#[should_panic(expected = "messages were given up")]
-fn what_was_published_while_the_home_was_cut_off_arrives() {
-    let (mut scene, _, gateways, _) = room();
-    scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[1..]);
+/// Adds a phone on the last gateway, and waits until it is in the room's next log.
+fn join_next_log(scene: &mut Scene) -> HostId {
     scene.run_for(2 * SECOND).unwrap();
-    scene.site.wires.borrow_mut().faults.clear();
+    let phone = scene.dial_through(*scene.gateways.last().unwrap());
+    assert!(scene.run_until(SECOND, |scene| is_in(scene, phone)).unwrap());
+    phone
+}
+
+/// The phones beside the home talk on and are closed, so nobody could be told of a loss.
+#[test]
+fn what_was_published_while_the_home_was_cut_off_arrives() {
+    for minority in [1, 2] {
+        let (mut scene, _, gateways, _) = room_with_budget::<5>(1 << 30);
+        let (cut_off, others) = gateways.split_at(minority);
+        scene.record().plan.ignores_loss = true;
+        scene.site.wires.borrow_mut().cut(cut_off, others);
+        let witness = join_next_log(&mut scene);
+        scene.run_for(500 * MS).unwrap();
+        scene.record().plan.is_quiet = true;
+        cut_off
+            .iter()
+            .for_each(|&it| scene.site.world[it].endpoint.drain(100, std::time::Duration::from_millis(100), 0));
+        scene.run_for(SECOND).unwrap();
+        let before = heard(&scene, witness);
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.settle().unwrap();
+        assert!(heard(&scene, witness) > before);
+        cut_off.iter().for_each(|&it| assert_eq!(scene.site.world[it].count(Metric::ClusterMessagesLost), 0));
+    }
+}
+
+#[test]
+fn what_a_paused_gateway_publishes_before_it_knows_that_it_is_out_arrives() {
+    for paused in [0, 1] {
+        let (mut scene, _, gateways, _) = room_with_budget::<5>(1 << 30);
+        let name = (1000..).find(|&name| scene.site.view(gateways[0]).unwrap().home(name) == 0).unwrap();
+        let mut publishers = gateways.map(|host| publisher(&scene, host, name));
+        scene.run_for(100 * MS).unwrap();
+        scene.site.world[gateways[paused]].paused = true;
+        if paused != 0 {
+            scene.kill(gateways[0]);
+        }
+        scene.run_for(3 * SECOND).unwrap();
+        publishers[paused].publish(b"on waking").unwrap();
+        scene.site.world[gateways[paused]].paused = false;
+        scene.settle().unwrap();
+        assert_eq!(outcome(&mut publishers[paused]), Poll::Ready(Ok(())));
+    }
+}
+
+#[test]
+fn a_gateway_that_hears_late_of_a_lost_home_sends_it_nothing_that_the_next_logs_members_are_owed() {
+    for late in 1..4 {
+        let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
+        scene.site.wires.borrow_mut().faults.insert((gateways[5], gateways[late]), Some(500 * MS));
+        scene.run_for(2 * SECOND).unwrap();
+        scene.kill(gateways[0]);
+        scene.run_for(3 * SECOND).unwrap();
+        scene.settle().unwrap();
+    }
+}
+
+/// The others cannot tell this from a home that had none of their messages.
+#[test]
+fn what_a_home_gave_only_to_its_own_members_is_not_in_the_next_log() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.site.wires.borrow_mut().cut_one_way(&gateways[..1], &gateways[1..]);
+    scene.run_for(500 * MS).unwrap();
+    scene.record().plan.streams = 30;
+    join_next_log(&mut scene);
+    scene.kill(gateways[0]);
     scene.settle().unwrap();
-    assert_eq!(scene.count(Metric::ClusterMessagesLost), 0, "messages were given up");
+    assert_eq!(endings(&scene, phones[1])[0], Some(Ending::Lost));
 }
 
 #[test]

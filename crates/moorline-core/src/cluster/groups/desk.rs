@@ -6,7 +6,7 @@ use super::log::Request;
 use super::replica::{Cx, Replica};
 use super::ring::Ring;
 use super::way::Way;
-use super::{Held, PURPOSE, SHARDS_PER_PARTITION, VISIT_EVERY};
+use super::{Held, PURPOSE, SHARDS_PER_PARTITION, SeatIndex, VISIT_EVERY};
 use crate::cluster::{Cluster, ClusterUser, Event, Link, Purpose, lock};
 use crate::connection::Context;
 use crate::driver::Clock;
@@ -36,10 +36,18 @@ pub(super) struct Tray {
 struct Contents {
     unread: Vec<Arc<Way>>,
     unsent: Vec<Arc<Way>>,
+    /// The seats with entries to send, after their groups' names.
+    published: Vec<(u64, SeatIndex)>,
     /// The ring may have changed.
     has_news: bool,
     wants_visit: bool,
     is_closed: bool,
+}
+
+impl Contents {
+    fn to_flush(&self) -> usize {
+        self.unsent.len() + self.published.len()
+    }
 }
 
 impl Tray {
@@ -67,7 +75,14 @@ impl Tray {
     pub fn note_unsent(&self, way: &Arc<Way>) {
         self.leave(|contents| {
             contents.unsent.push(way.clone());
-            contents.unsent.len() == 1
+            contents.to_flush() == 1
+        });
+    }
+
+    pub fn note_published(&self, name: u64, seat: SeatIndex) {
+        self.leave(|contents| {
+            contents.published.push((name, seat));
+            contents.to_flush() == 1
         });
     }
 
@@ -114,13 +129,15 @@ struct Ask {
     way: Arc<Way>,
     round: u64,
     rivals: Rivals,
+    members: Vec<u16>,
 }
 
 pub(in crate::cluster) struct Desk {
     cluster: Cluster,
     tray: Arc<Tray>,
-    /// Empty between steps, and kept for its capacity.
+    /// Both are empty between steps, and kept for their capacity.
     reading: Vec<Arc<Way>>,
+    sending: Vec<(u64, SeatIndex)>,
     /// Between steps, those whose links are full.
     flushing: Vec<Arc<Way>>,
     held: Held,
@@ -137,6 +154,7 @@ impl Desk {
             tray: cluster.groups().trays[partition].clone(),
             cluster,
             reading: Vec::new(),
+            sending: Vec::new(),
             flushing: Vec::new(),
             held: Held::new(endpoint),
             asks: Vec::new(),
@@ -156,8 +174,7 @@ impl Desk {
         if contents.has_news || contents.wants_visit || !contents.unread.is_empty() {
             return Instant::default();
         }
-        let flush =
-            if contents.unsent.is_empty() && self.flushing.is_empty() { Instant::NEVER } else { self.next_flush };
+        let flush = if contents.to_flush() == 0 && self.flushing.is_empty() { Instant::NEVER } else { self.next_flush };
         flush.min(self.next_ask_review).min(self.next_visit).min(self.next_probe)
     }
 
@@ -168,7 +185,9 @@ impl Desk {
         let mut contents = lock(&self.tray.contents);
         let (has_news, wants_visit) =
             (std::mem::take(&mut contents.has_news), std::mem::take(&mut contents.wants_visit));
+        std::mem::swap(&mut contents.published, &mut self.sending);
         drop(contents);
+        self.send_published(clock);
         self.read(cx, clock);
         // Again, for the answers of the logs that are here.
         let (now, ring) = self.read(cx, clock);
@@ -197,6 +216,19 @@ impl Desk {
         }
         if now >= self.next_flush {
             self.flush(now);
+        }
+    }
+
+    /// A publisher has no clock, so after a pause it would not know that its gateway is out.
+    fn send_published(&mut self, clock: &mut dyn Clock) {
+        if self.sending.is_empty() {
+            return;
+        }
+        let ring = self.ring(clock.now());
+        for (name, seat) in self.sending.drain(..) {
+            self.cluster.with_shard(self.cluster.shard_of(name), Some(&ring), |replicas, _, scope| {
+                replicas.with(scope, name, |replica, cx| replica.send_unsent(cx, seat))
+            });
         }
     }
 
@@ -240,8 +272,8 @@ impl Desk {
                 way.link.iter().for_each(|link| lock(siblings).on_clear(link, round));
                 *ring = self.ring(now);
             }
-            Frame::Ask { round, rivals } => {
-                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals) });
+            Frame::Ask { round, rivals, members } => {
+                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals), members });
                 self.next_ask_review = now;
             }
             Frame::Attach { name, attempt, from } => at.home(name, |homes, scope| {
@@ -279,6 +311,7 @@ impl Desk {
             Frame::Declined { name, attempt } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_declined(way, attempt)));
             }
+            Frame::Ended { name, end } => _ = cluster.with_replica(name, |it, _| it.on_ended(end)),
             Frame::Seated { name, ticket } => _ = cluster.with_replica(name, |it, _| it.on_seated(ticket)),
             Frame::Call { name } => {
                 if cluster.with_replica(name, |it, cx| it.on_call(cx.scope, way.gateway)).is_none() {
@@ -297,10 +330,15 @@ impl Desk {
     /// Every shard first follows a ring that has the asker, so none begins or takes one of its logs afterwards.
     fn answer_asks(&mut self, ring: &Arc<Ring>) {
         let cluster = &self.cluster;
-        self.asks.retain(|Ask { way, round, rivals }| {
+        self.asks.retain(|Ask { way, round, rivals, members }| {
             let is_clear = |shard| cluster.with_shard(shard, Some(ring), |_, homes, _| homes.is_clear_for(rivals));
             let is_clear = (0..cluster.groups().shards.len()).all(is_clear);
             if is_clear {
+                let own = ring.view.iter().flat_map(|view| view.gateways());
+                let out = Vec::from_iter(own.filter(|gateway| members.binary_search(gateway).is_err()));
+                for shard in (0..cluster.groups().shards.len()).filter(|_| !out.is_empty()) {
+                    cluster.with_shard(shard, None, |replicas, _, scope| replicas.leave_homes(scope, &out, rivals));
+                }
                 way.send(&Frame::Clear { round: *round });
             }
             !is_clear && !way.is_down()

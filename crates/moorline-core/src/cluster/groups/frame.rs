@@ -120,8 +120,9 @@ frames! {
     /// The first on a way, and again at each change. It has the count of the sender's latest term, and says
     /// whether the sender is out, or cannot reach a member.
     0 Status { term: Option<u32>, is_leaving: bool, is_cut_off: bool },
-    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those gateways.
-    1 Ask { round: u64, rivals: Vec<u16> },
+    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those rivals, and publishes
+    /// to no home but those members, which are the sender's view.
+    1 Ask { round: u64, rivals: Vec<u16>, members: Vec<u16> },
     2 Clear { round: u64 },
     /// Asks for a group's entries from that mark on, or else from the head.
     3 Attach { name: u64, attempt: u64, from: Option<Mark> },
@@ -157,11 +158,13 @@ frames! {
     20 LinkEnded {},
     /// That attach has taken its `Rehomed`, which an earlier attach or detach on this way may have crossed.
     21 GoneOver { name: u64, attempt: u64 },
+    /// The log is dropped, and no replica was given anything past that mark.
+    22 Ended { name: u64, end: Mark },
 }
 
 fields! {
     /// A place in one log.
-    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     struct Mark {
         epoch: u64,
         /// In bytes of entries.

@@ -47,8 +47,8 @@ impl Homes {
     }
 
     #[cfg(feature = "test-hooks")]
-    pub fn served(&self) -> impl Iterator<Item = u64> {
-        self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, _)| name)
+    pub fn served(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, log)| (name, log.epoch()))
     }
 
     /// It gets a visit, whatever is done to it.
@@ -235,7 +235,7 @@ impl Homes {
 
     fn lose_all(&mut self, own: u16) {
         for name in self.names(|_, _| true) {
-            self.logs.remove(&name).into_iter().for_each(|mut log| log.send_readers_to(own));
+            self.logs.remove(&name).into_iter().for_each(|log| log.end(own));
             self.lost += 1;
         }
         (self.misplaced, self.deferred, self.unanswered) = Default::default();

@@ -2,6 +2,7 @@
 //!
 //! It asks every member, on a way that has already said that it serves. Each answers once it has handed over what the
 //! asker wins, and has heard that those logs were taken. From then on that member neither begins nor takes such a log.
+//! It has also left the homes that the asker counts out.
 
 use super::frame::Frame;
 use super::way::Way;
@@ -64,7 +65,8 @@ impl Inquiry {
             if self.asked.get(&peer.gateway).is_none_or(|way| way.is_down())
                 && let Some(way) = way_to(peer.gateway)
             {
-                way.send(&Frame::Ask { round: self.round, rivals: self.rivals.all.iter().copied().collect() });
+                let (rivals, members) = (self.rivals.all.iter().copied().collect(), view.gateways().collect());
+                way.send(&Frame::Ask { round: self.round, rivals, members });
                 self.asked.insert(peer.gateway, way);
             }
         }

@@ -96,6 +96,8 @@ pub(super) struct Log {
     /// What all had acknowledged at each of the last seconds' ends, oldest first. Entries are kept from the first.
     history: [u64; 3],
     window: u64,
+    /// No replica has been given anything past this offset.
+    given: u64,
     visits: u32,
     visits_unread: u8,
     held: Held,
@@ -123,6 +125,7 @@ impl Log {
             forgotten: [forgotten; 2],
             history: [start.offset; 3],
             window: WINDOW,
+            given: start.offset + entries.len() as u64,
             visits: 0,
             visits_unread: 0,
             held,
@@ -159,7 +162,7 @@ impl Log {
         }
     }
 
-    fn epoch(&self) -> u64 {
+    pub fn epoch(&self) -> u64 {
         self.start.epoch
     }
 
@@ -177,6 +180,7 @@ impl Log {
         let wanted = from.filter(|from| from.epoch == self.epoch()).map_or(self.head(), |from| from.offset);
         let from = Mark { offset: wanted.clamp(self.start.offset, self.head()), ..self.start };
         way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.forgotten[0] });
+        self.given = self.given.max(from.offset);
         // An attach on another way that is up may be the later one.
         self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && it.is_away()));
         self.readers.push(Reader::new(way.gateway, Some((way, attempt)), from.offset));
@@ -272,6 +276,7 @@ impl Log {
                     entries,
                 });
                 reader.sent += entries.len() as u64;
+                self.given = self.given.max(reader.sent);
             }
         }
     }
@@ -289,6 +294,21 @@ impl Log {
             self.start.offset += len as u64;
         }
         self.held.set(self.entries.len());
+    }
+
+    /// Its last word tells each replica which of its entries nobody has had. A log that was sent away may go on there.
+    pub fn end(mut self, own: u16) {
+        let (name, end) = (self.name, Mark { offset: self.given, ..self.start });
+        for reader in self.readers.iter().filter(|_| self.sent_by.is_none()) {
+            let Some((way, _)) = &reader.way else { continue };
+            if reader.sent < end.offset {
+                let [from, to] = [reader.sent, end.offset].map(|offset| (offset - self.start.offset) as usize);
+                let (entries, from) = (&self.entries[from..to], Mark { offset: reader.sent, ..end });
+                way.send(&Frame::Entries { name, from, entries });
+            }
+            way.send(&Frame::Ended { name, end });
+        }
+        self.send_readers_to(own);
     }
 
     /// Tells every replica to attach there. They keep their places meanwhile.

@@ -6,7 +6,7 @@
 //! 2. A member gets a gapless run of one log, or an error. Entries bear their log's epoch and their offset, and a
 //!    `seat` takes only the one that it is at.
 //! 3. A message is kept where it was published until it has come back in the log, and is sent again after each attach.
-//!    The home knows repeats by their senders' numbers.
+//!    The home knows repeats by their senders' numbers. No message is in two logs.
 //! 4. Time alone loses no member. Whoever passes a place in a log on keeps it until its next holder has it, and waits
 //!    are counted only while the `ring` knows of a fault.
 //!
@@ -201,9 +201,9 @@ impl Cluster {
             && self.all_shards(|shard| shard.ring.view.is_none() || !shard.replicas.expect_confirmation())
     }
 
-    /// The groups whose logs this gateway would add to at `now`.
+    /// The groups whose logs this gateway would add to at `now`, with those logs' epochs.
     #[cfg(feature = "test-hooks")]
-    pub fn logs_served(&self, now: crate::Instant) -> BTreeSet<u64> {
+    pub fn logs_served(&self, now: crate::Instant) -> BTreeSet<(u64, u64)> {
         let (term, mut logs) = (self.view(now).map(|view| view.own().term), BTreeSet::new());
         for shard in self.groups().shards.iter().map(lock).filter(|shard| shard.ring.term() == term) {
             logs.extend(shard.homes.served());

@@ -2,12 +2,13 @@
 
 use super::frame::{Field, Frame, Mark, fields};
 use super::replica::Replica;
-use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
+use super::seat::{Feed, Handle, Seat, SeatIndex, Sent};
 use crate::cluster::{Cluster, Link, lock};
 use crate::connection::{Connection, Key};
 use crate::endpoint::Seating;
 use crate::wire::Reader;
 use crate::{Endpoint, StreamId};
+use std::collections::BTreeSet;
 
 fields! {
     /// A seat.
@@ -21,25 +22,26 @@ fields! {
         /// What its stream has yet to take of the entries before that. `None` if it gets no more.
         owed: Option<&'a [u8]>,
         unconfirmed: &'a [u8],
+        sent: Sent,
         has_handle: bool,
         is_lost: bool,
         has_overrun: bool,
     }
 }
 
+fn places_in(saved: &[u8]) -> impl Iterator<Item = Place<'_>> {
+    let mut from = Reader::new(saved);
+    std::iter::from_fn(move || Place::take(&mut from))
+}
+
 /// The group, ticket and mark of each saved seat that is in a log.
 fn marks_in(saved: &[u8]) -> impl Iterator<Item = (u64, u64, Mark)> {
-    let mut from = Reader::new(saved);
-    std::iter::from_fn(move || Place::take(&mut from)).filter_map(|place| Some((place.name, place.ticket, place.at?)))
+    places_in(saved).filter_map(|place| Some((place.name, place.ticket, place.at?)))
 }
 
 impl Replica {
     fn save_place(&self, seat: &Seat, owed: Option<&[u8]>, has_handle: bool, out: &mut Vec<u8>) {
-        let at = match seat.position {
-            Position::New => None,
-            Position::At(offset) => self.head.map(|head| Mark { offset, ..head }),
-            Position::Head => self.head,
-        };
+        let at = self.head.and_then(|head| seat.mark(head));
         let (name, home, stream) = (self.group.name(), self.home(), seat.stream.map_or(0, |(_, stream)| stream.0));
         Place {
             name,
@@ -49,6 +51,7 @@ impl Replica {
             at,
             owed,
             unconfirmed: &seat.unconfirmed,
+            sent: seat.sent,
             has_handle,
             is_lost: seat.is_lost,
             has_overrun: seat.has_overrun,
@@ -61,19 +64,20 @@ impl Cluster {
     /// The places stay good for as long as the connection has no turn. The seats here go on, and once the connection
     /// has gone they still deliver what it published.
     ///
-    /// Returns whether they may go to another gateway. Not so with a member that has published and is in no log yet: it
-    /// could begin there amid its own messages, which this gateway sends too.
+    /// Returns whether they may go to another gateway. Not so with a member whose messages are unsent: the two gateways
+    /// could send them to different logs, or it could begin there amid them.
     pub(crate) fn save_places(&self, connection: Key, out: &mut Vec<u8>) -> bool {
         let mut may_move = true;
-        self.for_seats_of(connection, |replica, _, index, _| {
+        self.for_seats_of(connection, |replica, cx, index, _| {
+            replica.send_unsent(cx, index);
             let seat = &replica.seats[index as usize];
-            may_move &= seat.position != Position::New || !seat.is_fed() || seat.unconfirmed.is_empty();
             let owed = match &seat.feed {
                 Feed::Owed(owed) => Some(owed.clone()),
                 Feed::Shared(member) => member.owed(),
                 Feed::None => None,
             };
             if owed.is_some() || seat.handle != Handle::Gone {
+                may_move &= !seat.has_unsent();
                 replica.save_place(seat, owed.as_deref(), seat.handle != Handle::Gone, out);
             }
         });
@@ -86,6 +90,14 @@ impl Cluster {
         for (name, ticket, at) in marks_in(saved) {
             self.with_replica(name, |replica, _| replica.keep_place(ticket, at, way.clone()));
         }
+    }
+
+    /// The connection's places have been sent, so another gateway may have them.
+    pub(crate) fn leave_places_behind(&self, connection: Key, saved: &[u8]) {
+        let streams = BTreeSet::from_iter(places_in(saved).map(|place| (place.name, place.stream)));
+        self.for_seats_of(connection, |replica, _, index, stream| {
+            replica.seat(index).is_left_behind |= streams.contains(&(replica.group.name(), stream.0));
+        });
     }
 
     /// Undoes [`Self::keep_places`] for a connection that has stayed, or come back.
@@ -106,13 +118,13 @@ impl Cluster {
     pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
-            let Place { name, stream, home, at, owed, unconfirmed, has_handle, is_lost, has_overrun, .. } =
+            let Place { name, stream, home, at, owed, unconfirmed, sent, has_handle, is_lost, has_overrun, .. } =
                 Field::take(from)?;
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {
                 let new = Seat::new(scope.unique(), Some((connection, StreamId(stream))), feed);
-                let mut seat = Seat { unconfirmed: unconfirmed.into(), handle, is_lost, has_overrun, ..new };
+                let mut seat = Seat { unconfirmed: unconfirmed.into(), sent, handle, is_lost, has_overrun, ..new };
                 if seat.handle == Handle::Gone && seat.is_fed() {
                     seat.tell(&group, |stream| Seating::Joined { by_writer: false }.of(stream));
                     if unconfirmed.is_empty() {

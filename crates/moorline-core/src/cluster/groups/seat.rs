@@ -1,6 +1,6 @@
 //! One publisher's place in a replica, and its stream's if it is a member.
 
-use super::frame::Entry;
+use super::frame::{Entry, Mark, fields};
 use crate::connection::Key;
 use crate::endpoint::{Operation, Seating};
 use crate::{Group, Member, StreamId};
@@ -37,6 +37,29 @@ pub(super) enum Handle {
     Gone,
 }
 
+fields! {
+    /// The first of a seat's unconfirmed entries, which a log may have.
+    #[derive(Clone, Copy, Default)]
+    struct Sent {
+        /// In bytes.
+        len: u64,
+        /// They went to this mark's log, and none is before it.
+        from: Mark,
+        /// The seat has since missed a part of that log, where they may be.
+        has_skipped: bool,
+    }
+}
+
+impl Sent {
+    pub fn is_outside(&self, epoch: u64) -> bool {
+        self.len > 0 && self.from.epoch != epoch
+    }
+
+    pub fn may_be_before(&self, mark: Mark) -> bool {
+        self.len > 0 && self.has_skipped && self.from.epoch == mark.epoch && self.from.offset < mark.offset
+    }
+}
+
 pub(super) struct Seat {
     /// `None` for a publisher that is no member.
     pub stream: Option<(Key, StreamId)>,
@@ -45,6 +68,9 @@ pub(super) struct Seat {
     pub number: u64,
     /// Its entries that have not come back.
     pub unconfirmed: BytesMut,
+    pub sent: Sent,
+    /// Its member has moved, with a copy of those entries.
+    pub is_left_behind: bool,
     /// It had no room for the latest of them.
     pub has_overrun: bool,
     pub position: Position,
@@ -58,9 +84,48 @@ pub(super) struct Seat {
 
 impl Seat {
     pub fn new(sender: u64, stream: Option<(Key, StreamId)>, feed: Feed) -> Self {
-        let (unconfirmed, position, handle) = (BytesMut::new(), Position::New, Handle::Held);
-        let (number, has_overrun, is_lost, has_lost_message) = Default::default();
-        Self { stream, sender, number, unconfirmed, has_overrun, position, feed, handle, is_lost, has_lost_message }
+        Self {
+            stream,
+            sender,
+            number: 0,
+            unconfirmed: BytesMut::new(),
+            sent: Sent::default(),
+            is_left_behind: false,
+            has_overrun: false,
+            position: Position::New,
+            feed,
+            handle: Handle::Held,
+            is_lost: false,
+            has_lost_message: false,
+        }
+    }
+
+    /// Of the entry that it takes next, in a replica with that head.
+    pub fn mark(&self, head: Mark) -> Option<Mark> {
+        match self.position {
+            Position::New => None,
+            Position::At(offset) => Some(Mark { offset, ..head }),
+            Position::Head => Some(head),
+        }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sent.len < self.unconfirmed.len() as u64
+    }
+
+    /// All its entries have gone to the log of `head`.
+    pub fn note_sent(&mut self, head: Mark) {
+        if self.sent.len == 0 {
+            self.sent = Sent { from: head, ..Sent::default() };
+        }
+        self.sent.len = self.unconfirmed.len() as u64;
+    }
+
+    /// A publisher with no stream asks instead.
+    pub fn tell_of_loss(&mut self, group: &Group) {
+        if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) && self.handle != Handle::Gone {
+            self.tell(group, |stream| Seating::Muted.of(stream));
+        }
     }
 
     pub fn is_fed(&self) -> bool {

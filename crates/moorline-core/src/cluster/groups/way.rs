@@ -17,7 +17,7 @@ pub(super) struct Way {
     pub gateway: u16,
     pub link: Option<Link>,
     /// That of the partition which has the link.
-    tray: Arc<Tray>,
+    pub tray: Arc<Tray>,
     outgoing: Mutex<Vec<u8>>,
     incoming: Mutex<Vec<u8>>,
     is_down: AtomicBool,

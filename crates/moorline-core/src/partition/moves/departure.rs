@@ -197,6 +197,7 @@ impl Partition {
         ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition), seal);
         drop(ledger);
 
+        cluster.leave_places_behind(key, places);
         self.cx.metrics.count(Metric::ClusterMovesSent);
         for mut it in self.connections.give_up(&mut self.cx, position, is_sealed) {
             let datagram = Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn };
@@ -235,6 +236,8 @@ impl Partition {
         let key = self.claim_slot(departure).unwrap_or(departure.key);
         match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
             Some(mut connection) => {
+                let places = departure.record().places;
+                self.endpoint.cluster().into_iter().for_each(|cluster| cluster.leave_places_behind(key, places));
                 let cx = &mut self.cx;
                 connection.leave_tables(cx);
                 _ = catch_unwind(AssertUnwindSafe(move || {

@@ -115,6 +115,8 @@ pub struct Record {
     pub phones: BTreeMap<HostId, PhoneRecord>,
     /// In the order in which they began.
     pub parties: Vec<Party>,
+    /// By room and epoch, when each log was first seen.
+    pub(super) logs_begun: BTreeMap<u64, BTreeMap<u64, Moment>>,
     /// The processes that were ended without waiting for confirmations.
     pub(super) killed: BTreeSet<u64>,
     /// Workers are being dropped, which gives their handlers last calls that a killed process would not run.
@@ -138,6 +140,11 @@ impl Record {
     pub(super) fn add_party(&mut self, room: u64, phone: Option<HostId>) -> usize {
         self.parties.push(Party { room, phone, ..Party::default() });
         self.parties.len() - 1
+    }
+
+    pub(super) fn note_log(&mut self, room: u64, epoch: u64) {
+        let now = self.moment();
+        self.logs_begun.entry(room).or_default().entry(epoch).or_insert(now);
     }
 
     pub(super) fn note_accepted(&mut self, party: usize, process: u64) {
@@ -179,12 +186,13 @@ pub(super) struct Journal(Arc<Mutex<Record>>);
 
 impl Journal {
     pub fn new(seed: u64) -> Self {
-        let (plan, phones, parties, killed, is_killing, reached) = Default::default();
+        let (plan, phones, parties, logs_begun, killed, is_killing, reached) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
         Self(Arc::new(Mutex::new(Record {
             plan,
             phones,
             parties,
+            logs_begun,
             killed,
             is_killing,
             rng,

@@ -1,6 +1,6 @@
 //! The promises of a cluster's groups, judged only by what the applications have seen.
 
-use super::record::{Ending, MessageId, Party, Record};
+use super::record::{Ending, MessageId, Moment, Party, Record};
 use crate::check::{Verdict, demand};
 use std::collections::{BTreeMap, HashMap};
 
@@ -14,12 +14,14 @@ impl Record {
         for (index, party) in self.parties.iter().enumerate() {
             rooms.entry(party.room).or_default().push(index);
             self.judge_progress(index)?;
+            self.judge_loss(index)?;
         }
         for (parties, &member) in rooms.values().flat_map(|parties| parties.iter().map(move |it| (parties, it))) {
             let places = self.places(member)?;
+            self.judge_repeats(member)?;
             for &other in parties.iter().filter(|&&other| other != member) {
-                let share_a_log = self.judge_order(member, &places, other)?;
-                self.judge_delivery(member, &places, other, share_a_log)?;
+                self.judge_order(member, &places, other)?;
+                self.judge_delivery(member, &places, other)?;
             }
         }
         Ok(())
@@ -41,6 +43,21 @@ impl Record {
         Ok(())
     }
 
+    fn logs_of(&self, room: u64) -> impl Iterator<Item = Moment> {
+        self.logs_begun.get(&room).into_iter().flat_map(|logs| logs.values().copied())
+    }
+
+    /// A lost log may take messages with it, so none of its members goes on, or has a later FIN answered.
+    fn judge_loss(&self, index: usize) -> Verdict {
+        let party = &self.parties[index];
+        let Some(next) = party.greeted_at.and_then(|at| self.logs_of(party.room).filter(|&it| it > at).min()) else {
+            return Ok(());
+        };
+        let is_untold = self.is_live(party) || party.ending == Some(Ending::Fin) && party.finished_at > Some(next);
+        demand!(!is_untold, "loss untold", "{index} has outlasted its log of room {}", party.room);
+        Ok(())
+    }
+
     fn places(&self, member: usize) -> Result<Places, crate::Violation> {
         let (heard, mut latest) = (&self.parties[member].heard, HashMap::new());
         for &(sender, number) in heard {
@@ -54,11 +71,11 @@ impl Record {
         Ok(heard.iter().copied().zip(0..).collect())
     }
 
-    /// Around a message that both have heard, they have heard the same, but for their own. Returns whether there is one.
-    fn judge_order(&self, member: usize, places: &Places, other: usize) -> Result<bool, crate::Violation> {
+    /// Around a message that both have heard, they have heard the same, but for their own.
+    fn judge_order(&self, member: usize, places: &Places, other: usize) -> Verdict {
         let (ours, theirs) = (&self.parties[member].heard, &self.parties[other].heard);
         let Some((our, their)) = theirs.iter().zip(0..).find_map(|(id, at)| Some((*places.get(id)?, at))) else {
-            return Ok(false);
+            return Ok(());
         };
         let is_for_both = |id: &&MessageId| id.0 != member && id.0 != other;
         let later = ours[our..].iter().filter(is_for_both).zip(theirs[their..].iter().filter(is_for_both));
@@ -66,14 +83,25 @@ impl Record {
             ours[..our].iter().rev().filter(is_for_both).zip(theirs[..their].iter().rev().filter(is_for_both));
         let difference = later.chain(earlier).find(|(one, other)| one != other);
         demand!(difference.is_none(), "group order", "{member} and {other} heard {difference:?} in one place");
-        Ok(true)
+        Ok(())
     }
 
-    fn judge_delivery(&self, member: usize, places: &Places, other: usize, share_a_log: bool) -> Verdict {
+    /// Any stream may be a lost member's next, so none gets what anybody had before its log began. Its log is no older
+    /// than the last one that had begun when any of its messages was published.
+    fn judge_repeats(&self, member: usize) -> Verdict {
+        let Party { room, heard, .. } = &self.parties[member];
+        let newest = heard.iter().map(|&(sender, number)| self.parties[sender].accepted[number].at).max();
+        let begun_at = self.logs_of(*room).filter(|&at| Some(at) < newest).max();
+        let old = heard.iter().find(|&&(sender, number)| self.parties[sender].accepted[number].heard_at < begun_at);
+        demand!(old.is_none(), "heard again", "{member} had {old:?} of a lost log of room {room}");
+        Ok(())
+    }
+
+    fn judge_delivery(&self, member: usize, places: &Places, other: usize) -> Verdict {
         let (party, sender) = (&self.parties[member], &self.parties[other]);
         let Some(greeted_at) = party.greeted_at else { return Ok(()) };
         for (number, message) in sender.accepted.iter().enumerate().filter(|(_, message)| message.at > greeted_at) {
-            let is_kept = share_a_log && !sender.is_lost && !self.killed.contains(&message.process);
+            let is_kept = !self.killed.contains(&message.process);
             let rule = match party.ending {
                 Some(Ending::Fin) if message.heard_at.is_some() && message.heard_at < party.finished_at => "group FIN",
                 _ if !self.is_live(party) => continue,

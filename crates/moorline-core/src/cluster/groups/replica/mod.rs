@@ -2,6 +2,7 @@
 //! publish until that has come back.
 
 mod attaching;
+mod doubt;
 mod movers;
 mod publishing;
 mod reading;
@@ -14,7 +15,6 @@ use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
 use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
-use crate::endpoint::Seating;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -153,14 +153,18 @@ impl Replica {
         self.seats.insert(seat);
         if at.is_some() { &mut self.unseated } else { &mut self.newcomers }.insert(index);
         if at.zip(needed).is_some_and(|(at, needed)| at.epoch != needed.epoch) {
-            self.lose(cx, index, true);
+            self.skip_to_head(cx, index);
         } else if at.is_some() && at == self.head || at.is_none() && matches!(self.tie, Tie::Attached(..)) {
             self.reach_head(index);
         }
+        // Only a home's answer shows which of two logs is the lost one.
+        let is_of_other_log = needed.is_some_and(|needed| self.seat(index).sent.is_outside(needed.epoch));
         match &self.tie {
             Tie::Loose(next) => self.attach(cx.scope, next.or(home)),
-            Tie::Attached(way, _) if self.needed() != needed => self.attach_by(cx.scope, way.clone()),
-            Tie::Attached(..) => self.send_unconfirmed(index, 0),
+            Tie::Attached(way, _) if self.needed() != needed || is_of_other_log => {
+                self.attach_by(cx.scope, way.clone())
+            }
+            Tie::Attached(..) => self.send_unconfirmed(cx, index, 0),
             Tie::Asked(way, _) if self.needed().is_some_and(|needed| needed.offset < self.acked) => {
                 self.attach_by(cx.scope, way.clone());
             }
@@ -186,7 +190,7 @@ impl Replica {
         }
     }
 
-    /// Resets the seat's stream. It must `forget` its unconfirmed entries if sending them again could repeat one.
+    /// Resets the seat's stream. With `forget`, its unconfirmed entries are given up too.
     fn lose(&mut self, cx: &mut Cx<'_>, index: SeatIndex, forget: bool) {
         let seat = &mut self.seats[index as usize];
         // One whose last entry has come back has its whole run.
@@ -194,22 +198,19 @@ impl Replica {
             seat.lose_feed(&self.group);
             cx.outcomes.members_lost += 1;
         }
-        while let Some(is_message) = self.seat(index).oldest().filter(|_| forget).map(|it| !it.message.is_empty()) {
-            cx.outcomes.messages_lost += u64::from(is_message);
-            self.drop_oldest(index);
-            self.seat(index).has_lost_message = true;
+        if forget {
+            self.give_up_all(cx, index);
+            if self.seat(index).position != Position::New {
+                self.reach_head(index);
+            }
         }
-        let seat = &mut self.seats[index as usize];
-        if seat.has_lost_message
-            && seat.stream.is_some()
-            && !std::mem::replace(&mut seat.is_lost, true)
-            && seat.handle != Handle::Gone
-        {
-            seat.tell(&self.group, |stream| Seating::Muted.of(stream));
-        }
-        if forget && self.seat(index).position != Position::New {
-            self.reach_head(index);
-        }
+    }
+
+    /// For a seat that cannot get the entry that it is at.
+    fn skip_to_head(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        self.lose(cx, index, false);
+        self.seat(index).sent.has_skipped = true;
+        self.reach_head(index);
     }
 
     fn for_each_seat(&mut self, cx: &mut Cx<'_>, mut work: impl FnMut(&mut Self, &mut Cx<'_>, SeatIndex)) {

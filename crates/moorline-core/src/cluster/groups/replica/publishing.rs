@@ -63,6 +63,9 @@ impl Replica {
         if seat.is_lost {
             return cx.outcomes.messages_lost += u64::from(!message.is_empty());
         }
+        if let (Tie::Attached(way, _), false) = (&self.tie, seat.has_unsent()) {
+            way.tray.note_published(self.group.name(), index);
+        }
         seat.number += 1;
         let (entry, earlier) = (Entry { sender: seat.sender, number: seat.number, message }, seat.unconfirmed.len());
         entry.put(&mut seat.unconfirmed);
@@ -71,13 +74,38 @@ impl Replica {
         }
         self.unconfirmed += entry.len();
         self.held.set(self.unconfirmed);
-        self.send_unconfirmed(index, earlier);
     }
 
-    pub(super) fn send_unconfirmed(&self, index: SeatIndex, from: usize) {
-        let entries = &self.seats[index as usize].unconfirmed[from..];
-        if let (Tie::Attached(way, _), false) = (&self.tie, entries.is_empty()) {
+    /// The seat may have gone since it published.
+    pub fn send_unsent(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        if let Some(seat) = self.seats.get(index as usize).filter(|seat| seat.has_unsent()) {
+            self.send_unconfirmed(cx, index, seat.sent.len as usize);
+        }
+    }
+
+    /// A gateway that is out sends nothing. Another log may have begun without its knowledge, whose members are owed it.
+    pub(super) fn send_unconfirmed(&mut self, cx: &mut Cx<'_>, index: SeatIndex, mut from: usize) {
+        let may_send = matches!(self.tie, Tie::Attached(..)) && cx.scope.ring.view.is_some();
+        let Some(head) = self.head.filter(|_| may_send) else { return };
+        if self.seat(index).sent.is_outside(head.epoch) {
+            self.give_up_sent(cx, index);
+            from = 0;
+        }
+        let seat = &mut self.seats[index as usize];
+        if let (Tie::Attached(way, _), entries @ [_, ..]) = (&self.tie, &seat.unconfirmed[from..]) {
             way.send(&Frame::Publish { name: self.group.name(), entries });
+            seat.note_sent(head);
+        }
+    }
+
+    pub(super) fn awaiting_seats(&self) -> Vec<SeatIndex> {
+        self.awaiting.iter().map(|&(_, index)| index).collect()
+    }
+
+    pub(super) fn send_all_again(&mut self, cx: &mut Cx<'_>) {
+        for index in self.awaiting_seats() {
+            self.send_unconfirmed(cx, index, 0);
+            self.free_if_unused(cx, index);
         }
     }
 
@@ -86,6 +114,7 @@ impl Replica {
         let seat = &mut self.seats[index as usize];
         let Some((sender, len)) = seat.oldest().map(|entry| (entry.sender, entry.len())) else { return };
         seat.unconfirmed.advance(len);
+        seat.sent.len = seat.sent.len.saturating_sub(len as u64);
         self.unconfirmed -= len;
         let next = seat.oldest().map(|entry| entry.sender);
         if next.is_none() {

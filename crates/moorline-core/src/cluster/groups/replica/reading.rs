@@ -40,6 +40,7 @@ impl Replica {
         }
         for &index in &senders {
             self.drop_oldest(index);
+            self.seat(index).sent.from = next;
             if entry.message.is_empty() {
                 self.finish(index);
             }

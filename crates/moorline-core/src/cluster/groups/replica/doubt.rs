@@ -1,0 +1,57 @@
+//! Entries that were sent to a log which is lost. Members may have had them, in an order that nobody else knows, so they
+//! never go to another log. Those that were not sent do.
+//!
+//! A log's members are owed only what is published after it began, and by then no gateway sends to the last one: it is
+//! out, or has answered the new home's inquiry. journal/a-lost-homes-messages.md has the argument.
+
+use super::{Cx, Replica};
+use crate::cluster::groups::frame::Mark;
+use crate::cluster::groups::seat::{Position, Seat, SeatIndex};
+
+impl Replica {
+    /// Nobody has had what has not come back, so it is as good as unsent.
+    pub fn on_ended(&mut self, end: Mark) {
+        for (_, Seat { sent, position, is_left_behind, .. }) in self.seats.iter_mut().filter(|_| self.head == Some(end))
+        {
+            if sent.from.epoch == end.epoch && *position == Position::Head && !sent.has_skipped && !*is_left_behind {
+                sent.len = 0;
+            }
+        }
+    }
+
+    /// Its later messages follow no gap, since the next log has none of its earlier ones. The loss of a member that has
+    /// moved is counted where it is now.
+    pub(super) fn give_up_sent(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        while self.seat(index).sent.len > 0 {
+            if self.seat(index).is_left_behind { self.drop_oldest(index) } else { self.give_up_oldest(cx, index) }
+        }
+        self.seats[index as usize].tell_of_loss(&self.group);
+    }
+
+    /// The home would not know a repeat of an entry before that mark.
+    pub(super) fn give_up_before(&mut self, cx: &mut Cx<'_>, forgotten: Mark) {
+        for index in self.awaiting_seats() {
+            if self.seat(index).sent.may_be_before(forgotten) {
+                self.give_up_all(cx, index);
+                self.free_if_unused(cx, index);
+            }
+        }
+    }
+
+    /// If a member has any, its later ones are dropped too.
+    pub(super) fn give_up_all(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        while !self.seat(index).unconfirmed.is_empty() {
+            self.give_up_oldest(cx, index);
+        }
+        let seat = &mut self.seats[index as usize];
+        seat.is_lost |= seat.has_lost_message && seat.stream.is_some();
+        seat.tell_of_loss(&self.group);
+    }
+
+    fn give_up_oldest(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        let seat = self.seat(index);
+        cx.outcomes.messages_lost += u64::from(seat.oldest().is_some_and(|entry| !entry.message.is_empty()));
+        seat.has_lost_message = true;
+        self.drop_oldest(index);
+    }
+}
