@@ -37,8 +37,7 @@ Its window counts as full meanwhile: without that, 20 frames a second got 1 Mbit
 **The loss on shallow buffers** in the finder's case is slow start's overshoot: about 50 packets, as many as a punctual sender loses there. After it, 0.4% were lost. Limiting bursts to an
 initial window after a loss changed nothing but the rate, by up to 44%, and was dropped.
 
-**Still so.** Such a sender sends in bursts, and on a shallow buffer gets about half of the path. To keep its whole pace it would have to send a whole frame's bytes at once.
-`a_sender_with_frames_gets_most_of_what_a_punctual_one_does` is expected to fail. Its three cases get 2.6 of 4.7, 30 of 48 and 8.8 of 17.7 Mbit/s.
+**What that left.** Such a sender got 2.6 of 4.7, 30 of 48 and 8.8 of 17.7 Mbit/s. It now [sends a whole frame's bytes at once](../senders-with-frames.md).
 
 **Tests.** `moorline-core/tests/streams/frames_apart.rs`, whose test of the deadline failed before, and `a_late_sender_catches_up_within_a_shallow_buffer_but_a_rest_earns_nothing`.
 

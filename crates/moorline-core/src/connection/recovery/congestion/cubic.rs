@@ -158,6 +158,7 @@ mod tests {
         let (now, sent) = (Instant(now), Instant(now.saturating_sub(50_000)));
         let (rtt, smoothed_rtt, datagram_size) = (None, 50_000, 1200);
         cubic.on_acked(&Acked {
+            frame: 0,
             now,
             unix_offset: 0,
             sent,
@@ -176,7 +177,13 @@ mod tests {
         acknowledge(&mut cubic, 10, 108_000);
         assert_eq!(cubic.limits().window, 120_000);
         for (now, sent) in [(100, 20), (110, 30)] {
-            cubic.on_lost(&Lost { now: Instant(now), sent: Instant(sent), runs: 1, datagram_size: 1200 });
+            cubic.on_lost(&Lost {
+                now: Instant(now),
+                sent: Instant(sent),
+                runs: 1,
+                ends_burst: false,
+                datagram_size: 1200,
+            });
         }
         assert_eq!(cubic.limits().window, 84_000);
         cubic
@@ -218,7 +225,7 @@ mod tests {
     #[test]
     fn after_fast_convergence_the_reno_estimate_speeds_up_only_at_the_window_that_was_cut() {
         let mut cubic = cut_to_84_000();
-        cubic.on_lost(&Lost { now: Instant(300), sent: Instant(200), runs: 1, datagram_size: 1200 });
+        cubic.on_lost(&Lost { now: Instant(300), sent: Instant(200), runs: 1, ends_burst: false, datagram_size: 1200 });
         assert!(cubic.curve.plateau < 80_000.0);
         (cubic.curve.window, cubic.curve.reno_window) = (80_000.0, 80_000.0);
         acknowledge(&mut cubic, 100_000, 80_000);

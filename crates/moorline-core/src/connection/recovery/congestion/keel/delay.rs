@@ -22,6 +22,8 @@ pub(super) struct Delays {
     last_step: f32,
     /// The time that a full packet takes at the delivery rate.
     pub packet_time: f32,
+    /// A sender that runs once a frame queues that much at once, and reads each ACK up to that much late.
+    pub frame: f32,
 }
 
 impl Delays {
@@ -36,6 +38,7 @@ impl Delays {
             jitter: if history.packets > VARIANCE_PACKETS_MIN { rtt.variance() as f32 } else { 0.0 },
             last_step: 0.0,
             packet_time: 0.0,
+            frame: 0.0,
         }
     }
 
@@ -57,12 +60,12 @@ impl Delays {
 
     /// The round trip of a full packet on the empty path. Small packets, which cross a slow link sooner, set `min`.
     pub fn base(&self) -> f32 {
-        self.bulk_min.min(self.min + self.packet_time.min(TARGET))
+        self.bulk_min.min(self.min + self.packet_time.min(TARGET)) + self.frame
     }
 
     /// The same for the second of two packets, since they leave in pairs.
     pub fn empty(&self) -> f32 {
-        2.0 * self.base() - self.min
+        2.0 * self.base() - self.min - self.frame
     }
 
     /// The delay that remains when our own bytes have drained.
@@ -73,7 +76,8 @@ impl Delays {
     /// The round trip that shows no queue of ours. A flow with a small share has a long packet time, and so yields
     /// later than its siblings.
     pub fn entitled(&self) -> f32 {
-        self.base() + self.foreign() + self.jitter + self.packet_time.min(PACKET_TIME_MAX)
+        // Frames read as jitter too, and the base has them already.
+        self.base() + self.foreign() + (self.jitter - self.frame).max(0.0) + self.packet_time.min(PACKET_TIME_MAX)
     }
 
     /// Whether the last sample shows more of our own queue than the target.
@@ -83,6 +87,6 @@ impl Delays {
 
     /// Whether neither of the last two samples shows a queue of ours.
     pub fn is_drained(&self) -> bool {
-        self.latest - self.last_step.min(0.0) - self.floor - self.jitter < TARGET / 4.0
+        self.latest - self.last_step.min(0.0) - self.floor - self.jitter.max(self.frame) < TARGET / 4.0
     }
 }

@@ -118,7 +118,7 @@ impl LossWindow {
             return Verdict::Borne;
         }
         let slack = (SLACK_MIN + 2.0 * (self.radio.losses - self.calm_excess)).clamp(SLACK_MIN, SLACK_MAX);
-        let is_calm = self.is_calm(window, delays);
+        let is_calm = self.is_calm(window, delays) && !lost.ends_burst;
         self.excess += losses;
         if is_calm {
             (self.radio.losses, self.calm_excess) = (self.radio.losses + losses, self.calm_excess + losses);

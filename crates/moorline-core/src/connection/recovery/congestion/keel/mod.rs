@@ -345,7 +345,7 @@ impl Controller for Keel {
     fn on_acked(&mut self, ack: &Acked) {
         let (window, bytes, demand) = (self.window(), ack.bytes as f32, self.demand());
         let (is_used, is_full) = (demand >= 0.5 * window, demand >= 0.9 * window);
-        self.segment = ack.datagram_size.into();
+        (self.segment, self.delays.frame) = (ack.datagram_size.into(), ack.frame as f32);
         if let Some(rtt) = ack.rtt {
             self.delays.sample(rtt as f32, ack.smoothed_rtt as f32, 2.0 * bytes > self.segment * ack.packets as f32);
         }
@@ -426,6 +426,7 @@ mod tests {
                 packets: 1,
                 rtt: Some(80 * MILLISECOND),
                 smoothed_rtt: 80 * MILLISECOND,
+                frame: 0,
                 in_flight: 0,
                 unsent,
                 datagram_size: 1200,
