@@ -23,4 +23,8 @@ The first of those was deleted for 0.2.0: no release issues such a ticket.
 ticket for a lone certificate, and 130 KB with one of 7 KB. With the limit on tickets lifted, as in ddf82da, a ticket of 25 KB and a chain of 30 made it 195 KB. Counting only 8 KiB of it would cost such a client a dial instead,
 so it stays. No test shows it, since only ddf82da can issue such a ticket.
 
+**The second fix.** I had rejected excusing a ticket that does not open, as padding. But the limit is so low because rustls holds parameters and chains four times, and it keeps a ticket
+only in its transcript. So each ClientHello's ticket now comes off the count, up to the longest that we issue, in place of the refused chain. That gives a stranger what a holder of a 7 KB ticket had above.
+It was not measured again. `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` now passes, also with 26 KB.
+
 **Cost.** Clients with a chain of over 8 KiB make full handshakes.

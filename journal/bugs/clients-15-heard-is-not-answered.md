@@ -13,7 +13,7 @@ connections that were still delivering. `a_server_that_is_heard_while_a_queue_ho
 
 **What is left has no fix.** A sudden queue of over 4 s on the way to one server alone still has it left. Until the first packet comes out, that server gets nothing and so sends
 exactly what it would behind a cut. Any longer wait for the one is the same wait for the other. A queue on the phone's own uplink holds the dial up too, and costs nothing:
-`a_server_is_not_left_over_a_queue_on_the_phones_own_uplink`. `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` is expected to fail.
+`a_server_is_not_left_over_a_queue_on_the_phones_own_uplink`. `a_server_is_left_over_a_queue_on_the_way_to_it_alone_only_when_a_cut_would_have_it_left` asserts the limit: both are left at the same tick.
 
 **Test.** `a_server_that_talks_and_acknowledges_nothing_is_silent_until_it_does`, in `moorline-core/tests/faults/unanswered.rs`, failed before.
 

@@ -1,6 +1,10 @@
 # A failover's unused dials spent the session ticket (clients-20)
 
-**Open.** The fix below, 536d049, [was undone](mixes-3-probe-eats-dial-timeout.md): it did more harm than this bug. `a_failover_still_resumes_after_a_tunnel` is expected to fail again, now with resumption on.
+**Fix.** A failover asks for tickets with RFC 9149's extension: four at first, and then one for each dial since the last that was answered. So a dead machine's phones
+ask for one, as before, and no plain dial pays. The stock costs a server three more tickets of 3.5 µs once for each failover. `a_failover_still_resumes_after_a_tunnel` failed before.
+Four unanswered dials in a row still spend them all. A server that may ask for certificates gives one, since each would hold the chain, and so does 0.1.0.
+
+The first fix, 536d049, [was undone](mixes-3-probe-eats-dial-timeout.md): it did more harm than this bug. The rest of this file is about that.
 
 **Found by** a model that tested failover.
 

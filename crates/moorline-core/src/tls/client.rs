@@ -7,7 +7,7 @@ use super::vetted_tickets::VettedTickets;
 use super::{Protocols, unusable};
 use crate::ConfigError;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::client::{Resumption, TicketRequest, WebPkiServerVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -73,6 +73,16 @@ impl ClientTls {
             has_slow_store: resumes,
             vetted_tickets: None,
         }
+    }
+
+    /// The same settings, asking a server for `count` tickets (RFC 9149), unless the application has chosen a number.
+    pub(crate) fn asking_for_tickets(&self, count: u8) -> Self {
+        let mut tls = self.clone();
+        if self.resumes && count > 1 {
+            let request = TicketRequest { new_session_count: count, resumption_count: count };
+            Arc::make_mut(&mut tls.config).send_ticket_request.get_or_insert(request);
+        }
+        tls
     }
 
     /// Whether it takes session tickets, for which a session must be kept a little past its handshake.

@@ -1,10 +1,33 @@
 //! Gathers CRYPTO bytes into whole handshake messages. Each is a type byte, a three-byte length and a body.
 
+use crate::wire::Reader;
 use std::borrow::Cow;
 
 pub(super) const HEADER_LEN: usize = 4;
 /// rustls refuses a longer body.
 pub(super) const BODY_LEN_MAX: usize = 0xffff;
+
+const PRE_SHARED_KEY: u16 = 41;
+
+/// The length of the first ticket that a ClientHello offers (RFC 8446 4.1.2 and 4.2.11).
+pub(super) fn ticket_len(hello: &[u8]) -> Option<usize> {
+    fn short<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
+        reader.u8().and_then(|len| reader.bytes(len.into()))
+    }
+    fn long<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
+        reader.u16().and_then(|len| reader.bytes(len.into()))
+    }
+    let body = &mut Reader::new(hello.get(HEADER_LEN..)?);
+    let (_version_and_random, _session_id, _suites, _compressions) =
+        (body.bytes(34)?, short(body)?, long(body)?, short(body)?);
+    let extensions = &mut Reader::new(long(body)?);
+    loop {
+        if let (PRE_SHARED_KEY, offer) = (extensions.u16()?, long(extensions)?) {
+            let identities = long(&mut Reader::new(offer))?;
+            return long(&mut Reader::new(identities)).map(<[u8]>::len);
+        }
+    }
+}
 
 /// The part of a message that has come so far.
 #[derive(Default)]

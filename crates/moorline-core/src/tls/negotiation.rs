@@ -1,11 +1,12 @@
 //! The part of a handshake that rustls conducts.
 
 use super::finished::{AwaitingFinished, finished};
-use super::messages::Messages;
+use super::messages::{Messages, ticket_len};
 use super::peer::PeerChecks;
 use super::provider::packet_suite;
 use super::secrets::Collector;
 use super::session::wrong_level;
+use super::tickets::TICKET_LEN_MAX;
 use super::vetted_tickets::SessionStore;
 use super::{ClientTls, Output, PeerInfo, Protocols, ServerTls};
 use crate::keys::{OneRttKeys, Suite};
@@ -20,8 +21,8 @@ use std::sync::Arc;
 /// A post-quantum exchange and one certificate.
 const TRANSCRIPT_LEN_USUAL: usize = 4096;
 
-/// All of a client's messages, once rustls must keep them for its certificate or its second ClientHello. It holds each
-/// up to four times.
+/// All of a client's messages but its ticket, once rustls must keep them for its certificate or its second ClientHello.
+/// It holds each up to four times.
 const KEPT_LEN_MAX: usize = 32 << 10;
 
 pub(super) struct Negotiation {
@@ -133,6 +134,10 @@ impl Negotiation {
 
     fn take_message(&mut self, message: &[u8]) -> Result<(), TransportError> {
         match (self.reading, self.side(), message[0].into()) {
+            // rustls keeps a ticket only in its transcript. If that does not resume, the client's whole chain is yet to come.
+            (Level::Initial, Side::Server, HandshakeType::ClientHello) => {
+                self.bytes_read -= ticket_len(message).unwrap_or(0).min(TICKET_LEN_MAX);
+            }
             (Level::Handshake, ..) => self.checks.screen(message)?,
             (Level::OneRtt, Side::Client, HandshakeType::NewSessionTicket) => {
                 let chain = self.tls.peer_certificates().unwrap_or_default();
@@ -159,9 +164,6 @@ impl Negotiation {
             self.is_vetted = chain.is_some();
             return Ok(());
         }
-        // The ticket in each ClientHello held this chain, and one as large is yet to come.
-        let refused_len: usize = chain.unwrap_or_default().iter().map(|certificate| certificate.len()).sum();
-        self.bytes_read = self.bytes_read.saturating_sub(refused_len * restart.1.len());
         let (tls, hellos) = &**restart;
         let mut fresh = Self::server(&tls.opening_no_tickets(), self.parameters.clone())?;
         for hello in hellos {

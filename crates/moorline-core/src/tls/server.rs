@@ -112,6 +112,9 @@ impl ServerTls {
         tickets.asking = self.asking.clone();
         config.ticketer = Arc::new(tickets);
         config.send_tls13_tickets = 1;
+        // Each would hold the client's chain.
+        let may_hold_chains = self.checks.verifier.is_some() || self.has_slow_verifier;
+        config.max_tls13_tickets = if may_hold_chains { 0 } else { super::TICKETS_MAX.into() };
         Self { config: Arc::new(config), ..self.clone() }
     }
 }

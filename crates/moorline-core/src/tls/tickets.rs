@@ -21,9 +21,13 @@ const LIFETIME_PERIODS: u32 = 24;
 const SKEW_PERIODS: u32 = 2;
 const SALT_LEN: usize = 16;
 const HEADER_LEN: usize = 1 + size_of::<u32>() + SALT_LEN;
-/// A session holds its client's chain. Two ClientHellos with the ticket, and the chain again if that does not open, must
-/// fit in the 32 KiB that a server takes.
+/// A session holds its client's chain. A ClientHello with a longer one would pass the initial window, and so be answered
+/// a round trip later than a full handshake's.
 const SESSION_LEN_MAX: usize = 8 << 10;
+/// The longest that a gateway issues.
+pub(super) const TICKET_LEN_MAX: usize = HEADER_LEN + SESSION_LEN_MAX + TAG_LEN;
+/// The most that a client gets for one handshake, if it asks. So many fit in a packet.
+pub(crate) const TICKETS_MAX: u8 = 4;
 const SUITE: Suite = Suite::Aes256;
 
 pub(super) struct Tickets {

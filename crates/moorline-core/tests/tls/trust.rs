@@ -2,7 +2,6 @@
 
 use crate::authority::Subject;
 use crate::pair::{Identity, NAME, Pair, connect};
-use moorline_core::Code;
 use moorline_core::tls::{ClientTls, ServerTls, crypto_provider};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{
@@ -260,11 +259,7 @@ fn dial_with_foreign_ticket(paddings: [usize; 2], needs_second_hello: bool) {
     if needs_second_hello {
         sessions.set_kx_hint(NAME.try_into().unwrap(), rustls::NamedGroup::MLKEM768);
     }
-    if let Err(error) = connect(&client, &after) {
-        assert_eq!(error.code, Code::CRYPTO_BUFFER_EXCEEDED);
-        connect(&client, &after).unwrap();
-        panic!("the ticket cost a dial");
-    }
+    connect(&client, &after).expect("the ticket cost a dial");
 }
 
 #[test]
@@ -273,9 +268,8 @@ fn a_ticket_that_does_not_open_leaves_room_for_the_same_chain() {
 }
 
 #[test]
-#[should_panic(expected = "the ticket cost a dial")]
 fn a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown() {
-    dial_with_foreign_ticket([7000, 18_000], true);
+    [18_000, 26_000].into_iter().for_each(|padding| dial_with_foreign_ticket([7000, padding], true));
 }
 
 /// A server that takes only this client's certificate. All such look alike from outside, and open each other's tickets.

@@ -130,6 +130,7 @@ impl Member {
 
     fn stand_by(&mut self, turn: &mut Turn<'_>) -> bool {
         self.role = Role::Standby(vec![Event::Established]);
+        self.failover.state().tickets_wanted = 0;
         turn.set_timer(None);
         if let Some(current) = &self.failover.state().current {
             if current.is_silent {

@@ -84,6 +84,9 @@ struct State {
     /// The connection that the application has.
     current: Option<Current>,
     candidate: Option<ConnectionRef>,
+    /// What the next handshake asks for: a stock at first, and then one for each dial since the last that was answered.
+    /// A dial into a tunnel spends its ticket, since offering that again would link the two (RFC 8446 C.4).
+    tickets_wanted: u8,
     /// Why it dials no more.
     end_cause: Option<ConnectionError>,
 }
@@ -123,7 +126,8 @@ impl Endpoint {
         config.validate()?;
         check(&dials)?;
         let order = Order::new(dials, &config, self.fork_rng());
-        let state = Mutex::new(State { order, current: None, candidate: None, end_cause: None });
+        let tickets_wanted = crate::tls::TICKETS_MAX - 1;
+        let state = Mutex::new(State { order, current: None, candidate: None, tickets_wanted, end_cause: None });
         let failover = FailoverRef(Arc::new(Shared { endpoint: self.clone(), config, service, state }));
         let first = failover.plan_dial(&mut failover.state(), 0);
         // A host may step the worker as soon as that is woken, so no lock is held then.
@@ -178,7 +182,9 @@ impl FailoverRef {
     fn plan_dial(&self, state: &mut State, wait: Micros) -> (Dial, Micros) {
         debug_assert!(state.candidate.is_none() && state.end_cause.is_none());
         let rtt = state.current.as_ref().map_or(INITIAL_RTT, |it| it.rtt.clamp(INITIAL_RTT_MIN, INITIAL_RTT));
-        let dial = Dial { delay: wait, initial_rtt: Some(rtt), ..state.order.begin_dial().clone() };
+        let mut dial = Dial { delay: wait, initial_rtt: Some(rtt), ..state.order.begin_dial().clone() };
+        state.tickets_wanted = state.tickets_wanted.saturating_add(1);
+        dial.tls = dial.tls.asking_for_tickets(state.tickets_wanted);
         (dial, micros(self.0.config.dial_timeout) * state.order.round())
     }
 
