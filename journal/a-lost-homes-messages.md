@@ -1,0 +1,66 @@
+# A lost home's messages
+
+## The problem
+
+When a group's log was lost, every gateway gave up all its unconfirmed messages, and all that those members published later.
+[The outside check](outside-check-of-0.2.0.md#last-words-in-a-partition) saw the harm: a member of the *next* log, with no error, lacked messages that were
+published after its greeting. Their phone had closed, so nobody was told. A gateway that was cut off lost seconds of messages that no log had ever seen.
+
+## What cannot be saved
+
+Gateways A and B have each sent a message to the home, and have had no answer when it dies. They see the same in three runs:
+
+1. The home had neither message.
+2. It gave *a* and then *b* to its own members.
+3. It gave them *b* and then *a*.
+
+To deliver both contradicts those members' order in run 2 or 3. It also repeats them for a phone of the dead gateway that has dialled again, which nobody can tell from a stranger.
+So a message that was sent to a log, and whose fate its gateway never heard, can be in no other.
+
+| option | verdict |
+|---|---|
+| Send everything to the next log | Repeats, and two orders. It is a planted bug now. |
+| A *prelude*: with their answers to the inquiry, gateways hand in what they sent, and each sender's latest number that they saw. What nobody saw goes to connections that had `GroupLost`, were no further than the survivors, and join again | Built, in about 450 lines, and reverted: "Give members that join again a prelude of a lost log's unconfirmed messages". No phone heard a message twice, and the scripted cut lost nothing. But 8 of 500 seeds broke `group order`. In the four that were traced, a member of the lost log and one that had the prelude disagreed. |
+| Rebuild the log from the replicas, with no `GroupLost` | The same two orders. And what a cut-off home confirmed to its own members would be a silent gap for all others. |
+| Give nobody an entry until a second gateway knows its place | Sound, and it is replication: two more hops for every message, each of which can linger 2.5 ms of a budget of 10. Not built. |
+| Send again only if all the lost log's readers have survived | Sound only if every publisher learns of a new reader before that gets anything, so each join and move would wait for all the group's gateways. It saves no room with a member at its home. Not built. |
+| **Give up only what is in doubt, and keep that from being owed to anybody** | Built. |
+
+**The wrong guess** was that repeats were the only trap. The prelude was designed against them, and the simulator found the order.
+
+## The invariant
+
+*Nothing that is published after a log has begun is sent to an earlier one.* A member is owed what is published after its greeting. So all that is
+given up with a log was owed only to members of that log, who get `GroupLost`, and its publisher gets an error if it is still there.
+
+- **A seat knows which of its messages it has sent.** The others go to the next log, and so do its later ones. That log has none of its earlier ones, so they follow no gap.
+- **A gateway that is in** answers the new home's inquiry before the log begins. The question now names the asker's view, and the gateway first leaves any home outside it.
+- **A gateway that is out** sends nothing, and attaches anew when it is in again.
+- **A home that drops a log says where it ended.** What has not come back by then is as good as unsent. So a cut-off home, and the gateways beside it, lose nothing.
+- **A member with unsent messages does not move**, or its two gateways could send them to different logs.
+
+It has a hole where a log is lost and its home stays in, as when a link ends amid a hand-over. A replica that has yet to hear of that hand-over, over a link that is
+cut or slow, can send after the next log has begun. Those messages are given up with an error. No seed has shown it.
+
+A gateway that reaches no home for a minute still gives up all that it holds.
+
+## What the simulator found
+
+The rule `unconfirmed kept` lost its two excuses, which were that the two parties shared no log, and that the sender had had `GroupLost`. `heard again` and `loss untold` are new.
+In the first 600 seeds:
+
+- **A gateway that woke from a pause sent before it knew that it was out** (2 seeds). A publisher has no clock. So it now only notes its seat, and the
+  link's partition reads the clock and sends, when it would have flushed anyway. In one of the two, the gateway was then in again, and still attached to the lost log.
+- **A log's last word cleared the messages of a member that had just moved and was still behind** (1 seed), and they were repeated.
+- **`heard again` was wrong at first** (2 seeds). It took a stream that was opened after a log began for a member of that log, but a gateway that lags seats it in the old one.
+
+| Planted bug | Seeds to catch it | Caught by |
+|---|---|---|
+| A message that a lost log may have is sent to the next | 18 | group order |
+| Messages that were never sent are given up with a lost log | 47 | unconfirmed kept |
+| A gateway that is out goes on sending to its home | 126 | unconfirmed kept |
+| A log's last word clears the messages of a member that is behind | 172 | group order |
+| A gateway that is in again trusts its old attaches | 4 | unconfirmed kept |
+| A member moves while its messages are unsent | 1 | group leak |
+
+A gateway that stays with a lost home after it has answered the inquiry survived 1,000 seeds, so that has no patch. Two scripted tests fail with it.
