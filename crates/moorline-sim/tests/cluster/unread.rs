@@ -48,6 +48,7 @@ fn a_full_member_loses_no_message_when_its_move_is_unanswered() {
 fn what_the_last_calls_of_an_unanswered_move_publish_is_delivered() {
     let (mut scene, _, gateways, _) = room();
     scene.record().plan.is_holding = true;
+    scene.record().plan.holds_as_partial = true;
     scene.run_for(300 * MS).unwrap();
     lose_the_target(scene, gateways);
 }
@@ -64,6 +65,25 @@ fn a_relay_repeats_no_message_when_only_the_answer_to_its_move_is_lost() {
     assert_eq!([Metric::ClusterMovesLost, Metric::ClusterMessagesLost].map(|it| scene.count(it)), [1, 0]);
     scene.settle().unwrap();
     assert_eq!(endings(&scene, phones[3]), [None]);
+}
+
+/// The target would publish them, and so would the last calls at the source.
+#[test]
+fn messages_that_a_relay_holds_back_are_published_once_although_its_move_is_unanswered() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.record().plan.is_holding = true;
+    scene.run_for(300 * MS).unwrap();
+    scene.record().plan.targets = vec![1];
+    scene.site.wires.borrow_mut().faults.insert((gateways[1], gateways[3]), Some(20 * MS));
+    let has_moved = |scene: &Scene| scene.record().phones[&phones[3]].holder == Some(gateways[1]);
+    scene.run_until(SECOND, has_moved).unwrap();
+    scene.record().plan.is_holding = false;
+    assert!(scene.run_until(SECOND, has_moved).unwrap());
+    scene.sever(gateways[1], gateways[3]);
+    scene.set_pool(vec![gateways[1]]);
+    scene.run_for(20 * SECOND).unwrap();
+    scene.settle().unwrap();
+    assert_eq!((scene.count(Metric::ClusterMovesLost), endings(&scene, phones[3])), (1, vec![None]));
 }
 
 #[test]

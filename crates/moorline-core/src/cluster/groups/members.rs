@@ -3,7 +3,7 @@
 use super::replica::{Cx, Replica};
 use super::seat::{Feed, Handle, Seat, SeatIndex};
 use crate::cluster::{Cluster, lock};
-use crate::connection::Key;
+use crate::connection::{Connection, Key};
 use crate::{Full, Group, SendError, StreamId};
 use std::sync::MutexGuard;
 use std::task::{Poll, Waker};
@@ -136,6 +136,25 @@ impl Cluster {
     pub(crate) fn has_overrun(&self, connection: Key) -> bool {
         let mut has = false;
         self.for_seats_of(connection, |it, _, index, _| has |= it.seat(index).has_overrun && !it.has_room(index));
+        has
+    }
+
+    pub(crate) fn note_partial(&self, name: u64, index: SeatIndex, len: usize) {
+        self.with_replica(name, |replica, _| replica.seat(index).partial_len = len);
+    }
+
+    /// Its handler is about to say again what it leaves.
+    pub(crate) fn forget_partials(&self, connection: Key) {
+        self.for_seats_of(connection, |replica, _, index, _| replica.seat(index).partial_len = 0);
+    }
+
+    /// Whether a member of the connection may publish bytes that are unread, with no more to come.
+    pub(crate) fn has_unread_message(&self, connection: &Connection) -> bool {
+        let mut has = false;
+        self.for_seats_of(connection.key, |replica, _, index, stream| {
+            let (seat, unread) = (replica.seat(index), connection.streams.unread(stream).0.len());
+            has |= seat.handle != Handle::Gone && unread > seat.partial_len;
+        });
         has
     }
 

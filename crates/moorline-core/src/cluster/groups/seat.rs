@@ -73,6 +73,8 @@ pub(super) struct Seat {
     pub is_left_behind: bool,
     /// It had no room for the latest of them.
     pub has_overrun: bool,
+    /// The bytes that its stream's handler has left as the start of a message.
+    pub partial_len: usize,
     pub position: Position,
     pub feed: Feed,
     pub handle: Handle,
@@ -92,6 +94,7 @@ impl Seat {
             sent: Sent::default(),
             is_left_behind: false,
             has_overrun: false,
+            partial_len: 0,
             position: Position::New,
             feed,
             handle: Handle::Held,

@@ -114,7 +114,8 @@ impl Partition {
 
     /// A relay leaves messages unread while its member is full. In a record that is never answered, nobody would know
     /// whether the target had published them. Once published they have numbers, by which the home knows repeats.
-    fn publish_unread(&mut self, key: Key) {
+    fn publish_unread(&mut self, cluster: &Cluster, key: Key) {
+        cluster.forget_partials(key);
         self.connections.with(&mut self.cx, key.slot, |connection, cx| {
             let _room = LastCall::begin(connection.held());
             connection.streams.offer_unread_again();
@@ -161,9 +162,10 @@ impl Partition {
         }
         // Last, because a member that has passed its limit must have room again before it can pass it anew.
         if !(has_read || is_sealed || places.is_empty()) && connection.streams.with_unread().next().is_some() {
-            (!cluster.has_overrun(key)).then(|| self.publish_unread(key))?;
+            (!cluster.has_overrun(key)).then(|| self.publish_unread(cluster, key))?;
             return self.depart(cluster, moves, name, Attempt { has_read: true, ..attempt });
         }
+        (!cluster.has_unread_message(connection)).then_some(())?;
 
         let (mut names, count) = match moves.ledger().arrivals.get(&name) {
             Some(arrival) => (self.names_kept(arrival, connection, Some(term))?, arrival.moves),

@@ -91,6 +91,7 @@ impl Handler for Relay {
         }
         let ((party, member), mut record) = (&self.members[&stream], self.gateway.journal.open());
         if record.plan.is_holding && !turn.is_closing() {
+            member.await_rest(if record.plan.holds_as_partial { rest.len() } else { 0 });
             return data.len() - rest.len();
         }
         while let Some((_, len, _)) = first_in(rest) {
@@ -101,6 +102,7 @@ impl Handler for Relay {
             record.note_accepted(*party, self.gateway.process);
             rest = &rest[len..];
         }
+        member.await_rest(rest.len());
         turn.reserve_window(stream, 32 << 10);
         if fin && let Some((_, member)) = self.members.remove(&stream) {
             turn.leave(member);

@@ -32,6 +32,8 @@ pub struct Plan {
     pub slow_reader: Option<HostId>,
     /// Relays leave their members' messages unread until their last calls.
     pub is_holding: bool,
+    /// They call those the start of a message, so their connections can move.
+    pub holds_as_partial: bool,
     /// Relays and phones go on sending after `GroupLost`, as a task does that only reads.
     pub ignores_loss: bool,
     /// Nobody joins, leaves or sends.
