@@ -34,13 +34,16 @@ So a message that was sent to a log, and whose fate its gateway never heard, can
 given up with a log was owed only to members of that log, who get `GroupLost`, and its publisher gets an error if it is still there.
 
 - **A seat knows which of its messages it has sent.** The others go to the next log, and so do its later ones. That log has none of its earlier ones, so they follow no gap.
-- **A gateway that is in** answers the new home's inquiry before the log begins. The question now names the asker's view, and the gateway first leaves any home outside it.
+- **A gateway that is in** answers the new home's inquiry before the log begins. The question now names the homes that the asker trusts, which are its view. A replica
+  with any other home first attaches again, and so sends nothing until that answers.
+- **The inquiry begins again** if a trusted gateway goes out before it has answered, or answers that it sent such a log away and never heard what became of it.
 - **A gateway that is out** sends nothing, and attaches anew when it is in again.
 - **A home that drops a log says where it ended.** What has not come back by then is as good as unsent. So a cut-off home, and the gateways beside it, lose nothing.
 - **A member with unsent messages does not move**, or its two gateways could send them to different logs.
 
-It has a hole where a log is lost and its home stays in, as when a link ends amid a hand-over. A replica that has yet to hear of that hand-over, over a link that is
-cut or slow, can send after the next log has begun. Those messages are given up with an error. No seed has shown it.
+The first version had no second round, and 1,000 seeds passed. Two scripted tests, written from the argument, lost messages: a home that is killed amid its hand-overs, after others have answered
+its heir, and a hand-over to a dead machine of which a gateway behind a cut link never hears. A second round in *every* inquiry would be simpler. But each gateway would then walk
+all its replicas once for each sibling in every planned replacement.
 
 A gateway that reaches no home for a minute still gives up all that it holds.
 

@@ -42,3 +42,7 @@ cannot be made to read within a turn, so their option still means what it says.
 
 The second guess was a fault of the simulator all the same. `Scene::kill` asks `has_confirmed_all` and then drops the workers, whose handlers published what
 was unread. They now read nothing during a kill, and no rule has changed for it.
+
+## Seed 7100000574 was the same bug
+
+It failed `unconfirmed kept` at 8e37d971, which is before this fix. A trace there shows `mute_places` for the sender's seat, and then that seat dropping the missing message and ten more.

@@ -158,6 +158,43 @@ fn a_gateway_that_hears_late_of_a_lost_home_sends_it_nothing_that_the_next_logs_
     }
 }
 
+#[test]
+fn nor_does_one_that_has_not_heard_of_a_hand_over_to_a_lost_machine() {
+    let loses_a_message = |&(dead, unaware): &(usize, usize)| {
+        let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
+        scene.kill(gateways[dead]);
+        scene.site.cluster(gateways[0]).hand_over_logs();
+        scene.site.wires.borrow_mut().cut(&gateways[..1], &[gateways[unaware]]);
+        scene.run_for(3 * SECOND).unwrap();
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.settle().is_err()
+    };
+    assert_eq!(Vec::from_iter((1..6).map(|dead| (dead, dead % 5 + 1)).filter(loses_a_message)), []);
+}
+
+#[test]
+fn nor_does_one_that_had_answered_before_the_home_was_lost_amid_its_hand_over() {
+    let loses_a_message = |&(heir, late): &(usize, usize)| {
+        let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
+        let others = (1..6).filter(|it| ![heir, late].contains(it));
+        scene.site.wires.borrow_mut().faults.extend(others.map(|it| ((gateways[it], gateways[late]), Some(300 * MS))));
+        let view = scene.site.view(gateways[0]).unwrap();
+        let mut names = (1000..).filter(|&name| view.home(name) == 0);
+        // The room's log waits behind these, and new groups make the heir ask.
+        let _logs = Vec::from_iter(names.by_ref().take(2000).map(|name| publisher(&scene, gateways[0], name)));
+        scene.site.wires.borrow_mut().faults.insert((gateways[heir], gateways[0]), Some(200 * MS));
+        scene.run_for(2 * SECOND).unwrap();
+        scene.site.cluster(gateways[0]).hand_over_logs();
+        scene.run_for(20 * MS).unwrap();
+        let _new = Vec::from_iter(names.take(40).map(|name| publisher(&scene, gateways[heir], name)));
+        scene.run_for(100 * MS).unwrap();
+        scene.kill(gateways[0]);
+        scene.run_for(3 * SECOND).unwrap();
+        scene.settle().is_err()
+    };
+    assert_eq!(Vec::from_iter((1..6).map(|heir| (heir, heir % 5 + 1)).filter(loses_a_message)), []);
+}
+
 /// The others cannot tell this from a home that had none of their messages.
 #[test]
 fn what_a_home_gave_only_to_its_own_members_is_not_in_the_next_log() {

@@ -129,7 +129,7 @@ struct Ask {
     way: Arc<Way>,
     round: u64,
     rivals: Rivals,
-    members: Vec<u16>,
+    trusted: Vec<u16>,
 }
 
 pub(in crate::cluster) struct Desk {
@@ -268,12 +268,12 @@ impl Desk {
                 lock(siblings).on_status(way, term, is_leaving, is_cut_off);
                 *ring = self.ring(now);
             }
-            Frame::Clear { round } => {
-                way.link.iter().for_each(|link| lock(siblings).on_clear(link, round));
+            Frame::Clear { round, has_mislaid } => {
+                way.link.iter().for_each(|link| lock(siblings).on_clear(link, round, has_mislaid));
                 *ring = self.ring(now);
             }
-            Frame::Ask { round, rivals, members } => {
-                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals), members });
+            Frame::Ask { round, rivals, trusted } => {
+                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals), trusted });
                 self.next_ask_review = now;
             }
             Frame::Attach { name, attempt, from } => at.home(name, |homes, scope| {
@@ -330,16 +330,12 @@ impl Desk {
     /// Every shard first follows a ring that has the asker, so none begins or takes one of its logs afterwards.
     fn answer_asks(&mut self, ring: &Arc<Ring>) {
         let cluster = &self.cluster;
-        self.asks.retain(|Ask { way, round, rivals, members }| {
+        self.asks.retain(|Ask { way, round, rivals, trusted }| {
             let is_clear = |shard| cluster.with_shard(shard, Some(ring), |_, homes, _| homes.is_clear_for(rivals));
             let is_clear = (0..cluster.groups().shards.len()).all(is_clear);
             if is_clear {
-                let own = ring.view.iter().flat_map(|view| view.gateways());
-                let out = Vec::from_iter(own.filter(|gateway| members.binary_search(gateway).is_err()));
-                for shard in (0..cluster.groups().shards.len()).filter(|_| !out.is_empty()) {
-                    cluster.with_shard(shard, None, |replicas, _, scope| replicas.leave_homes(scope, &out, rivals));
-                }
-                way.send(&Frame::Clear { round: *round });
+                let has_mislaid = heed_suspects(cluster, ring, rivals, trusted);
+                way.send(&Frame::Clear { round: *round, has_mislaid });
             }
             !is_clear && !way.is_down()
         });
@@ -360,6 +356,22 @@ impl Desk {
         sums.into_iter().flatten().for_each(|(metric, sum)| cx.metrics.set(metric, sum));
         is_due
     }
+}
+
+/// Has no replica publish to a log that an asker takes for lost. Returns whether this gateway should be a suspect too.
+fn heed_suspects(cluster: &Cluster, ring: &Ring, rivals: &Rivals, trusted: &[u16]) -> bool {
+    let members = ring.view.iter().flat_map(|view| view.gateways());
+    let suspects = Vec::from_iter(members.filter(|gateway| trusted.binary_search(gateway).is_err()));
+    for shard in (0..cluster.groups().shards.len()).filter(|_| !suspects.is_empty()) {
+        cluster.with_shard(shard, None, |replicas, _, scope| {
+            replicas.attach_again(scope, |name, home| suspects.contains(&home) && rivals.lose(name))
+        });
+    }
+    let mut siblings = lock(&cluster.groups().siblings);
+    if suspects.contains(&cluster.gateway()) {
+        siblings.forget_mislaid(rivals);
+    }
+    siblings.has_mislaid(rivals)
 }
 
 impl Drop for Desk {

@@ -120,10 +120,11 @@ frames! {
     /// The first on a way, and again at each change. It has the count of the sender's latest term, and says
     /// whether the sender is out, or cannot reach a member.
     0 Status { term: Option<u32>, is_leaving: bool, is_cut_off: bool },
-    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those rivals, and publishes
-    /// to no home but those members, which are the sender's view.
-    1 Ask { round: u64, rivals: Vec<u16>, members: Vec<u16> },
-    2 Clear { round: u64 },
+    /// Asks for a `Clear` once the receiver has no log left that the sender wins among those rivals. Its replicas of such
+    /// groups first attach again, unless their homes are among the `trusted`, which are in order.
+    1 Ask { round: u64, rivals: Vec<u16>, trusted: Vec<u16> },
+    /// It says whether the sender has sent such a log away, and had no answer.
+    2 Clear { round: u64, has_mislaid: bool },
     /// Asks for a group's entries from that mark on, or else from the head.
     3 Attach { name: u64, attempt: u64, from: Option<Mark> },
     /// Entries follow from that mark. The home may take a repeat of an entry before `forgotten` for a new one.

@@ -220,6 +220,7 @@ impl Homes {
                 if let Some((way, target)) = self.logs.get(&name).and_then(|log| log.sent_by.clone())
                     && !ring.reached_by(&way).any(|peer| peer == target)
                 {
+                    lock(&scope.cluster.groups().siblings).note_mislaid(name);
                     self.on_taken(scope, &way, name);
                 }
             }

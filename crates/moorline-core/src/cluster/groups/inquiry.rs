@@ -2,12 +2,14 @@
 //!
 //! It asks every member, on a way that has already said that it serves. Each answers once it has handed over what the
 //! asker wins, and has heard that those logs were taken. From then on that member neither begins nor takes such a log.
-//! It has also left the homes that the asker counts out.
+//!
+//! Nor may it go on publishing to one that is lost. So the question names the gateways that the asker trusts to have lost
+//! none, and all are asked again if that turns out wrong.
 
 use super::frame::Frame;
 use super::way::Way;
-use crate::cluster::View;
 use crate::cluster::view::first_for;
+use crate::cluster::{Peer, View};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -40,6 +42,11 @@ impl Rivals {
 pub(super) struct Inquiry {
     round: u64,
     pub rivals: Rivals,
+    /// The terms that it has told anybody to trust, and whose processes have yet to answer.
+    vouched_for: BTreeSet<Peer>,
+    /// The gateways that may have lost a log, and how many they were when this round began.
+    suspects: BTreeSet<u16>,
+    suspects_named: usize,
     asked: BTreeMap<u16, Arc<Way>>,
     /// The processes that have answered, by number and incarnation.
     clear: BTreeSet<(u16, u64)>,
@@ -47,11 +54,28 @@ pub(super) struct Inquiry {
 
 impl Inquiry {
     pub fn new(round: u64, rivals: Rivals) -> Self {
-        Self { round, rivals, asked: BTreeMap::new(), clear: BTreeSet::new() }
+        let (vouched_for, suspects, suspects_named, asked, clear) = Default::default();
+        Self { round, rivals, vouched_for, suspects, suspects_named, asked, clear }
     }
 
-    pub fn on_clear(&mut self, process: (u16, u64), round: u64) {
-        self.clear.extend((round == self.round).then_some(process));
+    pub fn on_clear(&mut self, process: (u16, u64), round: u64, has_mislaid: bool) {
+        if round == self.round {
+            self.clear.insert(process);
+            self.suspects.extend(has_mislaid.then_some(process.0));
+        }
+    }
+
+    /// Begins that round if it has a new suspect, and returns whether it did. `has_mislaid` is the asker's own answer.
+    pub fn review(&mut self, view: &View, has_mislaid: bool, round: u64) -> bool {
+        let ended = self.vouched_for.iter().filter(|peer| view.members().binary_search(peer).is_err());
+        self.suspects.extend(ended.map(|peer| peer.gateway).chain(has_mislaid.then_some(self.rivals.own)));
+        self.vouched_for.retain(|peer| !self.clear.contains(&(peer.gateway, peer.term.incarnation)));
+        let is_void = self.suspects.len() > self.suspects_named;
+        if is_void {
+            let suspects = std::mem::take(&mut self.suspects);
+            *self = Self { suspects_named: suspects.len(), suspects, ..Self::new(round, self.rivals.clone()) };
+        }
+        is_void
     }
 
     /// Asks whoever has not been asked on a way that is still up. Returns whether all have answered.
@@ -62,11 +86,12 @@ impl Inquiry {
                 continue;
             }
             is_done = false;
+            self.vouched_for.insert(*peer);
             if self.asked.get(&peer.gateway).is_none_or(|way| way.is_down())
                 && let Some(way) = way_to(peer.gateway)
             {
-                let (rivals, members) = (self.rivals.all.iter().copied().collect(), view.gateways().collect());
-                way.send(&Frame::Ask { round: self.round, rivals, members });
+                let trusted = view.gateways().filter(|gateway| !self.suspects.contains(gateway)).collect();
+                way.send(&Frame::Ask { round: self.round, rivals: self.rivals.all.iter().copied().collect(), trusted });
                 self.asked.insert(peer.gateway, way);
             }
         }

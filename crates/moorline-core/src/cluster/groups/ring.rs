@@ -6,9 +6,12 @@ use super::way::Way;
 use crate::Instant;
 use crate::cluster::view::first_for;
 use crate::cluster::{Cluster, Link, Peer, Term, View};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+
+/// As many logs as 64 workers can have on their way. A name stays this long only if nobody asks about its group.
+const MISLAID_MAX: usize = 4096;
 
 /// What a gateway knew at one time. Each shard acts on the latest that it has followed.
 #[derive(Default)]
@@ -89,6 +92,8 @@ pub(super) struct Siblings {
     /// The first of this term. Its members count as homes until they say otherwise, and later ones once they say so.
     first_view: Option<Arc<View>>,
     inquiry: Option<Inquiry>,
+    /// The groups whose logs it has sent away with no answer, oldest first.
+    mislaid: VecDeque<u64>,
     cleared: Option<Rivals>,
 }
 
@@ -147,8 +152,23 @@ impl Siblings {
         self.has_changed |= last != Some(status);
     }
 
-    pub fn on_clear(&mut self, link: &Link, round: u64) {
-        self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_clear(process(link), round));
+    pub fn on_clear(&mut self, link: &Link, round: u64, has_mislaid: bool) {
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_clear(process(link), round, has_mislaid));
+    }
+
+    pub fn note_mislaid(&mut self, name: u64) {
+        self.mislaid.drain(..self.mislaid.len().saturating_sub(MISLAID_MAX));
+        self.mislaid.push_back(name);
+    }
+
+    /// Whether it has mislaid a log that the asker wins among those rivals.
+    pub fn has_mislaid(&self, rivals: &Rivals) -> bool {
+        self.mislaid.iter().any(|&name| rivals.lose(name))
+    }
+
+    /// That asker tells everybody not to trust this gateway.
+    pub fn forget_mislaid(&mut self, rivals: &Rivals) {
+        self.mislaid.retain(|&name| !rivals.lose(name));
     }
 
     fn send_status(&self, way: &Arc<Way>) {
@@ -240,7 +260,10 @@ impl Siblings {
         }
         if let Some((view, mut inquiry)) = view.as_ref().zip(self.inquiry.take()) {
             inquiry.rivals.extend(self.rivals(view));
+            let has_mislaid = self.has_mislaid(&inquiry.rivals);
+            self.has_changed |= inquiry.review(view, has_mislaid, self.ring.version + 1);
             if inquiry.go_on(view, |gateway| self.way_to(cluster, gateway)) {
+                self.forget_mislaid(&inquiry.rivals);
                 (self.cleared, self.has_changed) = (Some(inquiry.rivals), true);
             } else {
                 self.inquiry = Some(inquiry);

@@ -2,7 +2,6 @@
 
 use super::{Cx, Outcomes, Replica, Tie};
 use crate::Group;
-use crate::cluster::groups::inquiry::Rivals;
 use crate::cluster::groups::{Ring, Scope};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::task::Waker;
@@ -74,11 +73,7 @@ impl Replicas {
         }
         // No inquiry asked it while it was out, so any of its logs may have been followed by another.
         if scope.ring.stay != last.stay && scope.ring.view.is_some() {
-            for (name, way) in
-                BTreeMap::from_iter(self.all.iter().filter_map(|(&name, it)| Some((name, it.way()?.clone()))))
-            {
-                self.with(scope, name, |replica, _| replica.attach_by(scope, way));
-            }
+            self.attach_again(scope, |_, _| true);
         }
         for name in &self.due {
             if let Some(replica) = self.all.get_mut(name)
@@ -89,11 +84,12 @@ impl Replicas {
         }
     }
 
-    /// An asker counts those gateways out, and may begin other logs of the groups that it wins among its rivals.
-    pub fn leave_homes(&mut self, scope: Scope<'_>, out: &[u16], rivals: &Rivals) {
-        let tied = self.all.iter().filter(|(_, replica)| replica.home().is_some_and(|home| out.contains(&home)));
-        for name in BTreeSet::from_iter(tied.map(|(&name, _)| name).filter(|&name| rivals.lose(name))) {
-            self.with(scope, name, |replica, _| replica.detach());
+    /// Those publish nothing until their homes have answered. `is_doubted` gets each group's name and home.
+    pub fn attach_again(&mut self, scope: Scope<'_>, is_doubted: impl Fn(u64, u16) -> bool) {
+        let tied = self.all.iter().filter_map(|(&name, replica)| Some((name, replica.way()?)));
+        let doubted = tied.filter(|&(name, way)| is_doubted(name, way.gateway));
+        for (name, way) in BTreeMap::from_iter(doubted.map(|(name, way)| (name, way.clone()))) {
+            self.with(scope, name, |replica, _| replica.attach_by(scope, way));
         }
     }
 
