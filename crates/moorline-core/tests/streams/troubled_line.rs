@@ -54,3 +54,19 @@ fn waiting_streams_arrive_whole_through_resets_stops_key_updates_moves_and_reloa
     let (cut, under_way) = (0..60).map(play).fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
     assert!(cut > 40 && under_way > 40, "{cut} were cut short, and {under_way} were under way");
 }
+
+#[test]
+fn every_outranked_stream_moves_although_its_connection_keeps_changing_process() {
+    let (mut world, client, server) = World::connected(|it| it.transport.connection_window = 6000);
+    world.recording = false;
+    let [urgent, others @ ..] = [(); 7].map(|()| world.upload(&server, 4 << 20));
+    world.turn(&server, move |turn| turn.set_priority(urgent, 1));
+    world.run_for(SECOND);
+    let before = others.map(|stream| client.read_len(stream));
+    for _ in 0..40 {
+        reload(&mut world, *VERSIONS.end());
+        world.run_for(2 * RTT);
+    }
+    let after = others.map(|stream| client.read_len(stream));
+    assert!(before.iter().zip(&after).all(|(before, after)| after > before), "from {before:?} to {after:?}");
+}
