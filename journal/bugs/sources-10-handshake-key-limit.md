@@ -7,7 +7,7 @@
 **Cause.** Only 1-RTT keys counted their packets (RFC 9001 6.6).
 
 **Fix.** A connection ends with AEAD_LIMIT_REACHED once its Initial or Handshake packet numbers reach 65,536. The cipher's own limit would
-serve too, but no handshake needs that many, and a test could not reach it.
+serve too, but no handshake needs that many, and a test could not reach it. [One did](a-day-of-dialling.md), so it is now 2^22.
 
 **Test.** `handshake_keys_seal_only_so_many_packets` in the core's `secrets/ration.rs`. It failed before.
 

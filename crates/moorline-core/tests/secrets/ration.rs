@@ -161,6 +161,7 @@ fn handshake_keys_seal_only_so_many_packets() {
     let client = world.dial_with(CLIENT, server, world.client_tls());
     world.run_for(2 * RTT);
     (world.recording, world.one_way) = (false, 1);
+    world.turn(&client, |turn| turn.lower_key_limits(1 << 16, u64::MAX));
     for _ in 0..70_000 {
         world[raw].send_payload(Level::Handshake, &RawPeer::encode(&[Frame::Ping]));
         world.run_for(10);
