@@ -89,6 +89,12 @@ fn an_eager_member_whose_window_is_just_wide_enough_for_a_busy_room_is_not_reset
     assert_eq!(run_room(1978).violation, None);
 }
 
+/// A phone's only close is lost, and its room is then quiet for longer than the closing period.
+#[test]
+fn what_a_gateway_owes_a_phone_whose_close_it_missed_is_freed_by_the_idle_timeout() {
+    assert_eq!(run_room(8_100_001_625).violation, None);
+}
+
 #[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));

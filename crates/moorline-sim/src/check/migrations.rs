@@ -4,9 +4,49 @@ use super::deadlines::Deadline;
 use super::packets::Wire;
 use super::{Checker, End, SLACK, Verdict, demand};
 use moorline_core::Instant;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
+/// How many spare IDs a Moorline server gives a Moorline client.
+const SPARES: u32 = 4;
+
+/// The peer's IDs at one end, by their sequence numbers.
+#[derive(Default)]
+pub(super) struct Spares {
+    received: BTreeSet<u64>,
+    used: BTreeSet<u64>,
+    /// When it last heard its peer, and how many IDs it has begun to use since.
+    spent: (Instant, u32),
+}
+
+impl Spares {
+    pub fn on_received(&mut self, sequence: u64) {
+        self.received.insert(sequence);
+    }
+}
+
 impl Checker {
+    /// However often its network changes, a client's spares must outlast a silence of three quarters of its idle timeout.
+    pub(super) fn judge_spending(&mut self, client: End, sequence: u64) -> Verdict {
+        let Some(tap) = self.party(client).tap else { return Ok(()) };
+        let Wire { spares, last_received_at: heard_at, .. } = &mut self.wires[tap];
+        if !spares.used.insert(sequence) {
+            return Ok(());
+        }
+        spares.spent = (*heard_at, if spares.spent.0 == *heard_at { spares.spent.1 + 1 } else { 1 });
+        let (party, Spares { received, used, spent: (heard_at, spent) }) =
+            (self.party(client), &self.wires[tap].spares);
+        let is_last = received.difference(used).all(|it| party.retired.contains(it));
+        // An answer to a reachability probe is reason enough to spend one, and so is a close.
+        if *spent >= SPARES && is_last && party.is_open() && party.probe_answered_at < *heard_at {
+            let silence = self.now - *heard_at;
+            let is_late = silence >= self.idle_timeout(client) / 4 * 3;
+            demand!(is_late, "P5 stranded", "{client} spent its last ID after {silence} us with no answer");
+            self.reach("judged: a last ID that was spent with no answer");
+        }
+        Ok(())
+    }
+
     /// Earlier in a silence, or with no ID spent in it, a client may wait where it is for an ID to come.
     pub(super) fn on_migrating(&mut self, client: End, address: Option<IpAddr>) {
         let idle_timeout = self.idle_timeout(client);

@@ -70,6 +70,9 @@ impl Checker {
             let is_on_path = self.is_on_path(sender, datagram);
             let party = self.party_mut(sender);
             *if is_on_path { &mut party.destination } else { &mut party.lent } = issued.map(|issued| issued.id);
+            if let Some(issued) = issued.filter(|_| sender.side == Side::Client) {
+                self.judge_spending(sender, issued.sequence)?;
+            }
         }
         Ok(())
     }
@@ -86,6 +89,10 @@ impl Checker {
     }
 
     pub(super) fn on_arrived(&mut self, receiver: End, datagram: &Datagram) {
+        // Version Negotiation.
+        if datagram.is_long() && datagram.bytes.get(1..5) == Some(&[0; 4]) {
+            self.party_mut(receiver).probe_answered_at = self.now;
+        }
         if receiver.side == Side::Client && self.party(receiver).life == Life::Unborn && has_short_header(datagram) {
             self.early_tokens.extend(ResetToken::tail_of(&datagram.bytes).map(|token| (receiver, token.0)));
         }
@@ -116,17 +123,20 @@ impl Checker {
             let is_up = self.down_until(receiver) < self.now;
             if is_orphan && has_secret && is_up && datagram.bytes.len() >= TRIGGER_SIZE_MIN {
                 self.party_mut(receiver).was_asked_for_reset = true;
+                self.party_mut(receiver).was_asked_by_sibling = datagram.receiver() != self.host_of(receiver);
                 self.expect(receiver, SLACK, Deadline::SendsReset(issued.id));
             }
         }
     }
 
-    /// The packet that has just come found no room in its socket, so the next one is the first.
-    pub(super) fn withdraw_request_for_reset(&mut self, lost: End) {
+    /// The packet that has just come found no room in its socket, so the next one is the first. A packet that a sibling
+    /// took meets that socket later, in an envelope, which hides whose it is.
+    pub(super) fn withdraw_request_for_reset(&mut self, lost: End, is_envelope: bool) {
         let due = self.now + SLACK;
+        let earliest = if is_envelope && self.party(lost).was_asked_by_sibling { self.now } else { due };
         let is_request =
             |_: &_, (end, _, deadline): &mut _| *end == lost && matches!(deadline, Deadline::SendsReset(_));
-        if self.deadlines.extract_if((due, 0)..=(due, u64::MAX), is_request).count() > 0 {
+        if self.deadlines.extract_if((earliest, 0)..=(due, u64::MAX), is_request).count() > 0 {
             self.party_mut(lost).was_asked_for_reset = false;
         }
     }

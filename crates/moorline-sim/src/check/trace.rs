@@ -19,7 +19,7 @@ pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Opti
         }
         Observation::Arrived { .. } | Observation::Read { .. } => return None,
         Observation::Disturbed { dial, fate } => format!("    network: path of dial {dial}: {fate:?}"),
-        Observation::SocketFull { dial } => format!("    network: a socket drops a datagram of dial {dial}"),
+        Observation::SocketFull { dial, .. } => format!("    network: a socket drops a datagram of dial {dial}"),
         Observation::Rebound { dial } => format!("    network: dial {dial} has another address"),
         Observation::Unfit { dial } => format!("    network: path of dial {dial} is too narrow for QUIC"),
         Observation::Cut { dial, until } => format!("    network: path of dial {dial} is cut until {until:?}"),

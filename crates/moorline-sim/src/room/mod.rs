@@ -23,6 +23,8 @@ const BEATS_PER_S: u64 = SECOND / BEAT;
 const BEATS: u64 = 14 * BEATS_PER_S;
 /// How long a member that will read again does not.
 const NAP_BEATS: u64 = 2 * BEATS_PER_S;
+/// P2's bound, with the default settings.
+const TIMED_OUT_WITHIN: Micros = 40 * SECOND;
 
 /// Runs one seed of a room. The same seed always gives the same report.
 pub fn run_room(seed: u64) -> Report {
@@ -110,6 +112,10 @@ impl Room {
         (0..8 * BEATS_PER_S).try_for_each(|_| self.beat())?;
         drop(charge);
         self.record.lock().on_end()?;
+        // A gateway that has missed a phone's close keeps what it owes that phone until the idle timeout (P2).
+        let record = self.record.clone();
+        let is_owed = |seat: &record::Seat| seat.is_cut && !seat.is_out;
+        self.world.run_until(TIMED_OUT_WITHIN, |_| !record.lock().seats.iter().any(is_owed));
         let held = self.world[SERVER].count(Metric::HeldBytes);
         demand!(held == 0, "P5 memory", "the gateway still holds {held} bytes");
         self.record.lock().reached.insert("partition_moves_total", self.world[SERVER].count(Metric::PartitionMoves));

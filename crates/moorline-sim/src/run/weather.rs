@@ -204,6 +204,8 @@ impl Network for Weather {
     }
 
     fn on_dropped(&mut self, datagram: &Datagram) {
+        let is_envelope =
+            dial_of(datagram.to.ip()) == 0 && self.gateways.iter().any(|it| it.address().ip() == datagram.from.ip());
         let dials = match (dial_of(datagram.to.ip()), is_public(datagram.from)) {
             (_, true) => dial_of(datagram.from.ip())..=dial_of(datagram.from.ip()),
             // An envelope hides whose datagram it holds.
@@ -211,7 +213,7 @@ impl Network for Weather {
             (dial, _) => dial..=dial,
         };
         for dial in dials.filter(|&dial| dial != 0) {
-            self.recorder.note(Observation::SocketFull { dial });
+            self.recorder.note(Observation::SocketFull { dial, is_envelope });
             self.recorder.reach("a datagram found its socket full or closed");
         }
     }
