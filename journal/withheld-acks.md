@@ -6,7 +6,7 @@ wherever no warning would do. A review found four faults in that, on real proces
 | Fault | On 0.1.0 | Now |
 |---|---|---|
 | [1. A close loses posted bytes while quinn uploads](bugs/acks-1-close-beside-an-upload.md) | 12 to 77% of 1 MB after 10 s | All, in 0.5 to 0.8 s |
-| [2. Early answers slow quinn's upload](bugs/acks-2-early-answers-slow-quinn.md) | 8% of the rate | 68 to 69%, and 100% with `discard` |
+| [2. Early answers slow quinn's upload](bugs/acks-2-early-answers-slow-quinn.md) | 8% of the rate | [92 to 96%](#catching-up), and 100% with `discard` |
 | [3. Any peer's MAX_STREAM_DATA of 0 resets our stream](bugs/acks-3-limit-of-zero.md) | Nothing arrives | Ignored |
 | [4. Two ends acknowledge each other's ACKs](bugs/acks-4-notices-never-end.md) | 443 datagrams in 20 s | 4 |
 
@@ -54,7 +54,7 @@ A notice now also stands in for a stop past the 56th, unless the packet could co
 | Another stack's FIN | The stop's ACK | Yes, if the peer's window is full and it sends no bare ACK, as with quinn. Its next probe ends that. No receiver can do better without confirming. |
 | ACKs that stop short of that FIN | The same | Yes, for one probe timeout. Without them each such FIN is a loss. |
 | Another stack's data in a close | ACKs and credit | Yes, so it gives way. [One kind of stream waits longer](bugs/acks-1-close-beside-an-upload.md). |
-| Past 56 stops | Those stops' ACKs | No. An ACK with the first 56 leaves at once, and the others follow as those are acknowledged. |
+| [Past the stops that fit in a packet](#how-many-stops-go-ahead-of-an-ack) | Those stops' ACKs | No. An ACK with those that fit leaves at once, and the others follow as those are acknowledged. |
 | An address that is not validated | PATH_RESPONSE | Until the peer's next probe, which also earns the room. |
 | After our own pause | A fresh packet | At most as long as the pause. A peer probes sooner. |
 | A failover's standby | Its own timer, or the old connection | No. |
@@ -85,6 +85,35 @@ requests that were read to their end too.
 
 **A fault that only real quinn showed.** `RecvStream::discard` first gave 53 and 65% of the rate. The handle's drop followed it, and for another stack a dropped reader had become a
 plain stop, which a discarded stream obeys. The scripted test had played only a Moorline peer. It plays both now.
+
+## Catching up
+
+quinn still lost a third of its rate beside ten stopped requests a second, and we had blamed the round trip for which ACKs stop short of each FIN. That only asks for a window of two round trips.
+Its window never got there. The one ACK at the end of the wait freed all of it, the burst filled the path's queue, and the next stop's ACK stood at the back of that queue.
+
+So the ACKs of bulk data now keep the spacing in which their packets came, compressed by an eighth (`recovery/withheld/catch_up.rs`). No packet waits longer than the FIN did, and
+the FIN's own ACK still follows the stop's, so nothing more is confirmed.
+
+| The spacing, as a share of the packets' own | quinn's rate, with a stop and with a dropped reader |
+|---|---|
+| None: one ACK | 61 to 69% in four runs |
+| 0.8, which is what a sender's pacing allows | 85 and 88, 91 and 91, 93 and 94% |
+| 0.87. Seven eighths was kept | 96 and 96, 92 and 95% |
+| 0.94, which lags for twice as long | 96 and 95, 95 and 98% |
+| 1, which never catches up | 75 and 77, 91 and 70% |
+
+All ran on real processes, on a busy machine.
+
+**Cost.** After such a FIN, another stack's bulk data is acknowledged late for up to eight round trips, by one round trip at first. It hears of a loss that much later, and its estimate of the round trip rises.
+A congestion mark ends the lag at once. A Moorline peer never meets it.
+
+## How many stops go ahead of an ACK
+
+56 was what fits if every stop has a caveat and the longest code and stream number, at 19 bytes. An ordinary one takes 4. The places now go by the longest stop that has one, so up to 266 fit
+in the same 1,064 bytes. A close keeps to 56, since its application may still change a stop's code.
+
+Beyond that it is a limit. A FIN's ACK that arrives without its stop confirms the stream, so it must share the stop's packet or follow the stop's ACK. One packet of the peer's can finish
+more streams than one of ours can stop. Accepted bytes behind a full window then leave one round trip later, which `further_streams.rs` asserts.
 
 ## Two wishes that cannot be granted
 

@@ -1,27 +1,31 @@
-//! The streams past the 56 whose stops go ahead of each ACK.
+//! The streams past those whose stops fit ahead of each ACK.
 
 use super::*;
+
+/// With this code, and a stream number of two bytes, a stop takes 11 of the 1,064 bytes that there are.
+const LONG_CODE: u64 = 1 << 40;
+const PLACES: u64 = 96;
 
 #[test]
 fn a_place_ahead_of_the_acks_is_free_as_soon_as_its_stop_is_needless() {
     for resets in [true, false] {
         let (mut world, raw, server) = World::with_raw_client(|_| {}, |_| {});
         let data = |index, offset| Frame::Stream { stream: client_stream(index), offset, data: b"a", fin: false };
-        world[raw].send(&Vec::from_iter((0..57).map(|index| data(index, 0))));
+        world[raw].send(&Vec::from_iter((0..=PLACES).map(|index| data(index, 0))));
         world.quieten();
         world[raw].acks = false;
-        world.turn(&server, |turn| (0..57).for_each(|index| turn.stop(client_stream(index), 5)));
-        world[raw].send(&Vec::from_iter((0..56).map(|index| data(index, 1))));
+        world.turn(&server, |turn| (0..=PLACES).for_each(|index| turn.stop(client_stream(index), LONG_CODE)));
+        world[raw].send(&Vec::from_iter((0..PLACES).map(|index| data(index, 1))));
         world.run_for(RTT + 25 * MS);
 
         world.wire.clear();
         let reset = Frame::ResetStream { stream: client_stream(0), code: 5, final_size: 2 };
-        world[raw].send(&[if resets { reset } else { Frame::Ping }, data(56, 1)]);
+        world[raw].send(&[if resets { reset } else { Frame::Ping }, data(PLACES, 1)]);
         world.run_for(RTT + 25 * MS);
         let last = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_data)).unwrap().number;
         let covers = |frame: Frame<'_>| matches!(frame, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&last)));
         let stops_it =
-            |frame: Frame<'_>| matches!(frame, Frame::StopSending { stream, .. } if stream == client_stream(56));
+            |frame: Frame<'_>| matches!(frame, Frame::StopSending { stream, .. } if stream == client_stream(PLACES));
         let acks = Vec::from_iter(world.sent_by(SERVER).filter(|datagram| datagram.has(covers)));
         assert_eq!(!acks.is_empty(), resets);
         assert!(acks.iter().all(|datagram| datagram.has(stops_it)));
@@ -47,10 +51,11 @@ fn fill_window_with_fins(world: &mut World, app: &App, streams: &[StreamId]) {
 
 /// Whether a message that was accepted behind a full window keeps its deadline on a clean path, when the peer has just
 /// stopped the streams that filled it.
-fn leaves_beside_stops(count: usize, are_finished: bool, round_trips: u64) -> bool {
+fn leaves_beside_stops(count: usize, code: u64, are_finished: bool, round_trips: u64) -> bool {
     let mut world = World::new();
     world.one_way = 100 * MS;
-    let mut world = world.with_pair(|config| config.transport.datagram_size_max = 1200);
+    let mut world =
+        world.with_pair(|it| (it.transport.datagram_size_max, it.transport.bidirectional_streams) = (1200, 400));
     let (client, server) = world.connect();
     let open = move |turn: &mut Turn<'_>| Vec::from_iter((0..=count).map(|_| turn.open_stream(Bidirectional).unwrap()));
     let mut stopped = world.turn(&server, open);
@@ -67,31 +72,29 @@ fn leaves_beside_stops(count: usize, are_finished: bool, round_trips: u64) -> bo
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1200])), Ok(1200));
     assert_eq!(world.turn(&server, move |turn| turn.send(live, &[0; 1000])), Ok(1000));
     let deadline = world.now + round_trips * 2 * world.one_way + 50 * MS;
-    world.turn(&client, move |turn| stopped.into_iter().for_each(|stream| turn.stop(stream, 5)));
+    world.turn(&client, move |turn| stopped.into_iter().for_each(|stream| turn.stop(stream, code)));
     let is_last = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream, offset, data, .. } if stream == live && offset + data.len() as u64 == 2201);
     world.run_until(deadline - world.now, |world| world.sent_by(SERVER).any(|datagram| datagram.has(is_last)))
 }
 
 #[test]
-fn accepted_bytes_leave_in_time_beside_56_57_or_100_stopped_streams() {
-    for count in [56, 57, 100] {
-        assert!(leaves_beside_stops(count, false, 1), "they left late beside {count}");
+fn accepted_bytes_leave_in_time_beside_any_number_of_stopped_streams() {
+    for (count, code) in [(56, 5), (57, 5), (100, 5), (97, LONG_CODE), (300, LONG_CODE)] {
+        assert!(leaves_beside_stops(count, code, false, 1), "they left late beside {count}");
     }
 }
 
 #[test]
-fn and_beside_56_that_were_finished() {
-    assert!(leaves_beside_stops(56, true, 1));
+fn and_beside_as_many_finished_ones_as_one_packet_can_stop() {
+    for (count, code) in [(56, 5), (100, 5), (266, 5), (PLACES as usize, LONG_CODE)] {
+        assert!(leaves_beside_stops(count, code, true, 1), "they left late beside {count}");
+    }
 }
 
+/// An ACK that came without one of these stops would confirm that stream, so it waits a round trip for theirs.
 #[test]
-#[should_panic(expected = "they left late")]
-fn accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped() {
-    assert!(leaves_beside_stops(100, true, 1), "they left late");
-}
-
-/// Only 56 stops surely fit ahead of an ACK, so the ACK of the other FINs waits a round trip for theirs.
-#[test]
-fn accepted_bytes_wait_one_more_round_trip_beside_100_finished_streams_that_are_stopped() {
-    assert!(leaves_beside_stops(100, true, 2), "they left late");
+fn accepted_bytes_wait_one_more_round_trip_beside_more_finished_streams_than_that() {
+    for (count, code) in [(100, LONG_CODE), (300, 5)] {
+        assert!(leaves_beside_stops(count, code, true, 2), "they left late beside {count}");
+    }
 }
