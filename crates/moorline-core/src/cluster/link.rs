@@ -8,12 +8,15 @@ use bytes::{BufMut, BytesMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 /// What may wait in a channel before it takes no more.
 pub(super) const QUEUED_MAX: usize = 256 << 10;
 /// Gateways are near each other, so a lost Initial need not cost a second.
-const INITIAL_RTT: Micros = 20 * MILLISECOND;
+const INITIAL_RTT: RangeInclusive<Micros> = 20 * MILLISECOND..=100 * MILLISECOND;
+/// But the whole list may be dialling that sibling, and early repeats would bury it (journal/bugs/dials-bury-a-slow-gateway.md).
+const INITIAL_RTT_PER_GATEWAY: Micros = 2 * MILLISECOND;
 /// About so many dials are under way in the whole cluster, which may be on one machine. If all of a large one dialled
 /// everybody at once, its beats would wait behind the handshakes, and each pair would get two links.
 const DIALS_AT_ONCE: usize = 800;
@@ -175,6 +178,8 @@ pub(super) struct Links {
     /// Oldest first. Two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
     dialling: BTreeSet<u16>,
+    /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
+    failed: BTreeSet<u16>,
     /// The dials that count towards [`DIALS_AT_ONCE`].
     recent: BTreeSet<u16>,
     /// Whether enough judges have answered the last beat. Until then a dial that ends makes no room.
@@ -212,36 +217,50 @@ impl Cluster {
             links.recent.retain(|gateway| links.dialling.contains(gateway));
         }
         while links.recent.len() * links.listed < DIALS_AT_ONCE
-            && let Some((&distance, &address)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
+            && let Some((&distance, _)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
         {
             let gateway = self.0.gateway.wrapping_add(distance);
-            if !links.up.contains_key(&gateway) {
-                let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
-                dial.initial_rtt = Some(INITIAL_RTT);
-                if self.0.link_endpoint.dial(dial, Box::new(LinkHandler::new(self.clone(), Some(gateway)))).is_err() {
-                    return;
-                }
-                links.dialling.insert(gateway);
-                links.recent.insert(gateway);
-            }
-            links.queued.remove(&distance);
+            let Ok(has_begun) = self.begin_dial(links, gateway) else { return };
+            links.recent.extend(has_begun.then_some(gateway));
             links.cursor = distance.wrapping_add(1);
         }
+    }
+
+    /// Returns whether one was queued, and still needed.
+    fn begin_dial(&self, links: &mut Links, gateway: u16) -> Result<bool, LinkError> {
+        let distance = gateway.wrapping_sub(self.0.gateway);
+        let address = links.queued.get(&distance).copied().filter(|_| !links.up.contains_key(&gateway));
+        if let Some(address) = address {
+            let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
+            let rtt = links.listed as Micros * INITIAL_RTT_PER_GATEWAY;
+            dial.initial_rtt = Some(rtt.clamp(*INITIAL_RTT.start(), *INITIAL_RTT.end()));
+            let handler = Box::new(LinkHandler::new(self.clone(), Some(gateway)));
+            self.0.link_endpoint.dial(dial, handler).map_err(|_| LinkError::Down)?;
+            links.dialling.insert(gateway);
+        }
+        links.queued.remove(&distance);
+        Ok(address.is_some())
     }
 
     pub(super) fn end_dial(&self, gateway: u16) {
         let mut links = lock(&self.0.links);
         links.dialling.remove(&gateway);
+        if !links.up.contains_key(&gateway) {
+            links.failed.insert(gateway);
+        }
         self.begin_dials(&mut links);
     }
 
     /// Judges that are late get the time that handshakes would take. Each beat makes room again, so that neither they
-    /// nor gateways that are out of reach stop all dials.
+    /// nor gateways that are out of reach stop all dials. It also repeats the failed ones, ahead of their turn.
     pub(super) fn pace_dials(&self, listed: usize, is_beat: bool, are_judges_in_time: bool) {
         let mut links = lock(&self.0.links);
         (links.listed, links.are_judges_in_time) = (listed, are_judges_in_time);
         if is_beat {
-            links.recent.clear();
+            let Links { recent, failed, up, .. } = &mut *links;
+            recent.clear();
+            failed.retain(|gateway| !up.contains_key(gateway));
+            failed.clone().into_iter().for_each(|gateway| _ = self.begin_dial(&mut links, gateway));
         }
         self.begin_dials(&mut links);
     }

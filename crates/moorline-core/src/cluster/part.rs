@@ -28,6 +28,8 @@ use std::time::Duration;
 const ALPN: &str = "moorline-link/1";
 /// Several seconds of a large cluster's beats. Older ones are of no use.
 const INBOX_MAX: usize = 4096;
+/// All siblings dial a newcomer at once, and take a refusal for a cut. So a step leaves none waiting, up to 10 ms of work.
+const HANDSHAKES_PER_STEP: usize = 64;
 /// What the players' metrics say of the links' endpoint.
 const PASSED_ON: [(Metric, Metric); 5] = [
     (Metric::Misrouted, Metric::Misrouted),
@@ -245,7 +247,7 @@ impl Part for Share {
         self.groups.step(cx, clock);
         // Before the clerk's look at its inbox, since this takes the mail that woke it.
         self.links.set_socket_wait(0);
-        self.links.start_handshake(cx.now, &mut self.unwrapped);
+        _ = (0..HANDSHAKES_PER_STEP).all(|_| self.links.start_handshake(cx.now, &mut self.unwrapped));
         self.links.run(cx.now, &mut self.unwrapped);
         self.wrap(cx, out);
         if let Some(clerk) = &mut self.clerk {

@@ -3,7 +3,7 @@
 use crate::groups::{endings, is_in, room};
 use moorline_core::{Metric, Micros};
 use moorline_sim::cluster::groups::{Plan, Scene};
-use moorline_sim::world::{HostId, MS, SECOND};
+use moorline_sim::world::{Costs, HostId, MS, SECOND};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -45,6 +45,33 @@ fn a_first_start_loses_no_member_unless_the_cluster_takes_six_seconds_to_form() 
     cases.into_par_iter().for_each(|(gateways, period_s)| {
         let lost @ [early, late] = first_start(2, gateways, period_s * SECOND);
         assert!(late == 0 && (early == 0 || period_s > 6), "{gateways} gateways in {period_s} s lost {lost:?}");
+    });
+}
+
+#[test]
+fn a_slow_gateway_that_everybody_dials_at_once_gets_its_links_and_costs_no_member() {
+    const COUNT: u16 = 50;
+    [100, 300].into_par_iter().for_each(|slowdown| {
+        let mut scene = Scene::new(1, COUNT, 1, 1 << 30);
+        let hosts = scene.gateways.clone();
+        let slow = &mut scene.site.world[hosts[20]];
+        (slow.costs, slow.slowdown) = (Costs::GATEWAY, slowdown);
+        scene.record().plan = Plan { rooms: (0..200).collect(), streams: 3, ..Plan::default() };
+        scene.set_pool(hosts[..8].to_vec());
+        assert!(scene.run_until(10 * SECOND, |it| it.site.are_the_cluster(&hosts)).unwrap());
+        (0..10).for_each(|_| _ = scene.dial());
+        scene.run_for(5 * SECOND).unwrap();
+        let failed: u64 = hosts.iter().map(|&host| crate::events(&scene.site, host, "a dial failed")).sum();
+        let [links, lost] = [Metric::ClusterLinks, Metric::ClusterMembersLost].map(|it| scene.count(it));
+        assert_eq!((links, lost, failed), ((COUNT * (COUNT - 1)).into(), 0, 0), "{slowdown} times as slow");
+    });
+}
+
+#[test]
+fn a_first_start_whose_gateways_come_up_far_apart_loses_no_member_of_a_gateway_that_is_in() {
+    [3, 8, 12].into_par_iter().for_each(|gateways| {
+        let [early, late] = first_start(3, gateways, 11 * SECOND * u64::from(gateways));
+        assert!(late == 0 && early > 0, "{gateways} gateways lost {early} before they were in, and {late} after");
     });
 }
 
