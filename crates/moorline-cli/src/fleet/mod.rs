@@ -161,10 +161,11 @@ impl Fleet {
         broken.extend(
             unread.first().map(|error| format!("{} gateways' metrics were unreadable: {error:#}", unread.len())),
         );
-        let timed_out = results.stats.of(Group::ExpectedEnd, "idle_timeout_after_lost_move");
-        if timed_out > counters.total(Metric::ClusterMovesLost) {
+        let causes = ["idle_timeout_after_lost_move", "stateless_reset_after_lost_move"];
+        let ended: u64 = causes.into_iter().map(|cause| results.stats.of(Group::ExpectedEnd, cause)).sum();
+        if ended > counters.total(Metric::ClusterMovesLost) {
             broken.push(format!(
-                "{timed_out} phones of living gateways timed out, which is more than the moves that were lost"
+                "{ended} phones of living gateways timed out or were reset, which is more than the moves that were lost"
             ));
         }
         for (metric, name) in [(Metric::AuditRepairs, "audit repairs"), (Metric::Panics, "panics")] {

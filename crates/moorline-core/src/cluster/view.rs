@@ -46,6 +46,10 @@ impl View {
         self.members.binary_search_by_key(&gateway, |peer| peer.gateway).is_ok()
     }
 
+    pub(super) fn has_peer(&self, peer: &Peer) -> bool {
+        self.members.binary_search(peer).is_ok()
+    }
+
     /// The member that ranks first for a group's name. A change of members moves only the groups that it must.
     pub fn home(&self, group: u64) -> u16 {
         first_for(group, self.gateways()).unwrap_or(self.own.gateway)

@@ -177,6 +177,58 @@ fn the_source_is_offered_the_unread_bytes_of_a_move_that_has_no_answer() {
 }
 
 #[test]
+fn a_phone_whose_connection_is_lost_in_a_move_is_reset_once_the_target_is_out() {
+    for fault in ["kill", "restart", "pause"] {
+        let (mut scene, [source, target, _], phone) = scene();
+        send_to(&mut scene, source, target);
+        match fault {
+            "kill" => scene.site.kill(target),
+            "restart" => scene.restart(target, |_| {}),
+            _ => scene.site.world[target].paused = true,
+        }
+        run(&mut scene, 3 * SECOND);
+        assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "after a {fault}");
+        assert!(scene.record().phone(phone).given_back.is_some(), "after a {fault}");
+        scene.site.world[target].paused = false;
+        run(&mut scene, 3 * SECOND);
+        assert_eq!(scene.holder(phone), None, "after a {fault}");
+    }
+}
+
+#[test]
+fn a_phone_whose_new_gateway_died_while_it_had_no_signal_is_reset_when_it_is_back() {
+    let (mut scene, [_, target, _], phone) = scene();
+    enter_tunnel(&mut scene, phone);
+    ask_for(&mut scene, target);
+    assert_eq!(scene.holder(phone), Some(target));
+    scene.site.kill(target);
+    run(&mut scene, 1400 * MS);
+    scene.balancer.borrow_mut().tunnels.clear();
+    run(&mut scene, 3 * SECOND);
+    assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset));
+}
+
+#[test]
+fn a_connection_that_its_target_passed_on_before_it_died_is_not_reset() {
+    let mut scene = Scene::new(1, 5, 2);
+    let [source, target, holder, ..] = scene.gateways[..] else { unreachable!() };
+    scene.balancer.borrow_mut().pool = vec![source];
+    run(&mut scene, 3 * SECOND);
+    let phone = scene.dial();
+    run(&mut scene, SECOND);
+    enter_tunnel(&mut scene, phone);
+    scene.site.wires.borrow_mut().cut(&[source], &[holder]);
+    ask_for(&mut scene, target);
+    ask_for(&mut scene, holder);
+    scene.site.kill(target);
+    run(&mut scene, 3 * SECOND);
+    assert!(scene.site.view(source).is_some());
+    scene.site.wires.borrow_mut().faults.clear();
+    assert_served(&mut scene, phone, holder);
+    assert_eq!(scene.count(Metric::ResetsSent), 0);
+}
+
+#[test]
 fn a_drain_waits_for_a_targets_answer_but_not_past_its_deadline() {
     let (mut scene, [source, target, _], _) = scene();
     send_to(&mut scene, source, target);

@@ -318,9 +318,7 @@ impl Phone {
             }
             Some(_) if silent => "after_kill",
             // The fleet compares their number with the gateways' own count.
-            None if *error == ConnectionError::TimedOut
-                && self.world.balancer.as_ref().is_some_and(|it| it.has_killed_since(self.answered)) =>
-            {
+            None if silent && self.world.balancer.as_ref().is_some_and(|it| it.has_killed_since(self.answered)) => {
                 "after_lost_move"
             }
             None if (silent || was_given_up) && was_cut_long => "after_long_outage",

@@ -2,7 +2,7 @@
 
 use super::{Message, Record};
 use crate::Instant;
-use crate::cluster::{Link, Term};
+use crate::cluster::{Link, Peer, Term};
 use crate::connection::Key;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,6 +12,8 @@ pub(crate) struct Departure {
     pub(super) message: Vec<u8>,
     pub at: Instant,
     pub term: Term,
+    /// The only term in which the record can be adopted.
+    pub(super) target: Peer,
     /// The key that it had.
     pub key: Key,
     /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.

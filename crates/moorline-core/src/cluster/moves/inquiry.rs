@@ -1,4 +1,4 @@
-//! A process that starts asks which of its number's IDs are alive elsewhere.
+//! A process that starts asks which of its number's IDs are alive elsewhere. So does a `search`.
 
 use super::names::remembered_for;
 use super::{Channel, Message, PURPOSE, channel_of};
@@ -11,6 +11,8 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub(super) struct Inquiry {
     began: Option<Instant>,
+    /// Added to its rounds on the links, so that no answer to an earlier inquiry counts.
+    base: u64,
     /// 0 until this gateway is in.
     round: u64,
     /// Those that owe an answer, and the link on which each was asked.
@@ -20,6 +22,10 @@ pub(super) struct Inquiry {
 }
 
 impl Inquiry {
+    pub fn numbered(number: u32) -> Self {
+        Self { base: u64::from(number) << 32, ..Self::default() }
+    }
+
     /// Returns whether it is over.
     pub fn go_on(
         &mut self,
@@ -48,7 +54,7 @@ impl Inquiry {
                 return true;
             };
             if std::mem::replace(asked, link.clone()) != link {
-                channel.tell(&Message::Ask(self.round));
+                channel.tell(&Message::Ask(self.base + self.round));
             }
             channel.link.0.served.contains(&PURPOSE)
         });
@@ -67,6 +73,6 @@ impl Inquiry {
     }
 
     pub fn on_told(&mut self, link: &Link, round: u64) {
-        self.owing.retain(|(peer, _)| round != self.round || !link.reaches(peer.term));
+        self.owing.retain(|(peer, _)| round != self.base + self.round || !link.reaches(peer.term));
     }
 }

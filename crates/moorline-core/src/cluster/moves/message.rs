@@ -12,6 +12,8 @@ pub(crate) enum Message<'a> {
     Open {
         pass: Option<u64>,
         port: u16,
+        /// The count of the term that the pass is good in.
+        term: u32,
     },
     /// The sender's process numbers its records, and will not recall those below `oldest_awaited`.
     Record {
@@ -107,7 +109,9 @@ impl<'a> Message<'a> {
     pub(super) fn encode(&self) -> Vec<u8> {
         let numbered = |kind: u8, number: u64| [&[kind][..], &number.to_be_bytes()].concat();
         match *self {
-            Self::Open { pass, port } => [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into()].concat(),
+            Self::Open { pass, port, term } => {
+                [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into(), term.to_be_bytes().into()].concat()
+            }
             Self::Record { number, oldest_awaited, ref record } => record.encode(number, oldest_awaited),
             Self::Answer { number, is_adopted } => [numbered(ANSWER, number), vec![is_adopted.into()]].concat(),
             Self::Piece { left, bytes } => [&numbered(PIECE, left), bytes].concat(),
@@ -145,7 +149,9 @@ impl<'a> Message<'a> {
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let from = &mut Reader::new(bytes);
         Some(match from.u8()? {
-            OPEN => Self::Open { pass: Some(from.u64()?).filter(|&pass| pass != 0), port: from.u16()? },
+            OPEN => {
+                Self::Open { pass: Some(from.u64()?).filter(|&pass| pass != 0), port: from.u16()?, term: from.u32()? }
+            }
             RECORD => Self::Record {
                 number: from.u64()?,
                 oldest_awaited: from.u64()?,

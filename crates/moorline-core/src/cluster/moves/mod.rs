@@ -8,6 +8,7 @@
 //! For the third, every gateway that a connection has been on remembers where its `names` went. A process that starts
 //! sends no reset before its `inquiry` has heard that from all that are in. A gateway keeps a connection whose old IDs
 //! are another's only during one term, and only for the names' lifetime. journal/moves-between-gateways.md has the argument.
+//! A `search` lets a source forget sooner the names that have ended with their target.
 //!
 //! This is what a gateway's partitions share. The links only mail them [`Note`]s, so all happens where there is a
 //! clock. `partition/moves` seals and adopts.
@@ -16,18 +17,20 @@ mod answers;
 mod inquiry;
 mod message;
 mod names;
+mod search;
 
 pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
 pub(crate) use names::{Name, OldName, Place};
 
-use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, Term, View, lock};
+use super::{Cluster, ClusterUser, Event, Link, LinkError, Peer, Purpose, Term, View, lock};
 use crate::connection::Key;
 use crate::endpoint::Mail;
 use crate::{Endpoint, Incoming, Instant, Metric, Micros};
 use answers::{Answers, Departures};
 use inquiry::Inquiry;
 use names::Places;
+use search::Search;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::{Mutex, MutexGuard};
@@ -94,6 +97,8 @@ struct Channel {
     link: Link,
     /// What a record must bear for the sibling to adopt it.
     pass: Option<u64>,
+    /// The count of the sibling's term that the pass is good in.
+    term: u32,
     /// Messages that may not be dropped, while the link is full.
     backlog: VecDeque<Vec<u8>>,
     /// The pieces that have come of a long message.
@@ -193,6 +198,7 @@ pub(crate) struct Ledger {
     is_leaving: bool,
     /// `None` once this process may send resets.
     inquiry: Option<Inquiry>,
+    search: Search,
 }
 
 impl Ledger {
@@ -244,7 +250,8 @@ impl Ledger {
     }
 
     fn open(&self) -> Message<'static> {
-        Message::Open { pass: self.term.filter(|_| !self.is_leaving).map(|_| self.pass), port: self.port }
+        let pass = self.term.filter(|_| !self.is_leaving).map(|_| self.pass);
+        Message::Open { pass, port: self.port, term: self.term.map_or(0, |term| term.count) }
     }
 
     fn repeat_pass(&mut self, link: &Link) {
@@ -284,33 +291,42 @@ impl Ledger {
     }
 
     /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has
-    /// been replaced, or has been out of reach for `patience`.
-    pub fn recall(&mut self, cluster: &Cluster, now: Instant, patience: Micros) -> Vec<Departure> {
+    /// gone out or been replaced, or has been out of reach for half of a name's `lifetime`.
+    pub fn recall(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) -> Vec<Departure> {
+        let mut unanswered = self.search(cluster, now, lifetime);
         let is_hopeless = |&(gateway, number): &(u16, u64), departure: &mut Departure| {
             if self.channels.iter().any(|it| it.link == departure.link) {
                 return false;
             }
             let (link, cut_off_at) = (cluster.link(gateway), *departure.cut_off_at.get_or_insert(now));
             let Some(channel) = self.channels.iter_mut().find(|it| Ok(&it.link) == link.as_ref()) else {
-                return now - cut_off_at >= patience;
+                return now - cut_off_at >= lifetime / 2;
             };
             let is_replaced = channel.link.0.incarnation != departure.link.0.incarnation;
-            if !is_replaced {
+            if is_replaced {
+                self.search.doubted.insert(departure.target);
+            } else {
                 channel.tell(&Message::Recall(number));
                 departure.link = channel.link.clone();
             }
             is_replaced
         };
-        self.departures.awaited.extract_if(.., is_hopeless).map(|(_, departure)| departure).collect()
+        unanswered.extend(self.departures.awaited.extract_if(.., is_hopeless).map(|(_, departure)| departure));
+        unanswered
+    }
+
+    fn inquiries(&mut self) -> impl Iterator<Item = &mut Inquiry> {
+        self.inquiry.iter_mut().chain(self.search.inquiry.iter_mut().map(|(inquiry, _)| inquiry))
     }
 
     pub fn on_event(&mut self, event: &Event, now: Instant) {
-        self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_event(event));
+        self.inquiries().for_each(|inquiry| inquiry.on_event(event));
         match event {
             Event::LinkUp(link) => {
                 let mut channel = Channel {
                     link: link.clone(),
                     pass: None,
+                    term: 0,
                     synced_at: now,
                     load: 0,
                     has_other_port: false,
@@ -341,13 +357,13 @@ impl Ledger {
     /// Takes the messages that concern no connection here.
     pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant, load: u16) {
         match message {
-            Message::Open { pass, port } => {
+            Message::Open { pass, port, term } => {
                 let (own, gateway) = (self.port, link.gateway());
                 let Some(channel) = self.channel(link) else { return };
                 if !std::mem::replace(&mut channel.has_other_port, port != own) && port != own {
                     tracing::warn!(gateway, port, own, "no connection can move to a gateway that has another port");
                 }
-                channel.pass = pass.filter(|_| port == own);
+                (channel.pass, channel.term) = (pass.filter(|_| port == own), term);
             }
             Message::Claims(claims) => {
                 claims.into_iter().for_each(|claim| self.places.note_claim(claim, self.gateway, now))
@@ -361,7 +377,7 @@ impl Ledger {
                     channel.tell(&Message::Told(round));
                 }
             }
-            Message::Told(round) => self.inquiry.iter_mut().for_each(|inquiry| inquiry.on_told(link, round)),
+            Message::Told(round) => self.inquiries().for_each(|inquiry| inquiry.on_told(link, round)),
             Message::Sync => {
                 self.repeat_pass(link);
                 self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced(load)));
@@ -416,19 +432,23 @@ impl Ledger {
     pub fn send(&mut self, link: &Link, name: Name, record: &Record<'_>, at: Instant, term: Term) -> bool {
         let (gateway, number) = (link.gateway(), self.departures.next_number);
         // Another partition may have taken the room, or heard that the pass is withdrawn.
-        if !self.has_room_at(gateway) || self.channel(link).is_none_or(|it| it.pass != Some(record.pass)) {
-            return false;
-        }
+        let count = self.channel(link).filter(|it| it.pass == Some(record.pass)).map(|it| it.term);
+        let Some(count) = count.filter(|_| self.has_room_at(gateway)) else { return false };
+        let target = Peer { gateway, term: Term { incarnation: link.0.incarnation, count } };
         let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
         if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
             return false;
         }
         let (key, link) = (name.key(), link.clone());
-        let departure = Departure { message, at, term, key, reserved: None, seal: None, link, cut_off_at: None };
+        let departure =
+            Departure { message, at, term, target, key, reserved: None, seal: None, link, cut_off_at: None };
         self.departures.awaited.insert((gateway, number), departure);
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
-        record.names.iter().for_each(|old| self.places.note(old, Place::At(gateway), record.moves, at));
+        for old in &record.names {
+            self.places.note(old, Place::At(gateway), record.moves, at);
+            self.places.set_target(old.name, (old.name.gateway == self.gateway).then_some(target));
+        }
         true
     }
 

@@ -1,5 +1,6 @@
 //! Where the connections are that have had other IDs.
 
+use crate::cluster::Peer;
 use crate::connection::Key;
 use crate::keys::IdContents;
 use crate::{Instant, Micros, SECOND};
@@ -56,6 +57,8 @@ pub(crate) enum Place {
 struct Entry {
     place: Place,
     moves: u64,
+    /// Whom this gateway sent it to, if the name is this gateway's and nothing later is known.
+    target: Option<Peer>,
     /// When its connection must have given it up.
     due: Instant,
     forgotten_at: Instant,
@@ -84,7 +87,8 @@ impl Places {
     }
 
     pub(super) fn note(&mut self, old: &OldName, place: Place, moves: u64, now: Instant) {
-        let mut entry = Entry { place, moves, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
+        let mut entry =
+            Entry { place, moves, target: None, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
         if let Some(known) = self.entries.get(&old.name) {
             if known.moves >= moves {
                 return;
@@ -94,6 +98,20 @@ impl Places {
         }
         self.by_expiry.insert((entry.forgotten_at, old.name));
         self.entries.insert(old.name, entry);
+    }
+
+    pub(super) fn target_of(&self, name: Name) -> Option<Peer> {
+        self.entries.get(&name)?.target
+    }
+
+    pub(super) fn set_target(&mut self, name: Name, target: Option<Peer>) {
+        self.entries.entry(name).and_modify(|entry| entry.target = target);
+    }
+
+    pub(super) fn forget_sent_to(&mut self, gone: &BTreeSet<Peer>) {
+        for (name, entry) in self.entries.extract_if(.., |_, it| it.target.is_some_and(|it| gone.contains(&it))) {
+            self.by_expiry.remove(&(entry.forgotten_at, name));
+        }
     }
 
     /// A claim that the connection came here is kept too: an earlier process may have passed it on.

@@ -99,13 +99,13 @@ impl Partition {
     fn review_moves(&mut self, cluster: &Cluster, moves: &Moves) {
         let now = self.cx.now;
         moves.ledger().review(cluster, now, self.name_lifetime());
-        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime() / 2);
+        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime());
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         self.review_arrivals(cluster, moves, ..);
         self.review_wishes(cluster, moves);
         let ledger = moves.ledger();
         self.moving.next_review = match () {
-            () if ledger.holds_resets() || !ledger.arrivals.is_empty() => now + REVIEW_EVERY,
+            () if ledger.holds_resets() || ledger.is_searching() || !ledger.arrivals.is_empty() => now + REVIEW_EVERY,
             () if !self.moving.wishes.is_empty() || ledger.awaits_answers() => now + REVIEW_EVERY,
             () if ledger.needs_review() => now + SLOW_REVIEW_EVERY,
             () => Instant::NEVER,
@@ -142,7 +142,12 @@ impl Partition {
                 let whole = moves.ledger().on_piece(link, left, bytes);
                 whole.into_iter().for_each(|whole| self.on_moves_message(cluster, moves, link, &whole));
             }
-            Message::Answer { number, is_adopted } => self.on_answer(cluster, moves, link, number, is_adopted),
+            Message::Answer { number, is_adopted } => {
+                if !is_adopted {
+                    moves.ledger().on_refusal(link, number);
+                }
+                self.on_answer(cluster, moves, link, number, is_adopted);
+            }
             Message::Packet { moves, route, ecn, bytes } => {
                 let datagram = &mut Incoming { bytes: &mut bytes.to_vec(), route, ecn };
                 if !self.decode(datagram.bytes).is_some_and(|id| self.follow_connection(id, datagram, moves + 1)) {
@@ -169,6 +174,9 @@ impl Partition {
             Some(((Place::Here(key), _), _)) => self.deliver(key, datagram, Some(id)),
             Some(((Place::At(gateway), moves), cluster)) if moves >= moves_min => {
                 self.cx.metrics.count(cluster.relay(gateway, moves, datagram));
+                if self.moves().is_some_and(|it| it.ledger().doubt(cluster, id.into(), self.cx.now)) {
+                    self.review_soon();
+                }
                 true
             }
             _ => false,
