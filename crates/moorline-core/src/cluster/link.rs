@@ -192,16 +192,27 @@ pub(super) struct Links {
     enrolled: BTreeMap<Peer, SocketAddr>,
 }
 
+impl Links {
+    fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
+        let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
+        self.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway).map(|(_, &address)| address)
+    }
+}
+
 impl Cluster {
+    /// By the judges' rolls. A gateway has phones before this one's list has it, and after.
+    pub(crate) fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
+        lock(&self.0.links).address_of(gateway)
+    }
+
     /// The link to a sibling, which is the same until it goes down. If there is none, this dials one.
     pub fn link(&self, gateway: u16) -> Result<Link, LinkError> {
         let mut links = lock(&self.0.links);
         if let Some(link) = links.up.get(&gateway).and_then(|up| up.first()) {
             return Ok(link.clone());
         }
-        let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
-        let enrolled = links.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway);
-        let (_, &address) = enrolled.filter(|_| gateway != self.0.gateway).ok_or(LinkError::NoSuchGateway)?;
+        let address =
+            links.address_of(gateway).filter(|_| gateway != self.0.gateway).ok_or(LinkError::NoSuchGateway)?;
         if self.0.link_endpoint.is_shut_down() {
             return Err(LinkError::Down);
         }

@@ -325,6 +325,15 @@ fn old_names_are_forgotten_and_a_gateway_that_is_never_in_resets_in_the_end() {
 }
 
 #[test]
+fn a_member_that_is_off_its_siblings_lists_still_gets_its_phones_packets() {
+    let (mut scene, [removed, others @ ..], phone) = scene();
+    scene.record().plan.not_yet = 1.0;
+    others.iter().for_each(|&host| scene.site.set_list(host, &others));
+    scene.balancer.borrow_mut().pool = others.into();
+    assert_served(&mut scene, phone, removed);
+}
+
+#[test]
 fn a_retry_token_is_good_at_another_gateway() {
     let (mut scene, [_, other, _], _) = scene();
     scene.record().plan.retries = true;
