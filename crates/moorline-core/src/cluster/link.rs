@@ -177,7 +177,9 @@ impl fmt::Debug for Link {
 pub(super) struct Links {
     /// Oldest first. Two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
-    dialling: BTreeSet<u16>,
+    dialling: BTreeMap<u16, SocketAddr>,
+    /// Those of them that had no time, and are dialled again at the next beat.
+    busy: Vec<u16>,
     /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
     failed: BTreeSet<u16>,
     /// The dials that count towards [`DIALS_AT_ONCE`].
@@ -216,7 +218,7 @@ impl Cluster {
         if self.0.link_endpoint.is_shut_down() {
             return Err(LinkError::Down);
         }
-        if !links.dialling.contains(&gateway) {
+        if !links.dialling.contains_key(&gateway) {
             links.queued.insert(gateway.wrapping_sub(self.0.gateway), address);
             self.begin_dials(&mut links);
         }
@@ -225,7 +227,7 @@ impl Cluster {
 
     fn begin_dials(&self, links: &mut Links) {
         if links.are_judges_in_time {
-            links.recent.retain(|gateway| links.dialling.contains(gateway));
+            links.recent.retain(|gateway| links.dialling.contains_key(gateway));
         }
         while links.recent.len() * links.listed < DIALS_AT_ONCE
             && let Some((&distance, _)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
@@ -247,10 +249,15 @@ impl Cluster {
             dial.initial_rtt = Some(rtt.clamp(*INITIAL_RTT.start(), *INITIAL_RTT.end()));
             let handler = Box::new(LinkHandler::new(self.clone(), Some(gateway)));
             self.0.link_endpoint.dial(dial, handler).map_err(|_| LinkError::Down)?;
-            links.dialling.insert(gateway);
+            links.dialling.insert(gateway, address);
         }
         links.queued.remove(&distance);
         Ok(address.is_some())
+    }
+
+    /// A sibling that says that it is overloaded is not cut off, so for the users this dial goes on.
+    pub(super) fn put_off_dial(&self, gateway: u16) {
+        lock(&self.0.links).busy.push(gateway);
     }
 
     pub(super) fn end_dial(&self, gateway: u16) {
@@ -268,8 +275,12 @@ impl Cluster {
         let mut links = lock(&self.0.links);
         (links.listed, links.are_judges_in_time) = (listed, are_judges_in_time);
         if is_beat {
-            let Links { recent, failed, up, .. } = &mut *links;
+            let Links { recent, failed, up, busy, dialling, queued, .. } = &mut *links;
             recent.clear();
+            for gateway in busy.drain(..) {
+                queued.extend(dialling.remove(&gateway).map(|address| (gateway.wrapping_sub(self.0.gateway), address)));
+                failed.insert(gateway);
+            }
             failed.retain(|gateway| !up.contains_key(gateway));
             failed.clone().into_iter().for_each(|gateway| _ = self.begin_dial(&mut links, gateway));
         }

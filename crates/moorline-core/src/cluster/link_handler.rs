@@ -5,7 +5,8 @@ use super::{Cluster, Event, Link, Purpose, lock};
 use crate::keys::{Signature, Signed};
 use crate::wire::Reader;
 use crate::{
-    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, SECOND, Side, StreamId, Turn, micros,
+    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, Refused, SECOND, Side, StreamId,
+    Turn, micros,
 };
 use bytes::{Buf, BufMut};
 use std::any::Any;
@@ -254,6 +255,9 @@ impl Handler for LinkHandler {
     fn on_closed(&mut self, _connection: &mut Turn<'_>, error: &ConnectionError) {
         let gateway = self.dialled.or(self.link.as_ref().map(|(link, _)| link.gateway()));
         tracing::debug!(gateway, %error, "a link has ended");
+        if let Some(gateway) = self.dialled.take_if(|_| error.refused() == Some(Refused::Overloaded)) {
+            self.cluster.put_off_dial(gateway);
+        }
         self.end();
     }
 }

@@ -124,6 +124,26 @@ fn an_idle_link_ends_once_its_siblings_successor_is_on_a_roll() {
 }
 
 #[test]
+fn a_sibling_that_is_too_busy_for_a_handshake_fails_no_dial() {
+    let (mut site, hosts) = cluster::<90>();
+    let (busy, others) = hosts.split_last().unwrap();
+    site.workers = 1;
+    site.restart(*busy, |_| {});
+    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&hosts));
+    // It stalls with more handshakes than one step takes, and refuses those that come next.
+    let dial = |site: &Site, hosts: &[HostId]| hosts.iter().for_each(|&it| _ = site.cluster(it).link(busy.0.into()));
+    dial(&site, &others[..80]);
+    site.world.run_until(SECOND, |world| world[*busy].count(Metric::ClusterLinkBytesSent) > 0);
+    site.world[*busy].paused = true;
+    dial(&site, &others[80..]);
+    run(&mut site, 500 * MS);
+    site.world[*busy].paused = false;
+    run(&mut site, SECOND);
+    assert_eq!(others.iter().map(|&it| events(&site, it, "a dial failed")).sum::<u64>(), 0);
+    assert_eq!(events(&site, *busy, "a link came up"), others.len() as u64);
+}
+
+#[test]
 fn a_dial_fails_if_another_gateway_has_the_address() {
     let (mut site, [from, to, _]) = cluster();
     site.machines[1].number = 9;
