@@ -22,8 +22,10 @@ pub struct Balancer {
 #[derive(Default)]
 struct Flow {
     /// The gateway that last sent to the phone, and since when that one has.
-    holder: AtomicUsize,
+    replier: AtomicUsize,
     since: AtomicU64,
+    /// The same, or one that may have adopted the connection and was killed before it could reply.
+    holder: AtomicUsize,
     /// The gateway that was given the phone's last packet.
     chosen: AtomicUsize,
 }
@@ -58,10 +60,11 @@ impl Balancer {
     /// Returns the address that the phone sees.
     pub fn on_reply(&self, now: Micros, from: SocketAddr, role: Option<usize>) -> SocketAddr {
         let Some(&gateway) = self.by_address.get(&from) else { return from };
-        if let Some(Flow { holder, since, .. }) = role.map(|role| &self.flows[role])
-            && holder.swap(gateway, Relaxed) != gateway
-        {
-            since.store(now, Relaxed);
+        if let Some(Flow { replier, since, holder, .. }) = role.map(|role| &self.flows[role]) {
+            holder.store(gateway, Relaxed);
+            if replier.swap(gateway, Relaxed) != gateway {
+                since.store(now, Relaxed);
+            }
         }
         self.backends[0].address
     }
@@ -113,5 +116,20 @@ mod tests {
         assert_eq!(balancer.orphaned(0, 5), Some(30));
         balancer.on_reply(50, addresses[0], Some(0));
         assert_eq!(balancer.orphaned(0, 5), None);
+    }
+
+    #[test]
+    fn an_orphan_stays_one_if_the_gateway_that_next_gets_its_packets_is_killed_too() {
+        let addresses = [1, 2].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let balancer = Balancer::new(&addresses, 1);
+        balancer.on_reply(10, addresses[0], Some(0));
+        balancer.remove(0);
+        balancer.on_killed(0, 15);
+        assert_eq!(balancer.choose(20, Ipv4Addr::LOCALHOST, Some(0)), addresses[1]);
+        balancer.on_killed(1, 30);
+        balancer.on_started(0, 40);
+        // The next process's stateless reset.
+        balancer.on_reply(50, addresses[0], Some(0));
+        assert_eq!(balancer.orphaned(0, 5), Some(15));
     }
 }
