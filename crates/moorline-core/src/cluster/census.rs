@@ -22,12 +22,8 @@ impl Census {
         Self { listed: listed.len(), unheard: listed.clone(), unlike: listed, complete_since: None }
     }
 
-    /// The unheard, while they may be a cluster. Any two may be, unless a member has told of the former judges. Then
-    /// they must be less than half of the list, and no majority of those.
+    /// The unheard, unless they are less than half of the list, and no majority of the former judges.
     pub fn awaited(&self, own: &Bench) -> Option<&BTreeSet<u16>> {
-        if own.former.is_empty() {
-            return (self.unheard.len() > 1).then_some(&self.unheard);
-        }
         let former = own.former.iter().filter(|judge| self.unheard.contains(judge)).count();
         (2 * self.unheard.len() >= self.listed || 2 * former > own.former.len()).then_some(&self.unheard)
     }
@@ -38,9 +34,7 @@ impl Census {
         }
         self.complete_since = self.awaited(own).is_none().then(|| self.complete_since.unwrap_or(now));
         // The leases that they gave with their last list must have run out.
-        own.is_founded |= self
-            .complete_since
-            .is_some_and(|since| own.former.is_empty() && self.unheard.is_empty() || now - since >= HOLD);
+        own.is_founded |= self.complete_since.is_some_and(|since| own.former.is_empty() || now - since >= HOLD);
         if said.is_only && said.bench.judges == own.judges {
             self.unlike.remove(&gateway);
         }

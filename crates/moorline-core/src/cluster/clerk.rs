@@ -107,7 +107,7 @@ impl Clerk {
         if let Some(gateways) = self.standing.awaited().filter(|_| now >= self.next_reminder) {
             tracing::warn!(
                 ?gateways,
-                "the cluster cannot form until more of these gateways have started with this list, or are taken off it"
+                "the cluster cannot form until more of these gateways have started with this list"
             );
             self.next_reminder = now + REMIND_EVERY;
         }
