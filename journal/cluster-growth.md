@@ -88,4 +88,26 @@ although a gateway that the push had missed still had the old judges. And a list
 4. While anybody tells of former judges, all but one of the new are needed, until the whole list has been heard with them.
 
 **What is left.** If more than half of the list *start* with it, as newcomers or by a restart, and none of them hears an old gateway, they take it for a first start.
-The test that is expected to fail, with three gateways and eight newcomers, is unchanged and still shows that.
+
+## No rule closes that for free
+
+Take a list L, and any set U of two or more gateways on it. Compare two runs.
+
+- **A:** a true first start with L. The machines of U are dead.
+- **B:** U is a running cluster whose list is U. The rest of L are newcomers, and a split hides U from them.
+
+The gateways outside U have the same files, the same empty disks and the same packets in both, for any length of time. So they do the same in both.
+U cannot help, since it sees what a cluster sees that nobody is joining. So a rule that forms a cluster in A forms a second one in B.
+
+A rule therefore only chooses a number k. A first start survives k dead machines exactly if newcomers can overlook a cluster of k. A mark on the disk would tell a restart
+from a newcomer, but gateways must also come back with empty disks.
+
+| k | a first start, or one after all have stopped | two clusters |
+|---|---|---|
+| 1 | Waits while any two are dead, until they are taken off the list | Never, from a cluster of two or more |
+| **Under half of the list** | Needs most of the list | If low numbers more than double the list in a split |
+
+The first was built, in "Have a first start hear all but one of the list", and reverted. It passed 1,500 random pushes of 7 to 11 low numbers to 2 to 10 gateways under faults.
+But two of 40 machines that stay dead after a power cut are ordinary, and would leave every room dead. The other failure takes a change that the manual forbids. It needs no split
+if the old gateways are not reloaded, since no newcomer then speaks to them.
+`newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list` shows both sides of the boundary.

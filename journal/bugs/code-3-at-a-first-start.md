@@ -17,4 +17,6 @@ Waiting without a limit would make a wrong list a stall, with no error.
 All that are left were lost before their gateway was first in.
 
 **This is not the cause of [the 3,220 resets among 400 gateways](../replacements-traced.md#after-the-changes-to-moves)**, as was guessed there: `moorline fleet` already waited
-until all were in. Links were probably still being dialled then, and one failed dial makes the waits for all the others count. That is untested.
+until all were in. [Dials that buried a slow gateway](dials-bury-a-slow-gateway.md) were.
+
+With 3, 8 and 12 gateways that came up 2 to 12 s apart, 15 runs lost no member of a gateway that was in. A member of one that is not in gets `GroupLost` every 6 s, as promised.

@@ -133,6 +133,10 @@ fn a_sibling_that_is_too_busy_for_a_handshake_fails_no_dial() {
     // It stalls with more handshakes than one step takes, and refuses those that come next.
     let dial = |site: &Site, hosts: &[HostId]| hosts.iter().for_each(|&it| _ = site.cluster(it).link(busy.0.into()));
     dial(&site, &others[..80]);
+    run(&mut site, MS / 2);
+    site.world[*busy].paused = true;
+    run(&mut site, 2 * MS);
+    site.world[*busy].paused = false;
     site.world.run_until(SECOND, |world| world[*busy].count(Metric::ClusterLinkBytesSent) > 0);
     site.world[*busy].paused = true;
     dial(&site, &others[80..]);

@@ -186,15 +186,18 @@ fn a_first_start_waits_for_most_of_the_list_and_a_later_one_does_not() {
     within(&mut site, 2 * SECOND, |site| site.are_the_cluster(&hosts[3..9]));
 }
 
-/// They are most of the list and have all their judges, so they take this for a first start. docs/cluster.md forbids it.
+/// One more, and they see just what a first start sees whose other machines are dead (journal/cluster-growth.md).
 #[test]
-#[should_panic(expected = "two homes")]
-fn newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split() {
-    let mut site = Site::new(1);
-    let old = start_newcomers(&mut site, &[], 10..13);
-    let all = start_newcomers(&mut site, &old, 0..8);
-    split_anew(&mut site, &all, 3);
-    run(&mut site, 5 * SECOND);
+fn newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list() {
+    for (count, added) in [(8, 8), (8, 9), (11, 11), (11, 12), (3, 8)] {
+        let mut site = Site::new(1);
+        let old = start_newcomers(&mut site, &[], 20..20 + count);
+        let all = start_newcomers(&mut site, &old, 0..added);
+        split_anew(&mut site, &all, old.len());
+        let broken = site.run_for(10 * SECOND).err().map(|it| it.rule);
+        assert_eq!(broken, (added > count).then_some("two homes"), "{added} added to {count}");
+        assert!(added > count || site.are_the_cluster(&old));
+    }
 }
 
 #[test]
