@@ -52,7 +52,6 @@ impl Phone {
             _ => None,
         };
         if let Some(since) = owed_since.filter(|_| !data.is_empty()) {
-if now.saturating_sub(since.max(last_heard)) > 3_000_000 { eprintln!("WW {} {} pop{} at {} {:?}", (now - since.max(last_heard)) / 1000, kind.name(), self.part.population_index, now / 1000 % 1000000, connection.stats()); }
             self.world.stats(connection).waited(self.part.population_index, kind, since.max(last_heard)..now);
         }
         for finding in findings {
