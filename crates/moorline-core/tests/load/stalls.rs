@@ -92,6 +92,20 @@ fn streams_keep_moving_when_all_are_finished_behind_their_backlogs() {
     assert_eq!(talkers.record().unanswered, 0);
 }
 
+/// Each phone is as four, or as one with four streams.
+#[test]
+fn streams_keep_moving_behind_a_handler_that_takes_150_microseconds_a_message() {
+    let mut world = gateway(4);
+    let talkers = dial_crowd(&mut world, 300, 1.0);
+    talkers.record().request = Request::Work(150);
+    talkers.record().per_second = 22.0;
+    world.run_for(8 * SECOND);
+    talkers.record().per_second = 0.0;
+    talkers.record().is_over = true;
+    world.expect(40 * SECOND, |_| talkers.record().unanswered == 0);
+    expect_no_stall(&talkers);
+}
+
 #[test]
 fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
     for (phones, per_second) in [(1200, 5.5), (1500, 4.0)] {
