@@ -57,6 +57,7 @@ impl ConnectionTable {
             connection.prefetch_parts(next_use);
             if has_deferred {
                 in_general(|| connection.prefetch_parts(Use::Packet));
+                self.entries[lead[index + PARTS_AHEAD] as usize].deferred.prefetch_oldest();
             }
         }
         if let Some((connection, has_deferred)) = self.with_deferred(lead[index + BUFFERS_AHEAD]) {
