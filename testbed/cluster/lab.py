@@ -51,16 +51,21 @@ class Lab(contextlib.ExitStack):
 
     def __init__(self, moorline: Path, gateway: list[str], numbers: list[int], directory: Path) -> None:
         super().__init__()
-        self.moorline, self.gateway, self.numbers, self.directory = moorline, gateway, numbers, directory
+        self.moorline, self.gateway, self.directory = moorline, gateway, directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.ferries: dict[int, subprocess.Popen[bytes]] = {}
         self.harms: list[dict[str, int | str]] = []
-        (directory / "list").write_text("".join(f"{number} {own_ip(number)}:{PORT}\n" for number in numbers))
+        self.write_list(numbers)
         for number in numbers:
             prepare_machine(number)
         self.certificate_hash = self.run("cert --browser").split()[-1]
         self.run("keys ferry ferry.key")
         self.run("keys create keyring")
+
+    def write_list(self, numbers: list[int]) -> None:
+        """A gateway reads it when it starts, and at SIGHUP."""
+        self.numbers = sorted(numbers)
+        (self.directory / "list").write_text("".join(f"{number} {own_ip(number)}:{PORT}\n" for number in self.numbers))
 
     def run(self, words: str) -> str:
         command = [str(self.moorline), *words.split()]
@@ -161,7 +166,7 @@ class Lab(contextlib.ExitStack):
         self.harms += [{"from": began, "until": now_us(), "cost": cost} for cost in costs]
 
     def kill(self, *numbers: int) -> None:
-        with self.harm("rooms", "closes", "connections"):
+        with self.harm("rooms", "closes", "dials", "connections"):
             self.send(signal.SIGKILL, *numbers)
             for number in numbers:
                 self.processes[number].wait(PATIENCE_S)

@@ -68,7 +68,7 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
     for number, pause_s in zip(drawn, [1.2, 2, 6], strict=False):
         lab.balance_without(drawn[-1])
         sleep(0.3)
-        with lab.harm("rooms", "closes"), lab.paused(number):
+        with lab.harm("rooms", "closes", "dials"), lab.paused(number):
             sleep(pause_s)
         lab.balance_without()
         lab.await_all()
@@ -102,7 +102,7 @@ def killed_amid_moves(lab: Lab, drawn: list[int]) -> None:
 def cut_off(lab: Lab, drawn: list[int]) -> None:
     """A machine loses its phones as well as its siblings, and the balancer drops it until it is back."""
     for number, cut_s in zip(drawn, [0.5, 2, 8], strict=False):
-        with lab.harm("rooms", "closes"), lab.dropping(f"iifname gateway{number}", f"oifname gateway{number}"):
+        with lab.harm("rooms", "closes", "dials"), lab.dropping(f"iifname gateway{number}", f"oifname gateway{number}"):
             sleep(0.5)
             lab.balance_without(number)
             sleep(cut_s)
@@ -147,7 +147,7 @@ def frozen_then_killed(lab: Lab, drawn: list[int]) -> None:
     for leaving, target in [drawn[:2], drawn[2:4]]:
         lab.send(SIGTERM, leaving)
         sleep(random.uniform(0.005, 0.04))
-        with lab.harm("rooms", "closes", "connections"):
+        with lab.harm("rooms", "closes", "dials", "connections"):
             lab.send(SIGSTOP, target)
             lab.balance_without(leaving)
             sleep(0.5)
@@ -177,9 +177,69 @@ def hindered_evacuations(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
+def list_changes(lab: Lab, drawn: list[int]) -> None:
+    """One gateway is removed and added again, and then two, by the steps of docs/cluster.md."""
+    for gone, others in [(drawn[:1], drawn[1:]), (drawn[-2:], drawn[:-2])]:
+        lab.write_list(others)
+        if len(gone) == 1:
+            lab.send(SIGHUP, *others)
+            sleep(3)
+        lab.send(SIGTERM, *gone)
+        lab.balance_without()
+        lab.await_exit(*gone)
+        lab.send(SIGHUP, *others)
+        sleep(3)
+        lab.write_list(drawn)
+        for number in gone:
+            lab.start_gateway(number)
+        sleep(1)
+        lab.send(SIGHUP, *others)
+        lab.await_all()
+        lab.balance_without()
+        sleep(3)
+
+
+@scenario
+def homes_killed_in_turn(lab: Lab, drawn: list[int]) -> None:
+    """The second dies as it takes on the first one's rooms. Then a third does, which leaves nobody in."""
+    lab.kill(drawn[0])
+    lab.balance_without(drawn[0])
+    sleep(random.uniform(1.1, 1.6))
+    lab.kill(drawn[1])
+    lab.balance_without(*drawn[:2])
+    sleep(4)
+    with lab.harm("rooms", "closes"):
+        lab.kill(drawn[2])
+        lab.balance_without(*drawn[:3])
+        sleep(3)
+        lab.start(*drawn[:3])
+
+
+@scenario
+def leaves_with_unconfirmed(lab: Lab, drawn: list[int]) -> None:
+    """Members move while their home is paused and goes out. Then a gateway that is out itself has to drain."""
+    with lab.harm("rooms", "closes", "dials"), lab.paused(drawn[0]):
+        sleep(0.3)
+        lab.send(SIGTERM, drawn[1])
+        lab.balance_without(*drawn[:2])
+        sleep(2.5)
+    lab.await_exit(drawn[1])
+    lab.start(drawn[1])
+    sleep(8)
+    with lab.harm("rooms", "closes", "dials", "drains"):
+        with lab.cut(drawn[-1:], drawn[:-1]):
+            sleep(0.3)
+            lab.send(SIGTERM, drawn[-1])
+            sleep(5)
+        lab.balance_without(drawn[-1])
+        lab.await_exit(drawn[-1])
+    lab.start(drawn[-1])
+
+
+@scenario
 def tunnel(lab: Lab, drawn: list[int]) -> None:
     """A quarter of the phones have no signal while gateways are replaced, so they come back with old IDs."""
-    with lab.harm("closes"), lab.dropping("ip saddr 10.1.0.0/18", "ip daddr 10.1.0.0/18"):
+    with lab.harm("closes", "dials"), lab.dropping("ip saddr 10.1.0.0/18", "ip daddr 10.1.0.0/18"):
         replace(lab, *drawn[:2], dropped_after_s=0)
         sleep(3)
     sleep(10)
@@ -203,7 +263,7 @@ def take_overs(lab: Lab, drawn: list[int]) -> None:
 @scenario
 def all_leave(lab: Lab, drawn: list[int]) -> None:
     """Nobody has anywhere to go, so all are drained."""
-    with lab.harm("rooms", "closes", "drains"):
+    with lab.harm("rooms", "closes", "dials", "drains"):
         lab.send(SIGTERM, *drawn)
         lab.await_exit(*drawn)
         lab.start(*drawn)

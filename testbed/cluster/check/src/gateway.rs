@@ -1,6 +1,7 @@
 //! Harbor's rooms, echoes and ticks, and requests, on the async handles, by the rules of docs/guide.md and docs/take-over.md.
 //! Every message is stored before it is answered or relayed.
 
+use crate::judge::CODE_ROOM_LOST;
 use crate::record::Message;
 use crate::store::{Fact, Store};
 use anyhow::Result;
@@ -104,7 +105,10 @@ pub async fn run(flags: Flags) -> Result<()> {
     });
     loop {
         tokio::select! {
-            _ = hangup.recv() => listener.endpoint().set_keyring(&read_keyring(&flags.secret_file)?)?,
+            _ = hangup.recv() => {
+                listener.endpoint().set_keyring(&read_keyring(&flags.secret_file)?)?;
+                listener.endpoint().set_siblings(read_gateway_list(&flags.gateways)?);
+            }
             _ = terminate.recv() => break,
             handed_over = &mut accepting => return Ok(handed_over?),
         }
@@ -139,7 +143,7 @@ impl Progress {
 
 fn header_len(kind: u8) -> usize {
     match kind {
-        b'R' => 9,
+        b'R' | b'P' => 9,
         b'T' => 7,
         _ => 1,
     }
@@ -169,6 +173,7 @@ impl Player {
         let progress = Progress { header: header.into(), stored: rest.try_get_u32().unwrap_or(0), rest: rest.into() };
         match state[0] {
             b'R' => self.room(send, recv, progress).await,
+            b'P' => self.publisher(send, recv, progress).await,
             b'T' => tick(send, recv, &state).await,
             b'Q' => self.request(send, recv, progress).await,
             _ => self.echo(send, recv, progress).await,
@@ -220,6 +225,20 @@ impl Player {
         }
         member.finish();
         Ok(())
+    }
+
+    /// The stream is held until the group has confirmed, so its FIN speaks for every message.
+    async fn publisher(&self, mut send: SendStream, mut recv: RecvStream, mut progress: Progress) -> Result<()> {
+        let mut publisher = self.connection.cluster_group((&progress.header[1..]).get_u64()).publisher();
+        loop {
+            (send, recv) = (send, recv).park(progress.state()).when_readable(1).await?;
+            let Some(data) = recv.recv().await? else { return Ok(send.finish()?) };
+            publisher.publish_waiting(&self.store(&mut progress, &data).await).await;
+            if publisher.confirmed().await.is_err() {
+                send.reset(CODE_ROOM_LOST);
+                return Ok(());
+            }
+        }
     }
 
     async fn echo(&self, mut send: SendStream, mut recv: RecvStream, mut progress: Progress) -> Result<()> {

@@ -36,6 +36,7 @@ enum Cost {
     Rooms,
     /// A phone's close may give up.
     Closes,
+    Dials,
     Drains,
     Connections,
     /// No ferry listens.
@@ -72,6 +73,18 @@ fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
     record.iter().flat_map(|connection| connection.streams.iter().map(move |stream| (connection, stream)))
 }
 
+struct SendTimes<'a>(HashMap<u32, &'a [Time]>);
+
+impl<'a> SendTimes<'a> {
+    fn new(record: &'a [Connection]) -> Self {
+        Self(streams(record).map(|(_, it)| (it.id, &it.sent[..])).collect())
+    }
+
+    fn of(&self, Message(sender, number): Message) -> Option<Time> {
+        self.0.get(&sender)?.get(number as usize).copied()
+    }
+}
+
 fn is_harmed(harms: &[Harm], cost: Cost, from: Time, until: Time) -> bool {
     harms.iter().any(|harm| harm.cost == cost && harm.from <= until && from <= harm.until + AFTERMATH)
 }
@@ -90,6 +103,7 @@ pub fn judge(record: &[Connection], rows: Option<&[Row]>, harms: &[Harm]) -> Fin
         }
     }
     rows.into_iter().for_each(|rows| stored::judge(record, rows, harms, &mut findings));
+    let sent = SendTimes::new(record);
     for member @ (_, stream) in streams(record) {
         if stream.damaged > 0 {
             findings.add("content", member, format!("{} damaged messages", stream.damaged));
@@ -98,7 +112,7 @@ pub fn judge(record: &[Connection], rows: Option<&[Row]>, harms: &[Harm]) -> Fin
             Kind::Room(name) => rooms.entry(name).or_default().push(member),
             Kind::Echo | Kind::Tick | Kind::Request => numbered(member, &mut findings),
         }
-        waits(member, harms, &mut findings);
+        waits(member, &sent, harms, &mut findings);
     }
     for members in rooms.values() {
         room_ends(members, harms, &mut findings);
@@ -112,17 +126,21 @@ fn failed_dial(connection: &Connection, harms: &[Harm], findings: &mut Findings)
     let Connection { dialled, ended, .. } = *connection;
     let has_no_way = connection.device == Device::Tcp
         && harms.iter().any(|it| it.cost == Cost::Tunnels && it.from <= ended && dialled <= it.until);
-    if connection.end == End::Stalled || !(has_no_way || is_harmed(harms, Cost::Closes, dialled, ended)) {
+    if connection.end == End::Stalled || !(has_no_way || is_harmed(harms, Cost::Dials, dialled, ended)) {
         findings.add_connection("dial failed", connection, format!("dialled {dialled}"));
     }
 }
 
-/// For an answer, a greeting or the next tick.
-fn waits(member @ (connection, stream): Member<'_>, harms: &[Harm], findings: &mut Findings) {
+/// For an answer, a greeting, the next tick, or a room's next message once that has been sent.
+fn waits(member @ (connection, stream): Member<'_>, sent: &SendTimes<'_>, harms: &[Harm], findings: &mut Findings) {
     let end = stream.end.map_or(connection.ended, |(_, at)| at);
     let got = stream.got.iter().map(|&(_, at)| at).chain([end]);
     let mut waits = match stream.kind {
-        Kind::Room(_) => vec![(stream.opened, stream.greeted.unwrap_or(end))],
+        Kind::Room(_) if connection.manner == Manner::GameServer => Vec::new(),
+        Kind::Room(_) => {
+            let next = |pair: &[(Message, Time)]| Some((sent.of(pair[1].0)?.max(pair[0].1), pair[1].1));
+            stream.got.windows(2).filter_map(next).chain([(stream.opened, stream.greeted.unwrap_or(end))]).collect()
+        }
         Kind::Tick => [stream.opened].into_iter().chain(got.clone()).zip(got).collect(),
         Kind::Echo | Kind::Request => stream.sent.iter().copied().zip(got).collect(),
     };
@@ -284,9 +302,18 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
     }
 }
 
+/// What the excuses of the rule "last words" let pass, and closes in rooms that had lost every member.
+fn unheard_closes(record: &[Connection]) -> usize {
+    let members = || streams(record).filter(|(_, it)| matches!(it.kind, Kind::Room(_)));
+    let heard = HashSet::<_>::from_iter(members().flat_map(|(_, it)| &it.got).map(|it| it.0));
+    let closed = members().filter(|(connection, it)| connection.end == End::Delivered && it.end.is_none());
+    let last_words = closed.filter_map(|(_, it)| Some(Message(it.id, it.sent.len().checked_sub(1)? as u32)));
+    last_words.filter(|it| !heard.contains(it)).count()
+}
+
 fn print_figures(record: &[Connection]) {
     let (mut counts, mut waits) = (BTreeMap::<String, usize>::new(), BTreeMap::<&str, Vec<Time>>::new());
-    let sent = HashMap::<_, _>::from_iter(streams(record).map(|(_, it)| (it.id, &it.sent)));
+    let sent = SendTimes::new(record);
     for connection in record {
         let end = connection.established.map_or("failed dials".into(), |_| format!("{:?}", connection.end));
         *counts.entry(end).or_default() += 1;
@@ -300,7 +327,7 @@ fn print_figures(record: &[Connection]) {
             if connection.manner != Manner::Witness || stream.kind == Kind::Request {
                 continue;
             }
-            let delay = |&(Message(id, number), at): &(_, Time)| at.checked_sub(*sent.get(&id)?.get(number as usize)?);
+            let delay = |&(message, at): &(_, Time)| at.checked_sub(sent.of(message)?);
             waits.entry("a witness's messages").or_default().extend(stream.got.iter().filter_map(delay));
             let outage = stream.greeted.and_then(|at| Some(at - lost_since.take()?));
             waits.entry("from a lost room's last message to its next greeting").or_default().extend(outage);
@@ -308,6 +335,7 @@ fn print_figures(record: &[Connection]) {
         }
     }
     println!("  {counts:?}");
+    println!("  closes that were delivered, and whose last words nobody heard: {}", unheard_closes(record));
     for (what, mut times) in waits.into_iter().filter(|(_, times)| !times.is_empty()) {
         times.sort_unstable();
         let [median, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100] / 1000);

@@ -7,7 +7,7 @@ use crate::store::{Fact, Row};
 type Lie = fn(&mut [Connection]);
 type StoreLie = fn(&mut [Connection], &mut Vec<Row>);
 
-const LIES: [(&str, Lie); 15] = [
+const LIES: [(&str, Lie); 16] = [
     ("content", |record| longest(record, Manner::Witness).damaged = 1),
     ("content", |record| longest(record, Manner::Witness).got[0].0.0 = u32::MAX),
     ("sequence", |record| longest(record, Manner::Witness).got.extend_from_within(..1)),
@@ -28,9 +28,11 @@ const LIES: [(&str, Lie); 15] = [
     ("connection ended", |record| end_one(record, End::Drained)),
     ("dial failed", |record| delivered(record).established = None),
     ("long wait", |record| longest(record, Manner::Witness).opened -= WAIT_MAX),
+    ("long wait", |record| longest(record, Manner::Witness).got[1..].iter_mut().for_each(|it| it.1 += WAIT_MAX + 1)),
 ];
 
-const STORE_LIES: [(&str, StoreLie); 7] = [
+const STORE_LIES: [(&str, StoreLie); 8] = [
+    ("gap", |record, _| say_more(record, Manner::GameServer)),
     ("stored wrongly", |record, rows| rows.push(rows[row_of_request(record, rows)].clone())),
     ("stored wrongly", |record, rows| {
         let id = longest(record, Manner::Player).id;

@@ -112,6 +112,7 @@ impl Phone {
         }
         let Some(stream_id) = connection.open() else { return };
         let unsent = match kind {
+            Kind::Room(room) if self.record.manner == Manner::GameServer => [&b"P"[..], &room.to_be_bytes()].concat(),
             Kind::Room(room) => [&b"R"[..], &room.to_be_bytes()].concat(),
             Kind::Echo => b"E".to_vec(),
             Kind::Request => b"Q".to_vec(),
@@ -177,7 +178,7 @@ impl Phone {
                 _ => (1, 200),
             };
             (0..count).for_each(|_| stream.say(fastrand::usize(..len_max)));
-            stream.is_ending |= must_leave || is_request || acts && manner == Manner::Leaver;
+            stream.is_ending |= must_leave || is_request || acts && matches!(manner, Manner::Leaver | Manner::GameServer);
             stream.flush(connection, id);
         }
         if acts {

@@ -81,6 +81,7 @@ fn cast(flags: &Flags) -> Vec<(u64, Manner, Device)> {
             };
             cast.push((name as u64, manner, device));
         }
+        cast.extend(flags.requests.then_some((name as u64, GameServer, Device::Udp)));
     }
     cast
 }

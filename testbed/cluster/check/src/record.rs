@@ -49,6 +49,8 @@ pub enum Manner {
     Slow,
     /// Sends bursts that are longer than a publisher may have unconfirmed.
     Flooder,
+    /// Speaks through a gateway's `Publisher`, and hears only whether that was confirmed. It needs the store's gateway.
+    GameServer,
     Listener,
     /// A listener that leaves last.
     Witness,
