@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::Message;
 
 const PATIENCE: Duration = Duration::from_secs(50);
 
@@ -33,10 +34,11 @@ impl Page {
             anyhow::Ok(())
         });
         tokio::spawn(async move {
-            while let Some(Ok(message)) = from_page.next().await {
-                let (session, event): (usize, _) = serde_json::from_slice(&message.into_data()).expect("an event");
+            while let Some(Ok(Message::Text(text))) = from_page.next().await {
+                let (session, event): (usize, _) = serde_json::from_str(&text).expect("an event");
                 _ = sessions.lock().unwrap()[session].send(event);
             }
+            eprintln!("The page has gone, so its phones will count as stalled. See browser.log.");
         });
         Ok(page)
     }

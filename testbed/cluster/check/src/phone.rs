@@ -178,7 +178,8 @@ impl Phone {
                 _ => (1, 200),
             };
             (0..count).for_each(|_| stream.say(fastrand::usize(..len_max)));
-            stream.is_ending |= must_leave || is_request || acts && matches!(manner, Manner::Leaver | Manner::GameServer);
+            stream.is_ending |=
+                must_leave || is_request || acts && matches!(manner, Manner::Leaver | Manner::GameServer);
             stream.flush(connection, id);
         }
         if acts {
