@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
@@ -54,7 +54,7 @@ class Lab(contextlib.ExitStack):
         self.moorline, self.gateway, self.directory = moorline, gateway, directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.ferries: dict[int, subprocess.Popen[bytes]] = {}
-        self.harms: list[dict[str, int | str]] = []
+        self.harms: list[dict[str, object]] = []
         self.write_list(numbers)
         for number in numbers:
             prepare_machine(number)
@@ -159,14 +159,14 @@ class Lab(contextlib.ExitStack):
             self.note(f"exited {number}")
 
     @contextlib.contextmanager
-    def harm(self, *costs: str) -> Iterator[None]:
+    def harm(self, *costs: str, killed: Sequence[int] = ()) -> Iterator[None]:
         """Tells the judge what a fault may cost. Any other fault may cost only time."""
         began = now_us()
         yield
-        self.harms += [{"from": began, "until": now_us(), "cost": cost} for cost in costs]
+        self.harms += [{"from": began, "until": now_us(), "cost": cost, "killed": killed} for cost in costs]
 
     def kill(self, *numbers: int) -> None:
-        with self.harm("rooms", "closes", "dials", "connections"):
+        with self.harm("rooms", "closes", "dials", "connections", killed=[self.processes[it].pid for it in numbers]):
             self.send(signal.SIGKILL, *numbers)
             for number in numbers:
                 self.processes[number].wait(PATIENCE_S)

@@ -216,6 +216,20 @@ def homes_killed_in_turn(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
+def killed_behind_a_fault(lab: Lab, drawn: list[int]) -> None:
+    """Homes die while another gateway cannot hear of it, as it is cut off from all, cut from one, or paused."""
+    away = drawn[0]
+    for home, fault in enumerate([lab.cut([away], drawn[1:]), lab.cut([away], drawn[-1:]), lab.paused(away)], 1):
+        with lab.harm("rooms", "closes"), fault:
+            sleep(random.uniform(0, 1.5))
+            lab.kill(drawn[home])
+            lab.balance_without(drawn[home])
+            sleep(3)
+        lab.start(drawn[home])
+        sleep(2)
+
+
+@scenario
 def leaves_with_unconfirmed(lab: Lab, drawn: list[int]) -> None:
     """Members move while their home is paused and goes out. Then a gateway that is out itself has to drain."""
     with lab.harm("rooms", "closes", "dials"), lab.paused(drawn[0]):

@@ -48,6 +48,8 @@ pub struct Harm {
     from: Time,
     until: Time,
     cost: Cost,
+    /// Process IDs.
+    pub killed: Vec<u32>,
 }
 
 /// The cases against each rule.
@@ -69,7 +71,7 @@ impl Findings {
 
 pub type Member<'a> = (&'a Connection, &'a Stream);
 
-fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
+pub fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
     record.iter().flat_map(|connection| connection.streams.iter().map(move |stream| (connection, stream)))
 }
 
@@ -284,15 +286,9 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
             let lacks = |end: usize| first < end && run.is_none_or(|it| it.start > first as u32 || it.end < end as u32);
             let ordered = ordered_by[id].iter().rposition(|&at| at < horizon).map_or(0, |last| last + 1);
             let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
-            // A known issue: what is unconfirmed when a home goes out is given up.
-            let is_in_later_order =
-                sender.opened < greeted && is_harmed(harms, Cost::Rooms, stream.opened, stream.opened);
             if lacks(ordered) {
                 findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
-            } else if was_closed
-                && lacks(sender.sent.len())
-                && !(is_in_later_order || was_killed_near(harms, source.ended))
-            {
+            } else if was_closed && lacks(sender.sent.len()) && !was_killed_near(harms, source.ended) {
                 let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
                 let what =
                     format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");

@@ -31,7 +31,8 @@ const LIES: [(&str, Lie); 16] = [
     ("long wait", |record| longest(record, Manner::Witness).got[1..].iter_mut().for_each(|it| it.1 += WAIT_MAX + 1)),
 ];
 
-const STORE_LIES: [(&str, StoreLie); 8] = [
+const STORE_LIES: [(&str, StoreLie); 9] = [
+    ("stored but not relayed", |record, _| longest(record, Manner::Witness).got.truncate(1)),
     ("gap", |record, _| say_more(record, Manner::GameServer)),
     ("stored wrongly", |record, rows| rows.push(rows[row_of_request(record, rows)].clone())),
     ("stored wrongly", |record, rows| {

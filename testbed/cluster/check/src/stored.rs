@@ -1,7 +1,7 @@
 //! The rules that compare a store's rows with what the phones sent and were told.
 
-use crate::judge::{Findings, Harm, Member, browser_gave_up, was_killed_near};
-use crate::record::{Connection, End, Kind, Message, Stream};
+use crate::judge::{Findings, Harm, Member, browser_gave_up, streams, was_killed_near};
+use crate::record::{Connection, End, Kind, Manner, Message, Stream};
 use crate::store::{Fact, Row};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -56,6 +56,27 @@ pub fn judge(record: &[Connection], rows: &[Row], harms: &[Harm], findings: &mut
     }
     if let Some(id) = stored.keys().next() {
         findings.0.entry("stored wrongly").or_default().push(format!("no phone had a stream {id}"));
+    }
+    all_relayed(record, rows, harms, findings);
+}
+
+/// A member that has no error gets all that a living gateway took after its greeting, whatever became of the sender.
+fn all_relayed(record: &[Connection], rows: &[Row], harms: &[Harm], findings: &mut Findings) {
+    let mut last_taken = HashMap::new();
+    for row in rows.iter().filter(|row| !harms.iter().any(|it| it.killed.contains(&row.process))) {
+        if let Fact::Message { message, .. } = row.fact {
+            last_taken.insert(message.0, message);
+        }
+    }
+    for member @ (_, witness) in streams(record).filter(|it| it.0.manner == Manner::Witness) {
+        let Some(greeted) = witness.answered().and(witness.greeted) else { continue };
+        let got = HashSet::<_>::from_iter(witness.got.iter().map(|it| it.0));
+        for (_, sender) in streams(record).filter(|(_, it)| it.kind == witness.kind) {
+            let is_owed = |it: &&Message| sender.sent.get(it.1 as usize) > Some(&greeted);
+            if let Some(message) = last_taken.get(&sender.id).filter(is_owed).filter(|it| !got.contains(it)) {
+                findings.add("stored but not relayed", member, format!("{message:?}, whose end is {:?}", sender.end));
+            }
+        }
     }
 }
 
