@@ -57,6 +57,8 @@ In the first 600 seeds:
 - **A log's last word cleared the messages of a member that had just moved and was still behind** (1 seed), and they were repeated.
 - **`heard again` was wrong at first** (2 seeds). It took a stream that was opened after a log began for a member of that log, but a gateway that lags seats it in the old one.
 
+`loss untold` was wrong in one of the next 2,000. The checker looks at the logs every 5 ms, and a phone was greeted before it had seen that phone's log begin.
+
 | Planted bug | Seeds to catch it | Caught by |
 |---|---|---|
 | A message that a lost log may have is sent to the next | 18 | group order |

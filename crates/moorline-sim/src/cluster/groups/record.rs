@@ -6,6 +6,7 @@ use moorline_core::ConnectionError;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// Orders all that is noted.
@@ -117,8 +118,9 @@ pub struct Record {
     pub phones: BTreeMap<HostId, PhoneRecord>,
     /// In the order in which they began.
     pub parties: Vec<Party>,
-    /// By room and epoch, when each log was first seen.
-    pub(super) logs_begun: BTreeMap<u64, BTreeMap<u64, Moment>>,
+    /// By room and epoch, the two looks between which each log began.
+    pub(super) logs_begun: BTreeMap<u64, BTreeMap<u64, Range<Moment>>>,
+    logs_seen_at: Moment,
     /// The processes that were ended without waiting for confirmations.
     pub(super) killed: BTreeSet<u64>,
     /// Workers are being dropped, which gives their handlers last calls that a killed process would not run.
@@ -144,9 +146,13 @@ impl Record {
         self.parties.len() - 1
     }
 
-    pub(super) fn note_log(&mut self, room: u64, epoch: u64) {
-        let now = self.moment();
-        self.logs_begun.entry(room).or_default().entry(epoch).or_insert(now);
+    /// The room and epoch of each log that there is now.
+    pub(super) fn note_logs(&mut self, logs: Vec<(u64, u64)>) {
+        let since = self.logs_seen_at;
+        self.logs_seen_at = self.moment();
+        for (room, epoch) in logs {
+            self.logs_begun.entry(room).or_default().entry(epoch).or_insert(since..self.logs_seen_at);
+        }
     }
 
     pub(super) fn note_accepted(&mut self, party: usize, process: u64) {
@@ -195,6 +201,7 @@ impl Journal {
             phones,
             parties,
             logs_begun,
+            logs_seen_at: 0,
             killed,
             is_killing,
             rng,

@@ -3,6 +3,7 @@
 use super::record::{Ending, MessageId, Moment, Party, Record};
 use crate::check::{Verdict, demand};
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 /// Where each message is among those that a member has heard.
 type Places = HashMap<MessageId, usize>;
@@ -43,16 +44,15 @@ impl Record {
         Ok(())
     }
 
-    fn logs_of(&self, room: u64) -> impl Iterator<Item = Moment> {
-        self.logs_begun.get(&room).into_iter().flat_map(|logs| logs.values().copied())
+    fn logs_of(&self, room: u64) -> impl Iterator<Item = &Range<Moment>> {
+        self.logs_begun.get(&room).into_iter().flat_map(BTreeMap::values)
     }
 
     /// A lost log may take messages with it, so none of its members goes on, or has a later FIN answered.
     fn judge_loss(&self, index: usize) -> Verdict {
         let party = &self.parties[index];
-        let Some(next) = party.greeted_at.and_then(|at| self.logs_of(party.room).filter(|&it| it > at).min()) else {
-            return Ok(());
-        };
+        let later = self.logs_of(party.room).filter(|begun| party.greeted_at.is_some_and(|at| at < begun.start));
+        let Some(next) = later.map(|begun| begun.end).min() else { return Ok(()) };
         let is_untold = self.is_live(party) || party.ending == Some(Ending::Fin) && party.finished_at > Some(next);
         demand!(!is_untold, "loss untold", "{index} has outlasted its log of room {}", party.room);
         Ok(())
@@ -91,7 +91,7 @@ impl Record {
     fn judge_repeats(&self, member: usize) -> Verdict {
         let Party { room, heard, .. } = &self.parties[member];
         let newest = heard.iter().map(|&(sender, number)| self.parties[sender].accepted[number].at).max();
-        let begun_at = self.logs_of(*room).filter(|&at| Some(at) < newest).max();
+        let begun_at = self.logs_of(*room).map(|begun| begun.end).filter(|&at| Some(at) < newest).max();
         let old = heard.iter().find(|&&(sender, number)| self.parties[sender].accepted[number].heard_at < begun_at);
         demand!(old.is_none(), "heard again", "{member} had {old:?} of a lost log of room {room}");
         Ok(())

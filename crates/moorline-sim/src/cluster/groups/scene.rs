@@ -157,14 +157,15 @@ impl Scene {
 
     /// The machine that serves each log, by the group's name.
     pub fn homes(&self) -> Result<BTreeMap<u64, HostId>, crate::Violation> {
-        let (mut homes, now) = (BTreeMap::new(), self.site.world.now());
+        let (mut homes, mut logs, now) = (BTreeMap::new(), Vec::new(), self.site.world.now());
         for &host in self.processes.keys() {
             for (name, epoch) in self.site.cluster(host).logs_served(Instant(now.0 - self.site.world[host].clock_lag)) {
-                self.record().note_log(name, epoch);
+                logs.push((name, epoch));
                 let other = homes.insert(name, host);
                 demand!(other.is_none(), "two logs", "at {now:?} {host:?} and {other:?} serve room {name}");
             }
         }
+        self.record().note_logs(logs);
         Ok(homes)
     }
 
