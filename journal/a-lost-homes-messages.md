@@ -45,6 +45,11 @@ The first version had no second round, and 1,000 seeds passed. Two scripted test
 its heir, and a hand-over to a dead machine of which a gateway behind a cut link never hears. A second round in *every* inquiry would be simpler. But each gateway would then walk
 all its replicas once for each sibling in every planned replacement.
 
+**Real processes then broke the other half**, that no message is in two logs. A home was paused until it was out, entered again, and was handed the next log.
+Messages for the lost one were still in a link to it, and it appended them, behind their sender's later ones. A log that is handed over had heard its readers' ways
+at once. It now hears each only after that replica has said that it has gone over. An epoch in each `Publish` would have missed the case where the *same* log leaves and comes back.
+3,000 seeds had not shown this.
+
 A gateway that reaches no home for a minute still gives up all that it holds.
 
 ## What the simulator found

@@ -195,6 +195,22 @@ fn nor_does_one_that_had_answered_before_the_home_was_lost_amid_its_hand_over() 
     assert_eq!(Vec::from_iter((1..6).map(|heir| (heir, heir % 5 + 1)).filter(loses_a_message)), []);
 }
 
+#[test]
+fn what_was_on_its_way_to_a_lost_log_stays_out_of_the_next_when_that_comes_to_the_same_home() {
+    let violation = |cut_ms: u64| {
+        let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
+        scene.site.world[gateways[0]].paused = true;
+        scene.run_for(600 * MS).unwrap();
+        scene.site.wires.borrow_mut().cut_one_way(&gateways[5..], &gateways[..1]);
+        scene.run_for(700 * MS).unwrap();
+        scene.site.world[gateways[0]].paused = false;
+        scene.run_for(cut_ms * MS).unwrap();
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.settle().err()
+    };
+    assert_eq!((1..8).into_par_iter().filter_map(|step| violation(step * 200)).collect::<Vec<_>>(), []);
+}
+
 /// The others cannot tell this from a home that had none of their messages.
 #[test]
 fn what_a_home_gave_only_to_its_own_members_is_not_in_the_next_log() {

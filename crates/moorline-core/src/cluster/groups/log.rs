@@ -53,11 +53,13 @@ struct Reader {
     visits_away: u8,
     /// An entry of its was dropped, so later ones must be too.
     is_unheard: bool,
+    /// It came with the log. Until its replica has gone over, what its way brings was meant for an earlier log or stay here.
+    awaits_replica: bool,
 }
 
 impl Reader {
     fn new(gateway: u16, way: Option<(Arc<Way>, u64)>, offset: u64) -> Self {
-        Self { gateway, way, sent: offset, acked: offset, visits_away: 0, is_unheard: false }
+        Self { gateway, way, sent: offset, acked: offset, visits_away: 0, is_unheard: false, awaits_replica: false }
     }
 
     fn is_on(&self, way: &Arc<Way>) -> bool {
@@ -139,6 +141,7 @@ impl Log {
         let mut log = Self::load(endpoint, name, saved);
         for (reader, attempt) in log.readers.iter_mut().zip(saved.readers.iter().map(|it| it.attempt)) {
             reader.way = scope.way_to(reader.gateway).filter(|way| scope.ring.is_open(way)).zip(attempt);
+            reader.awaits_replica = true;
             if let Some((ref way, attempt)) = reader.way {
                 let from = Mark { offset: reader.acked, ..saved.start };
                 way.send(&Frame::Rehomed { name, attempt, from, forgotten: saved.forgotten });
@@ -200,8 +203,9 @@ impl Log {
 
     /// Returns whether the reader on that way is of that attach. Any other is no longer heard.
     pub fn keep_only(&mut self, way: &Arc<Way>, attempt: u64) -> bool {
-        let reader = self.readers.iter_mut().find(|reader| reader.is_on(way));
-        reader.is_some_and(|reader| reader.way.take_if(|(_, own)| *own != attempt).is_none())
+        let Some(reader) = self.readers.iter_mut().find(|reader| reader.is_on(way)) else { return false };
+        reader.awaits_replica = false;
+        reader.way.take_if(|(_, own)| *own != attempt).is_none()
     }
 
     pub fn on_absent(&mut self, gateway: u16) {
@@ -221,7 +225,7 @@ impl Log {
     /// Returns how many entries were new. Those that are dropped come again after their replica's next attach.
     pub fn on_publish(&mut self, endpoint: &Endpoint, way: &Arc<Way>, entries: &[u8]) -> u64 {
         let has_no_room = self.has_no_room(endpoint);
-        let Some(reader) = self.readers.iter_mut().find(|reader| reader.is_on(way)) else { return 0 };
+        let Some(reader) = self.readers.iter_mut().find(|it| it.is_on(way) && !it.awaits_replica) else { return 0 };
         reader.is_unheard |= has_no_room || self.sent_by.is_some();
         if reader.is_unheard {
             return 0;
