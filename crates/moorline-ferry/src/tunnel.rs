@@ -2,19 +2,17 @@
 
 use crate::places::Place;
 use crate::{PATH, Shared, proxies};
+use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use moorline_core::driver::canonical;
 use moorline_core::ferry::DATAGRAM_SIZE_MAX;
 use socket2::SockRef;
-use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
 use tokio_tungstenite::tungstenite::http::StatusCode;
@@ -52,15 +50,6 @@ struct Tunnel<'a> {
     place: Option<Place<'a>>,
 }
 
-/// What the two directions keep between their polls.
-struct Progress {
-    paid_until: Instant,
-    /// The wait of a phone that has sent too much.
-    rest: Option<Pin<Box<Sleep>>>,
-    is_flushing: bool,
-    last_flushed: Instant,
-}
-
 impl Tunnel<'_> {
     fn take_place(&mut self) -> bool {
         let Shared { places, config, metrics, .. } = self.shared;
@@ -71,22 +60,23 @@ impl Tunnel<'_> {
 
     async fn run(&mut self, stream: TcpStream) -> Result<()> {
         let Shared { config, metrics, dismissals, .. } = self.shared;
-        let mut dismissed = pin!(dismissals.acquire().map(|permit| permit.map(|it| it.forget())));
+        let mut dismissed = std::pin::pin!(dismissals.acquire().map(|permit| permit.map(|it| it.forget())));
         // Boxed, so that an open tunnel does not keep the handshake's memory.
         let opened = tokio::select! {
             opened = timeout(config.handshake_timeout, Box::pin(self.open(stream))) => opened,
             _ = &mut dismissed => return Ok(()),
         };
         let opened = opened.unwrap_or_else(|late| Err(Error::Io(late.into())));
-        let mut socket = opened.inspect_err(|_| _ = metrics.handshakes_failed.inc())?;
+        let (mut sink, mut messages) = opened.inspect_err(|_| _ = metrics.handshakes_failed.inc())?.split();
         let udp = self.open_udp().inspect_err(|_| _ = metrics.socket_errors.inc())?;
         metrics.tunnels_opened.inc();
         let outcome = tokio::select! {
-            outcome = self.carry(&mut socket, &udp) => outcome,
+            outcome = self.carry_up(&mut messages, &udp) => outcome,
+            outcome = self.carry_down(&udp, &mut sink) => outcome,
             _ = dismissed => Ok(()),
         };
         // QUIC repairs whatever is lost, so a phone that does not read is not waited for.
-        SinkExt::close(&mut socket).now_or_never();
+        sink.close().now_or_never();
         outcome
     }
 
@@ -127,47 +117,15 @@ impl Tunnel<'_> {
         UdpSocket::from_std(socket)
     }
 
-    /// The timeout covers a phone that does not read, and a stranger whom the gateway does not answer.
-    async fn carry(&self, socket: &mut Socket, udp: &UdpSocket) -> Result<()> {
-        let (idle_timeout, now) = (self.shared.config.idle_timeout, Instant::now());
-        let mut progress = Progress { paid_until: now, rest: None, is_flushing: false, last_flushed: now };
-        let mut idle = pin!(sleep(idle_timeout));
-        poll_fn(|cx| {
-            if self.poll_up(cx, socket, udp, &mut progress)?.is_ready() {
-                return Poll::Ready(Ok(()));
-            }
-            _ = self.poll_down(cx, socket, udp, &mut progress)?;
-            loop {
-                ready!(idle.poll_unpin(cx));
-                match idle_timeout.saturating_sub(progress.last_flushed.elapsed()) {
-                    Duration::ZERO => return Poll::Ready(Err(Error::Io(ErrorKind::TimedOut.into()))),
-                    left => idle.set(sleep(left)),
-                }
-            }
-        })
-        .await
-    }
-
-    fn poll_up(
-        &self,
-        cx: &mut Context<'_>,
-        socket: &mut Socket,
-        udp: &UdpSocket,
-        progress: &mut Progress,
-    ) -> Poll<Result<()>> {
+    async fn carry_up(&self, messages: &mut SplitStream<Socket>, udp: &UdpSocket) -> Result<()> {
         let Shared { config, metrics, .. } = self.shared;
-        loop {
-            if let Some(rest) = &mut progress.rest {
-                ready!(rest.poll_unpin(cx));
-                progress.rest = None;
-            }
-            let Some(message) = ready!(socket.poll_next_unpin(cx)) else { return Poll::Ready(Ok(())) };
+        let (price, mut paid_until, mut datagram) = (SECOND / config.datagrams_per_s_max, Instant::now(), Vec::new());
+        while let Some(message) = messages.next().await {
             match message? {
                 Message::Binary(bytes) if bytes.first().is_some_and(|first| first & FIXED_BIT != 0) => {
-                    let mut datagram = Vec::with_capacity(2 * DATAGRAM_SIZE_MAX);
-                    datagram.extend_from_slice(&bytes);
+                    bytes[..].clone_into(&mut datagram);
                     config.key.iter().for_each(|key| key.stamp(&mut datagram, self.player));
-                    if SockRef::from(udp).send(&datagram).inspect_err(|_| _ = metrics.socket_errors.inc()).is_ok() {
+                    if udp.send(&datagram).await.inspect_err(|_| _ = metrics.socket_errors.inc()).is_ok() {
                         metrics.datagrams_to_gateway.inc();
                         metrics.bytes_to_gateway.inc_by(bytes.len() as u64);
                     }
@@ -177,33 +135,26 @@ impl Tunnel<'_> {
             }
             // A second's worth may come at once. Any more is paced evenly, so that no message waits long.
             let now = Instant::now();
-            progress.paid_until = progress.paid_until.max(now) + SECOND / config.datagrams_per_s_max;
-            if progress.paid_until > now + SECOND {
+            paid_until = paid_until.max(now) + price;
+            if paid_until > now + SECOND {
                 metrics.slowed.inc();
-                progress.rest = Some(Box::pin(sleep_until(progress.paid_until - SECOND)));
+                sleep_until(paid_until - SECOND).await;
             }
         }
+        Ok(())
     }
 
-    fn poll_down(
-        &self,
-        cx: &mut Context<'_>,
-        socket: &mut Socket,
-        udp: &UdpSocket,
-        progress: &mut Progress,
-    ) -> Poll<Result<()>> {
+    /// The timeout covers a phone that does not read, and a stranger whom the gateway does not answer.
+    async fn carry_down(&self, udp: &UdpSocket, sink: &mut SplitSink<Socket, Message>) -> Result<()> {
         loop {
-            if progress.is_flushing {
-                ready!(socket.poll_flush_unpin(cx))?;
-                (progress.is_flushing, progress.last_flushed) = (false, Instant::now());
-            }
-            ready!(udp.poll_recv_ready(cx))?;
-            progress.is_flushing = true;
-            for _ in 0..BATCH {
-                ready!(socket.poll_ready_unpin(cx))?;
-                let Some(message) = self.receive(udp) else { break };
-                socket.start_send_unpin(message)?;
-            }
+            let batch = async {
+                udp.readable().await?;
+                for message in (0..BATCH).map_while(|_| self.receive(udp)) {
+                    sink.feed(message).await?;
+                }
+                sink.flush().await
+            };
+            timeout(self.shared.config.idle_timeout, batch).await.map_err(io::Error::from)??;
         }
     }
 
