@@ -272,6 +272,7 @@ MoorlineStatus moorline_connection_close(MoorlineConnection connection,
                                          const char *reason);
 
 // How often an idle connection makes itself heard: often in a match, and rarely in the background. 0 is never.
+// This, the watch and the leave to use metered networks can be set before CONNECTED.
 MoorlineStatus moorline_connection_set_keep_alive(MoorlineConnection connection, uint32_t interval_ms);
 
 // Frees its streams too. If it is still open, it is closed gracefully with code 0.

@@ -24,6 +24,8 @@ pub struct ConnectionEntry {
     /// The failover that gave it, until that has been woken to go on.
     failover: Option<(Failover, Waker)>,
     established: Option<moorline::Connection>,
+    /// What the host has set during the dial.
+    unapplied: Settings,
     /// Each of these ends with the connection, after all that it has to say.
     news: SelectAll<BoxStream<'static, News>>,
     datagram: Option<Bytes>,
@@ -31,6 +33,13 @@ pub struct ConnectionEntry {
     /// How many outcomes are owed for each `report_as`.
     unreported: BTreeMap<u64, usize>,
     stage: Stage,
+}
+
+#[derive(Default)]
+pub struct Settings {
+    pub keep_alive: Option<Option<Duration>>,
+    pub watch: Option<Option<moorline::Watch>>,
+    pub allows_metered: Option<bool>,
 }
 
 /// A handle's last event comes after all those of its children.
@@ -113,6 +122,7 @@ impl ConnectionEntry {
                 dialling: Some(dialling),
                 failover,
                 established: None,
+                unapplied: Settings::default(),
                 news: SelectAll::new(),
                 datagram: None,
                 awaits_datagram: true,
@@ -124,6 +134,24 @@ impl ConnectionEntry {
 
     pub fn established(&self) -> Result<&moorline::Connection> {
         self.established.as_ref().ok_or(Status::NotOpen.because("the connection is not established"))
+    }
+
+    /// The change applies at once, or when the dial succeeds.
+    pub fn set(&mut self, change: impl FnOnce(&mut Settings)) -> Result {
+        if self.dialling.is_none() {
+            self.established()?;
+        }
+        change(&mut self.unapplied);
+        self.apply_settings();
+        Ok(())
+    }
+
+    fn apply_settings(&mut self) {
+        let Some(connection) = &self.established else { return };
+        let Settings { keep_alive, watch, allows_metered } = std::mem::take(&mut self.unapplied);
+        keep_alive.into_iter().for_each(|it| connection.set_keep_alive(it).expect("it has been checked"));
+        watch.into_iter().for_each(|it| connection.set_watch(it));
+        allows_metered.into_iter().for_each(|it| connection.allow_metered(it));
     }
 
     pub fn has_given_last_event(&self) -> bool {
@@ -235,6 +263,7 @@ impl ConnectionEntry {
                 Ok(connection) => {
                     let route = connection.route();
                     (self.news, self.established) = (all_news(&connection), Some(connection));
+                    self.apply_settings();
                     News::Routed(EventKind::Connected, self.failover.as_ref().map_or(0, |failover| failover.0), route)
                 }
                 Err(error) => News::DialFailed(error.into()),
@@ -346,9 +375,15 @@ pub unsafe extern "C" fn moorline_connection_close(
 }
 
 /// How often an idle connection makes itself heard: often in a match, and rarely in the background. 0 is never.
+/// This, the watch and the leave to use metered networks can be set before CONNECTED.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_connection_set_keep_alive(connection: Connection, interval_ms: u32) -> Status {
-    call(|registry| Ok(registry.connection(connection)?.established()?.set_keep_alive(edge::span(interval_ms))?))
+    call(|registry| {
+        let (connection, mut config) = (registry.connection(connection)?, moorline::TransportConfig::default());
+        config.keep_alive = edge::span(interval_ms);
+        config.validate()?;
+        connection.set(|settings| settings.keep_alive = Some(config.keep_alive))
+    })
 }
 
 /// Frees its streams too. If it is still open, it is closed gracefully with code 0.

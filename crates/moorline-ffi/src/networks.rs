@@ -48,11 +48,11 @@ pub extern "C" fn moorline_connection_set_watch(
     keeps_radio_awake: bool,
 ) -> Status {
     let watch = edge::span(silence_ms).map(|silence| Watch { silence, keeps_radio_awake });
-    call(|registry| registry.connection(connection)?.established().map(|it| it.set_watch(watch)))
+    call(|registry| registry.connection(connection)?.set(|settings| settings.watch = Some(watch)))
 }
 
 /// Whether a connection may move to a metered network. At first it may not, though a dial may use any.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_connection_allow_metered(connection: Connection, allow: bool) -> Status {
-    call(|registry| registry.connection(connection)?.established().map(|it| it.allow_metered(allow)))
+    call(|registry| registry.connection(connection)?.set(|settings| settings.allows_metered = Some(allow)))
 }

@@ -71,3 +71,22 @@ fn a_connection_moves_to_a_listed_network_and_its_event_and_stats_say_which() {
     assert!(last_error().contains("wildcard"), "{}", last_error());
     assert_eq!([rebind(c"0.0.0.0:0"), set(&[]), rebind(c"127.0.0.1:0")], [Status::Ok; 3]);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn what_is_set_during_the_dial_applies_to_the_connection() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let connection = scene.dial(client, c"localhost");
+    assert_eq!(moorline_connection_set_watch(connection, 65, false), Status::Ok);
+    assert_eq!(moorline_connection_allow_metered(connection, true), Status::Ok);
+    let keep_alives = [1000, u32::MAX].map(|ms| moorline_connection_set_keep_alive(connection, ms));
+    assert_eq!(keep_alives, [Status::Ok, Status::BadArgument]);
+    wait_for(client, EventKind::Connected);
+    assert_eq!(unsafe { moorline_client_set_networks(client, &Network { id: 1, is_metered: 1 }, 1) }, Status::Ok);
+    assert_eq!(wait_for(client, EventKind::PathChanged).network, 1);
+
+    let failed = scene.dial(client, c"another.test");
+    wait_for(client, EventKind::Closed);
+    assert_eq!(moorline_connection_allow_metered(failed, true), Status::NotOpen);
+}

@@ -27,28 +27,32 @@ namespace Moorline
 
         public static Client Create(Settings settings)
         {
+            if (settings == null) throw new ArgumentNullException(nameof(settings));
             Library.WatchForUnload();
-            fixed (byte* address = Text(settings.BindAddress), alpn = Text(settings.Alpn))
-            fixed (byte* trust = Text(settings.TrustPem), pinned = Text(settings.PinnedPem))
+            // A blank alone is an error, since it would otherwise mean the system's trust.
+            bool hasPem = !string.IsNullOrEmpty(settings.TrustPem) || !string.IsNullOrEmpty(settings.PinnedPem);
+            Func<string, byte[]> pem = text => hasPem ? Optional(text) : Text(text);
+            fixed (byte* address = Optional(settings.BindAddress), alpn = Optional(settings.Alpn))
+            fixed (byte* trust = pem(settings.TrustPem), pinned = pem(settings.PinnedPem))
             {
                 var config = new Config
                 {
                     Size = (uint)sizeof(Config),
                     HostThread = settings.HostThread ? 1u : 0,
-                    IdleTimeoutMs = checked((uint)settings.IdleTimeout.TotalMilliseconds),
+                    IdleTimeoutMs = Milliseconds(settings.IdleTimeout, nameof(settings.IdleTimeout)),
                     HasSocket = settings.Socket.HasValue ? 1u : 0,
                     Socket = (ulong)settings.Socket.GetValueOrDefault(),
                     BindAddress = address,
                     Alpn = alpn,
                     TrustPem = trust,
                     PinnedPem = pinned,
-                    HandshakeTimeoutMs = checked((ulong)settings.HandshakeTimeout.TotalMilliseconds),
+                    HandshakeTimeoutMs = Milliseconds(settings.HandshakeTimeout, nameof(settings.HandshakeTimeout)),
                     TcpPort = settings.TcpPort,
                     TcpOnly = settings.TcpOnly ? 1u : 0,
-                    SilenceThresholdMs = checked((uint)settings.SilenceThreshold.TotalMilliseconds),
-                    FailoverDialTimeoutMs = checked((uint)settings.FailoverDialTimeout.TotalMilliseconds),
-                    FailoverBackoffMinMs = checked((uint)settings.FailoverBackoffMin.TotalMilliseconds),
-                    FailoverBackoffMaxMs = checked((uint)settings.FailoverBackoffMax.TotalMilliseconds),
+                    SilenceThresholdMs = Milliseconds(settings.SilenceThreshold, nameof(settings.SilenceThreshold)),
+                    FailoverDialTimeoutMs = Milliseconds(settings.FailoverDialTimeout, nameof(settings.FailoverDialTimeout)),
+                    FailoverBackoffMinMs = Milliseconds(settings.FailoverBackoffMin, nameof(settings.FailoverBackoffMin)),
+                    FailoverBackoffMaxMs = Milliseconds(settings.FailoverBackoffMax, nameof(settings.FailoverBackoffMax)),
                     FailoverReplacedCode = settings.FailoverReplacedCode,
                 };
                 Client client;
@@ -77,7 +81,7 @@ namespace Moorline
         public Failover ConnectAny(string[] addresses, string serverName = null)
         {
             Failover failover;
-            fixed (byte* where = Text(string.Join(",", addresses)), name = Text(serverName))
+            fixed (byte* where = Text(string.Join(",", addresses)), name = Optional(serverName))
                 Check(moorline_connect_any(Handle, where, name, &failover));
             return failover;
         }
@@ -91,13 +95,14 @@ namespace Moorline
         /// <summary>Gives all connections these networks, best first. Call it again whenever the system's list changes.</summary>
         public void SetNetworks(params QuicNetwork[] networks)
         {
+            if (networks == null) throw new ArgumentNullException(nameof(networks));
             fixed (QuicNetwork* first = networks) Check(moorline_client_set_networks(Handle, first, (UIntPtr)networks.Length));
         }
 
         /// <summary>Moves every connection to a new socket, as after a change of network. The address has a port, such as "192.0.2.7:0".</summary>
         public void Rebind(string address = null)
         {
-            fixed (byte* where = Text(address)) Check(moorline_client_rebind(Handle, where));
+            fixed (byte* where = Optional(address)) Check(moorline_client_rebind(Handle, where));
         }
 
         /// <summary>The same, with a bound UDP socket of yours. It is duplicated.</summary>
@@ -114,7 +119,7 @@ namespace Moorline
         /// <summary>Replaces the list, as for a new match. The connection in use stays.</summary>
         public unsafe void SetAddresses(string[] addresses, string serverName = null)
         {
-            fixed (byte* where = Text(string.Join(",", addresses)), name = Text(serverName))
+            fixed (byte* where = Text(string.Join(",", addresses)), name = Optional(serverName))
                 Check(moorline_failover_set_addresses(Handle, where, name));
         }
 
@@ -150,11 +155,11 @@ namespace Moorline
 
         /// <summary>How often an idle connection makes itself heard. It starts at a third of the idle timeout. Zero is never.</summary>
         public Status SetKeepAlive(TimeSpan interval) =>
-            Check(moorline_connection_set_keep_alive(Handle, checked((uint)interval.TotalMilliseconds)));
+            Check(moorline_connection_set_keep_alive(Handle, Milliseconds(interval, nameof(interval))));
 
         /// <summary>Has it leave a dead route quickly. The silence is the server's tick period plus 15 ms, and zero ends the watch.</summary>
         public Status SetWatch(TimeSpan silence, bool keepsRadioAwake) =>
-            Check(moorline_connection_set_watch(Handle, checked((uint)silence.TotalMilliseconds), keepsRadioAwake ? (byte)1 : (byte)0));
+            Check(moorline_connection_set_watch(Handle, Milliseconds(silence, nameof(silence)), keepsRadioAwake ? (byte)1 : (byte)0));
 
         /// <summary>Whether it may move to a metered network. At first it may not.</summary>
         public Status AllowMetered(bool allow) => Check(moorline_connection_allow_metered(Handle, allow ? (byte)1 : (byte)0));
@@ -173,7 +178,8 @@ namespace Moorline
         /// <summary>If graceful, first delivers all that was sent. The Closed event says whether it did.</summary>
         public void Close(ulong code = 0, string reason = null, bool graceful = true)
         {
-            fixed (byte* why = Text(reason)) Check(moorline_connection_close(Handle, graceful ? (byte)1 : (byte)0, code, why));
+            fixed (byte* why = Text(reason?.Replace('\0', ' ')))
+                Check(moorline_connection_close(Handle, graceful ? (byte)1 : (byte)0, code, why));
         }
 
         /// <summary>Frees it and its streams.</summary>

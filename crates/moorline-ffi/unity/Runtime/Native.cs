@@ -53,7 +53,23 @@ namespace Moorline
             return status;
         }
 
-        public static byte[] Text(string text) => text == null ? null : Encoding.UTF8.GetBytes(text + "\0");
+        public static byte[] Text(string text)
+        {
+            if (text == null) return null;
+            // C would end it there, and dial another name than the one that the game has checked.
+            if (text.IndexOf('\0') >= 0) throw new ArgumentException("a text must not hold a NUL");
+            return Encoding.UTF8.GetBytes(text + "\0");
+        }
+
+        /// <summary>Unity stores a string that is not set as an empty one.</summary>
+        public static byte[] Optional(string text) => text == "" ? null : Text(text);
+
+        /// <summary>Rounds up, since zero has a meaning of its own.</summary>
+        public static uint Milliseconds(TimeSpan span, string name)
+        {
+            if (span < TimeSpan.Zero || span.TotalMilliseconds > uint.MaxValue) throw new ArgumentOutOfRangeException(name);
+            return (uint)((span.Ticks + TimeSpan.TicksPerMillisecond - 1) / TimeSpan.TicksPerMillisecond);
+        }
 
         /// <summary>The length of a part of an array, which must lie within it.</summary>
         public static UIntPtr Length(byte[] array, int offset, int count) =>
