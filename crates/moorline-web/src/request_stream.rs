@@ -45,7 +45,7 @@ pub struct RequestStream {
     pub frames: Records,
     pub capsules: Records,
     /// The start of a capsule that goes on in the next frame.
-    pub partial: Vec<u8>,
+    pub partial: Box<[u8]>,
 }
 
 impl RequestStream {
@@ -78,7 +78,7 @@ impl RequestStream {
     }
 
     fn on_data(&mut self, data: &[u8], news: &mut News) -> Result<(), Violation> {
-        let joined = [&self.partial, data].concat();
+        let joined = [&self.partial[..], data].concat();
         let (rest, len_max) = (&mut &joined[..], |kind| (kind == CLOSE_SESSION).then_some(CLOSE_LEN_MAX));
         while news.close.is_none()
             && let Some((kind, value)) = self.capsules.next(rest, len_max)?
@@ -90,7 +90,7 @@ impl RequestStream {
                 news.close = Some((u32::from_be_bytes(*code), String::from_utf8_lossy(reason).into()));
             }
         }
-        self.partial = if news.close.is_none() { rest.to_vec() } else { Vec::new() };
+        self.partial = if news.close.is_none() { Box::from(*rest) } else { Box::default() };
         Ok(())
     }
 }

@@ -43,6 +43,8 @@ impl Parts {
 #[repr(C)]
 pub(crate) struct Cold {
     is_pending: bool,
+    /// Streams are compacted once this packet is acknowledged. It takes no room here.
+    compacts_after: Option<u8>,
     /// The partition that it should move to. It takes no room here.
     destination: Option<u16>,
     parts: Parts,
@@ -53,7 +55,7 @@ impl Cold {
     pub const HOT_LEN: usize = offset_of!(Self, parts.ids) + ConnectionIds::HOT_LEN;
 
     pub fn new(parts: Parts) -> Self {
-        Self { is_pending: true, destination: None, parts }
+        Self { is_pending: true, compacts_after: None, destination: None, parts }
     }
 
     /// If not, all its parts are at rest.
@@ -77,8 +79,17 @@ impl Cold {
         std::mem::replace(&mut self.destination, partition)
     }
 
+    pub fn compacts_after(&self) -> Option<u64> {
+        self.compacts_after.map(u64::from)
+    }
+
+    /// A connection that has sent hundreds of packets is left to housekeeping.
+    pub fn compact_after(&mut self, packet: Option<u64>) {
+        (self.is_pending, self.compacts_after) = (true, packet.and_then(|number| number.try_into().ok()));
+    }
+
     pub fn settle(&mut self) {
-        self.is_pending = self.destination.is_some() || !self.parts.is_at_rest();
+        self.is_pending = self.compacts_after.is_some() || self.destination.is_some() || !self.parts.is_at_rest();
     }
 }
 

@@ -1,7 +1,7 @@
 //! A protocol between the transport and the application, chosen by ALPN.
 
 use super::{Endpoint, Handler, Service, Turn};
-use crate::connection::{Connection, Post, Source};
+use crate::connection::{Connection, Peer, Post, Source};
 use crate::wire::Framing;
 use crate::{ConfigError, ConnectionError, Metric, StreamId, TransportConfig};
 use bytes::Bytes;
@@ -47,10 +47,18 @@ impl Turn<'_> {
     }
 
     /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.
-    pub fn set_request(&mut self, request: Bytes) {
-        if let Some(peer) = &mut self.connection.cold.peer {
-            Arc::make_mut(peer).request = Some(request);
-        }
+    /// Returns the copy that is kept, which connections with the same request share.
+    pub fn set_request(&mut self, request: Bytes) -> Bytes {
+        let Some(kept) = &mut self.connection.cold.peer else { return request };
+        let mut peer = Peer::clone(kept);
+        peer.request = Some(request);
+        *kept = self.cx.share(peer);
+        kept.request.clone().unwrap_or_default()
+    }
+
+    /// Compacts the idle streams once what this turn sends is acknowledged, ahead of housekeeping.
+    pub fn compact_once_answered(&mut self) {
+        self.connection.compact_once_answered();
     }
 
     pub fn layers_request(&self) -> Option<&Bytes> {

@@ -13,6 +13,9 @@ use smallvec::SmallVec;
 /// A server keeps the bytes of this many streams that come ahead of their session, each within its first window.
 const EARLY_STREAMS_MAX: usize = 16;
 
+/// A page's first, which most of its lasting streams come with.
+const FIRST_STREAM: StreamId = StreamId(4);
+
 const CLOSED_CONTROL: Violation = Violation(codes::CLOSED_CRITICAL_STREAM, "the peer's control stream has ended");
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +28,7 @@ pub(super) enum Role {
 
 /// Sorted by stream. The control stream stays, and any other leaves with its prefix.
 #[derive(Default)]
-pub(super) struct Roles(pub SmallVec<[(StreamId, Role); 4]>);
+pub(super) struct Roles(pub SmallVec<[(StreamId, Role); 2]>);
 
 impl Roles {
     fn find(&self, stream: StreamId) -> Result<usize, usize> {
@@ -74,6 +77,9 @@ impl Session {
     /// A bidirectional stream is announced at once, and so in order. A unidirectional one may be HTTP/3's own, and
     /// Chromium sends no byte on those that it does not need.
     pub(super) fn on_peers_stream(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        if stream == FIRST_STREAM {
+            turn.compact_once_answered();
+        }
         self.roles.make_room(turn);
         self.roles.set(stream, Role::Unknown(Prefix::default()));
         match stream.direction() {

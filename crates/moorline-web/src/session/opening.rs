@@ -125,8 +125,8 @@ impl Session {
                     turn.close(codes::NO_ERROR, "");
                     return Ok(());
                 }
-                self.request = Bytes::copy_from_slice(section);
-                turn.set_request(self.request.clone());
+                self.request = turn.set_request(Bytes::copy_from_slice(section));
+                turn.compact_once_answered();
                 turn.set_timer(None);
                 break service.accept(turn);
             }

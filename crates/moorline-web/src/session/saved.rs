@@ -36,7 +36,7 @@ impl Session {
     pub(super) fn save_with_application(&self, out: &mut Vec<u8>) -> bool {
         let Self { stage, roles, control, request_stream, request } = self;
         let mut own = Vec::new();
-        for bytes in [&request[..], &request_stream.partial] {
+        for bytes in [&request[..], &request_stream.partial[..]] {
             put_varint(&mut own, bytes.len() as u64);
             own.extend(bytes);
         }
@@ -76,7 +76,7 @@ impl Session {
             self.roles.set(StreamId(from.varint()?), Role::load(from)?);
         }
         if stage == OPEN {
-            turn.set_request(self.request.clone());
+            self.request = turn.set_request(self.request);
             self.stage = Stage::Open(service.restore(turn, saved.rest())?);
         }
         Some(self)
