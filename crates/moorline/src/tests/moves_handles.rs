@@ -118,6 +118,11 @@ async fn a_member_of_a_cluster_group_moves_and_misses_nothing() {
     let [(_upload, mut heard), (mut send, recv)] = scene.stream(&connection).await;
     let member = send.join_with(&connection.cluster_group(7), b"!").unwrap();
     assert_eq!(patiently(heard.read_u8()).await.unwrap(), b'!');
+    // Tasks on both gateways could publish what is unread.
+    let parked = (send, recv, member).park("");
+    scene.expect_stay(&connection).await;
+    let (send, mut recv, member) = patiently(parked.resume()).await.unwrap();
+    assert_eq!(patiently(recv.read_u16()).await.unwrap().to_be_bytes(), *b"ab");
     let (_parked, room) = ((send, recv, member).park(""), scene.listeners[2].endpoint().cluster_group(7));
     room.publish(b"a").unwrap();
     connection.move_to_gateway(1);

@@ -4,7 +4,7 @@ use super::gate::{Gate, Phase};
 use crate::handles::arrivals::Away;
 use crate::handles::shared::{Shared, State};
 use crate::handles::watched::Guard;
-use crate::{Connection, Instant, Micros};
+use crate::{Connection, Instant, Micros, StreamId};
 use moorline_core::take_over::Consent;
 use std::sync::Arc;
 
@@ -29,12 +29,14 @@ impl Drop for Seal {
 
 impl Leaving {
     /// The worker asks again and again, for as long as the move is wished.
-    pub fn consent(&mut self, shared: &Arc<Shared>, has_unread: bool, now: Instant, is_urgent: bool) -> Consent {
+    pub fn consent(&mut self, shared: &Arc<Shared>, unread: &[StreamId], now: Instant, is_urgent: bool) -> Consent {
         let Some(carried) = &shared.carried else { return Consent::NotYet };
-        let away = Away::begin(&carried.listener, has_unread);
+        // After an unanswered move, tasks on both gateways would publish a member's unread messages.
+        let has_messages = unread.iter().any(|&stream| carried.has_member(stream));
+        let away = Away::begin(&carried.listener, !unread.is_empty());
         let mut state = shared.state.lock();
         // A poster comes from a held stream, so none is made once the gate is sealed.
-        let may_go = away.is_some() && !carried.has_posters();
+        let may_go = away.is_some() && !has_messages && !carried.has_posters();
         if may_go && state.gate.is_at_rest() {
             Gate::set_phase(&mut state, Phase::Leaving);
             *self = Self::default();
