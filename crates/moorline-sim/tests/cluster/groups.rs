@@ -197,18 +197,21 @@ fn nor_does_one_that_had_answered_before_the_home_was_lost_amid_its_hand_over() 
 
 #[test]
 fn what_was_on_its_way_to_a_lost_log_stays_out_of_the_next_when_that_comes_to_the_same_home() {
-    let violation = |cut_ms: u64| {
-        let (mut scene, _, gateways, _) = room_with_budget::<6>(1 << 30);
-        scene.site.world[gateways[0]].paused = true;
-        scene.run_for(600 * MS).unwrap();
-        scene.site.wires.borrow_mut().cut_one_way(&gateways[5..], &gateways[..1]);
-        scene.run_for(700 * MS).unwrap();
-        scene.site.world[gateways[0]].paused = false;
-        scene.run_for(cut_ms * MS).unwrap();
-        scene.site.wires.borrow_mut().faults.clear();
-        scene.settle().err()
-    };
-    assert_eq!((1..8).into_par_iter().filter_map(|step| violation(step * 200)).collect::<Vec<_>>(), []);
+    let (mut scene, room, gateways, _) = room_with_budget::<6>(1 << 30);
+    scene.record().plan.is_quiet = true;
+    scene.site.world[gateways[0]].paused = true;
+    scene.run_for(600 * MS).unwrap();
+    scene.site.wires.borrow_mut().cut_one_way(&gateways[5..], &gateways[..1]);
+    let server = &mut publisher(&scene, gateways[5], room);
+    server.publish(b"held up").unwrap();
+    scene.run_for(900 * MS).unwrap();
+    scene.site.world[gateways[0]].paused = false;
+    scene.run_for(800 * MS).unwrap();
+    assert_eq!((scene.homes().unwrap()[&room], outcome(server)), (gateways[0], Poll::Ready(Err(SendError::GroupLost))));
+    let ordered = scene.count(Metric::ClusterMessagesOrdered);
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+    assert_eq!(scene.count(Metric::ClusterMessagesOrdered), ordered);
 }
 
 /// The others cannot tell this from a home that had none of their messages.

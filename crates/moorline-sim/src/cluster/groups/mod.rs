@@ -44,6 +44,8 @@ enum Fault {
     Overload,
     AbortLink,
     Pause,
+    /// A gateway is paused until it is out, and enters again while another's packets to it are still held up.
+    Lapse,
     Kill,
     Restart,
     Split,
@@ -73,6 +75,10 @@ const HARSH: [(Fault, usize); 12] = [
     (Fault::Drain, 1),
     (Fault::Mend, 6),
 ];
+
+/// Logs are lost and come back often, since the cluster seldom loses its majority.
+const LAPSES: [(Fault, usize); 4] =
+    [(Fault::Lapse, 12), (Fault::AbortLink, 3), (Fault::SlowWires, 2), (Fault::Mend, 2)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Weather {
@@ -109,6 +115,7 @@ pub fn run_groups(seed: u64) -> Report {
         rng,
         weather,
         has_moves,
+        has_lapses: seed % 10 == 9,
         is_tight,
         abdicated: Vec::new(),
         trace,
@@ -125,6 +132,7 @@ struct Run {
     rng: StdRng,
     weather: Weather,
     has_moves: bool,
+    has_lapses: bool,
     /// Memory is so short that a home may keep too little for a member that moves.
     is_tight: bool,
     abdicated: Vec<HostId>,
@@ -147,6 +155,7 @@ impl Run {
             Weather::Planned => &[(Fault::Replace, 4)],
             Weather::Overloaded => &[(Fault::Overload, 12)],
             Weather::Breaks => &[(Fault::AbortLink, 8)],
+            Weather::Harsh if self.has_lapses => &LAPSES,
             Weather::Harsh => &HARSH,
         };
         let faults = Weighted::<Fault>::subset(&mut self.rng, 0.7, &[&MILD, own].concat());
@@ -220,6 +229,16 @@ impl Run {
             Fault::Overload => self.evacuate_in_overload(host)?,
             Fault::AbortLink => self.scene.site.cluster(host).link(other[0].0.into()).iter().for_each(|it| it.abort()),
             Fault::Pause => self.scene.site.world[host].paused ^= true,
+            Fault::Lapse => {
+                let before = wires.borrow().faults.clone();
+                self.scene.site.world[host].paused = true;
+                self.scene.run_for(600 * MS)?;
+                wires.borrow_mut().cut_one_way(&other[..1], &[host]);
+                self.scene.run_for(self.rng.random_range(300 * MS..SECOND))?;
+                self.scene.site.world[host].paused = false;
+                self.scene.run_for(self.rng.random_range(0..1500 * MS))?;
+                wires.borrow_mut().faults = before;
+            }
             Fault::Kill => self.scene.kill(host),
             Fault::Restart => one.iter().take(pick(&mut self.rng, &[1, 1, 2])).for_each(|&it| self.scene.restart(it)),
             Fault::Split => wires.borrow_mut().cut(one, other),
