@@ -76,6 +76,16 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
+def barely_out(lab: Lab, drawn: list[int]) -> None:
+    """A home wakes just after it has gone out, and has its rooms back while old messages are still on their way."""
+    for number in drawn * 2:
+        with lab.harm("rooms"), lab.paused(number):
+            sleep(random.uniform(1.1, 1.5))
+        lab.await_all()
+        sleep(1.5)
+
+
+@scenario
 def kills(lab: Lab, drawn: list[int]) -> None:
     """One stays away for a while, with its ferry, and one is back at once."""
     lab.kill(drawn[0])
