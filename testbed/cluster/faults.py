@@ -69,6 +69,8 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
         time.sleep(3)
         lab.note("the phones leave")
         phones.communicate(timeout=180)
+        for line in (directory / "phones.log").read_text().splitlines()[-1:]:
+            print(f"  {line}")
         (directory / "harms.json").write_text(json.dumps(lab.harms))
         totals = lab.totals()
         (directory / "metrics.json").write_text(json.dumps(totals, indent=0))

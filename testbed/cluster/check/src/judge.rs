@@ -157,7 +157,7 @@ fn waits(member @ (connection, stream): Member<'_>, sent: &SendTimes<'_>, harms:
     // A slow reader makes its own waits. A connection that is lost waits for its timeout, which another rule judges.
     let is_lost = matches!(connection.end, End::Reset | End::TimedOut | End::Other(_));
     waits.retain(|&(_, until)| connection.manner != Manner::Slow && !(is_lost && until == connection.ended));
-    if let Some((from, until)) = waits.into_iter().find(is_long) {
+    for (from, until) in waits.into_iter().filter(is_long) {
         findings.add("long wait", member, format!("{} ms from {from}", (until - from) / 1000));
     }
 }

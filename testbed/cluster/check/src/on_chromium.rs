@@ -1,6 +1,8 @@
 //! A browser as the stack of many phones. Its page, `browser.html`, takes their orders on one WebSocket.
 
+use crate::phone::PERIOD;
 use crate::puppet::{Event, Order, Strings};
+use crate::record::{Time, now};
 use anyhow::{Context, Result};
 use futures_util::{SinkExt, StreamExt};
 use std::net::SocketAddr;
@@ -28,13 +30,26 @@ impl Page {
         let page = Self { orders, sessions: Arc::default() };
         let sessions = page.sessions.clone();
         tokio::spawn(async move {
+            let mut timed_at = 0;
             while let Some(order) = given.recv().await {
+                if now() > timed_at + PERIOD {
+                    timed_at = now();
+                    to_page.send(timed_at.to_string().into()).await?;
+                }
                 to_page.send(serde_json::to_string(&order)?.into()).await?;
             }
             anyhow::Ok(())
         });
         tokio::spawn(async move {
+            let mut lag_max = 0;
             while let Some(Ok(Message::Text(text))) = from_page.next().await {
+                if let Ok(sent) = text.parse::<Time>() {
+                    if now() - sent > lag_max {
+                        lag_max = now() - sent;
+                        eprintln!("The page took {} ms for an order that needs no gateway.", lag_max / 1000);
+                    }
+                    continue;
+                }
                 let (session, event): (usize, _) = serde_json::from_str(&text).expect("an event");
                 _ = sessions.lock().unwrap()[session].send(event);
             }
