@@ -79,7 +79,6 @@ pub struct Record {
     pub ended: usize,
 }
 
-impl Drop for Record { fn drop(&mut self) { println!("FIG s{}{}", self.longest_stall.max(self.longest_lull) / 1000, ""); } }
 /// Phones that behave alike.
 #[derive(Clone, Default)]
 pub struct Crowd(Arc<Mutex<Record>>);
@@ -93,7 +92,7 @@ impl Crowd {
     pub fn take_delay(&self, share: f64) -> Micros {
         let mut delays = std::mem::take(&mut self.record().delays);
         delays.sort_unstable();
-        let d = delays[((delays.len() - 1) as f64 * share) as usize].saturating_sub(RTT); println!("FIG d{}", d / 1000); d
+        delays[((delays.len() - 1) as f64 * share) as usize].saturating_sub(RTT)
     }
 }
 
@@ -193,7 +192,6 @@ fn start_gateway(slowdown: u64, writers: Writers, change: impl FnOnce(&mut Endpo
 
 /// Dials `phones` more, as fast as the gateway can take them.
 pub fn dial_crowd(world: &mut World, phones: usize, per_second: f64) -> Crowd {
-    world.run_for(std::env::var("SHIFT").map_or(0, |it| it.parse().unwrap()));
     let crowd = Crowd::default();
     crowd.record().per_second = per_second;
     let tls = world.credentials.client().post_quantum(false).build().unwrap();

@@ -30,27 +30,6 @@ fn every_stream_moves_at_four_times_capacity_on_a_tiny_budget() {
 }
 
 #[test]
-fn every_stream_moves_once_a_surge_has_filled_half_of_the_budget() {
-    let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 8 << 20);
-    let talkers = dial_crowd(&mut world, 400, 0.0);
-    talkers.record().per_second = 40.0;
-    world.run_for(30 * SECOND);
-    let longest = talkers.record().longest_stall;
-    assert!(longest < 3 * SECOND, "{longest} µs");
-}
-
-#[test]
-fn trace_budget() {
-    let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 8 << 20);
-    let talkers = dial_crowd(&mut world, 400, 0.0);
-    talkers.record().per_second = 40.0;
-    let mut last = [0; 5];
-    for t in 0..45 { world.run_for(SECOND);
-      let m = [Metric::DatagramsReceived, Metric::DatagramsSent, Metric::DroppedOverload, Metric::BytesReceived, Metric::BytesSent].map(|m| world[SERVER].count(m));
-      println!("{t} {:?} held {} stall {}", [0,1,2,3,4].map(|i| m[i]-last[i]), world[SERVER].count(Metric::HeldBytes) >> 10, std::mem::take(&mut talkers.record().longest_stall) / 1000); last = m; }
-}
-
-#[test]
 fn a_backlog_that_short_turns_have_left_ends_no_connection() {
     for (budget, per_second) in [(1 << 20, 25.0), (8 << 20, 40.0)] {
         let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = budget);

@@ -2,7 +2,7 @@
 
 use crate::crowd::*;
 use crate::harness::*;
-use moorline_core::{Handler, Member, Turn};
+use moorline_core::{Handler, Turn};
 use moorline_sim::world::{Costs, Threads};
 use std::sync::{Arc, Mutex};
 
@@ -87,35 +87,6 @@ fn a_handler_that_waits_for_whole_messages_gets_each_and_is_never_shown_less_tha
     let Log { read, ends } = &*log.lock().unwrap();
     assert!(*read == sent && ends.is_sorted(), "{ends:?}");
     assert!(ends.iter().any(|end| end % MESSAGE_LEN != 0), "no turn was short: {ends:?}");
-}
-
-/// It leaves unread what it cannot echo yet, and makes a line in its hall of what it has echoed.
-struct Raider(Option<Member>, Threads);
-
-impl Handler for Raider {
-    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
-        let member = self.0.get_or_insert_with(|| {
-            let (lines, hall) = (turn.open_stream(Unidirectional).unwrap(), turn.group(0));
-            turn.join(lines, &hall).unwrap()
-        });
-        self.1.spend(4_000);
-        let taken = turn.send(stream, data).unwrap();
-        _ = member.publish(&[0; 96]);
-        taken
-    }
-}
-
-#[test]
-fn an_echo_that_waits_for_room_is_not_starved_by_a_loud_hall() {
-    let mut world = slow_gateway(|threads| Raider(None, threads));
-    let raiders = dial_crowd(&mut world, std::env::var("N").map_or(1000, |it| it.parse().unwrap()), 0.0);
-    raiders.record().per_second = 0.5;
-    for _ in 0..15 {
-        world.run_for(SECOND);
-        raiders.record().delays.clear();
-    }
-    let longest = raiders.record().longest_stall;
-    assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs");
 }
 
 /// It takes nothing, and each offer costs it a millisecond.

@@ -105,7 +105,6 @@ pub fn delays(per_second: f64, seed: u64) -> Vec<Micros> {
 fn a_backlog_of_requests_does_not_make_each_dearer() {
     for (per_second, most) in [(12.0, 3 * SECOND), (24.0, 12 * SECOND)] {
         let longest = delays(per_second, 0).pop().unwrap();
-println!("FIG r{}", longest / 1000);
         assert!(longest < most, "{longest} µs at {per_second} a second");
     }
 }
