@@ -30,6 +30,16 @@ fn every_stream_moves_at_four_times_capacity_on_a_tiny_budget() {
 }
 
 #[test]
+fn every_stream_moves_once_a_surge_has_filled_half_of_the_budget() {
+    let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 8 << 20);
+    let talkers = dial_crowd(&mut world, 400, 0.0);
+    talkers.record().per_second = 40.0;
+    world.run_for(30 * SECOND);
+    let longest = talkers.record().longest_stall;
+    assert!(longest < 3 * SECOND, "{longest} µs");
+}
+
+#[test]
 fn a_backlog_that_short_turns_have_left_ends_no_connection() {
     for (budget, per_second) in [(1 << 20, 25.0), (8 << 20, 40.0)] {
         let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = budget);
