@@ -89,6 +89,43 @@ fn a_handler_that_waits_for_whole_messages_gets_each_and_is_never_shown_less_tha
     assert!(ends.iter().any(|end| end % MESSAGE_LEN != 0), "no turn was short: {ends:?}");
 }
 
+/// It echoes the crowd at a cost. It leaves a second stream unread, and answers each offer of it with all that fits.
+struct Answerer(Threads, Arc<Mutex<Vec<Micros>>>, Option<Instant>);
+
+impl Handler for Answerer {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        self.0.spend(data.len() as u64 * 60);
+        if stream == StreamId(0) {
+            _ = turn.post(stream, data);
+            return data.len();
+        }
+        self.1.lock().unwrap().extend(self.2.take().map(|writable_at| turn.now() - writable_at));
+        _ = turn.send(stream, &[0; 60_000]);
+        0
+    }
+
+    fn on_writable(&mut self, turn: &mut Turn<'_>, _: StreamId) {
+        self.0.spend(60_000);
+        self.2.get_or_insert(turn.now());
+    }
+}
+
+#[test]
+fn a_stream_that_is_given_room_in_a_short_turn_is_offered_its_unread_bytes_in_that_turn() {
+    let gaps = Arc::<Mutex<Vec<Micros>>>::default();
+    let shared = gaps.clone();
+    let mut world = slow_gateway(move |threads| Answerer(threads, shared.clone(), None));
+    let (client, talkers) = (world.dial(), dial_crowd(&mut world, 400, 1.0));
+    let [talk, stream] = [(); 2].map(|()| world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap());
+    talkers.record().per_second = 40.0;
+    for beat in 0..15 * 40 {
+        client.connection.post(if beat == 5 * 40 { stream } else { talk }, vec![0; 24].into()).unwrap();
+        world.run_for(25 * MS);
+    }
+    let gaps = gaps.lock().unwrap();
+    assert!(gaps.len() > 3 && gaps.iter().all(|&gap| gap == 0), "{gaps:?}");
+}
+
 /// It takes nothing, and each offer costs it a millisecond.
 struct Hoarder(Threads, Arc<Mutex<Vec<StreamId>>>);
 
