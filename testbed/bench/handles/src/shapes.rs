@@ -20,6 +20,9 @@ pub enum Shape {
     Callers,
     Datagrams,
     Bulk,
+    RequestCpu,
+    CallersCpu,
+    PacedCpu,
     WakeUps,
     Packets,
 }
@@ -34,6 +37,9 @@ impl Shape {
             Self::Callers => "16 callers: thousands a second",
             Self::Datagrams => "32 datagrams in flight: thousands a second",
             Self::Bulk => "One bulk stream: both ends' CPU seconds for 1 GB",
+            Self::RequestCpu => "One caller: both ends' CPU for a request, µs",
+            Self::CallersCpu => "16 callers, likewise",
+            Self::PacedCpu => "A datagram every 100 µs: the server's CPU for each, µs",
             Self::WakeUps => "A request every 20 ms: the client's wake-ups for each",
             Self::Packets => "Head, body and `finish`: packets",
         }
@@ -50,7 +56,16 @@ impl Shape {
             Self::Fetch1m => Ok(median_fetch(connection, 1 << 20, 4, 9).await? * 1e3),
             Self::Open => open(connection).await,
             Self::Request => Ok(median_fetch(connection, REPLY, 500, 4001).await? * 1e6),
-            Self::Callers => callers(connection).await,
+            Self::Callers => {
+                let start = Instant::now();
+                Ok(callers(connection, 16).await? / start.elapsed().as_secs_f64() / 1e3)
+            }
+            Self::RequestCpu | Self::CallersCpu => {
+                let before = server_cpu_us(connection).await? + cpu_us();
+                let count = callers(connection, if self == Self::RequestCpu { 1 } else { 16 }).await?;
+                Ok((server_cpu_us(connection).await? + cpu_us() - before) as f64 / count)
+            }
+            Self::PacedCpu => paced_datagrams(connection).await,
             Self::Datagrams => datagrams(connection).await,
             Self::Bulk => {
                 let before = server_cpu_us(connection).await? + cpu_us();
@@ -104,7 +119,8 @@ async fn open(connection: &impl Connection) -> Result<f64> {
     Ok(median(microseconds))
 }
 
-async fn callers(connection: &impl Connection) -> Result<f64> {
+/// Returns how many requests they made.
+async fn callers(connection: &impl Connection, callers: usize) -> Result<f64> {
     let start = Instant::now();
     let call = |connection| async move {
         let mut count = 0;
@@ -114,9 +130,21 @@ async fn callers(connection: &impl Connection) -> Result<f64> {
         }
         anyhow::Ok(count)
     };
-    let tasks: JoinSet<_> = (0..16).map(|_| call(connection.clone())).collect();
-    let count = tasks.join_all().await.into_iter().sum::<Result<u32>>()?;
-    Ok(f64::from(count) / start.elapsed().as_secs_f64() / 1e3)
+    let tasks: JoinSet<_> = (0..callers).map(|_| call(connection.clone())).collect();
+    Ok(tasks.join_all().await.into_iter().sum::<Result<u32>>()?.into())
+}
+
+/// The sender waits for no echo, so a server gains nothing by staying awake. No timer is fine enough for its pace.
+async fn paced_datagrams(connection: &impl Connection) -> Result<f64> {
+    const COUNT: u32 = 10_000;
+    let (before, start) = (server_cpu_us(connection).await?, Instant::now());
+    for sent in 0..COUNT {
+        while start.elapsed() < SPAN * sent / COUNT {
+            tokio::task::yield_now().await;
+        }
+        connection.put_datagram(pattern(100))?;
+    }
+    Ok((server_cpu_us(connection).await? - before) as f64 / f64::from(COUNT))
 }
 
 /// A datagram that is lost is not replaced, so loss shows as a lower rate.
