@@ -4,15 +4,12 @@
 //! the thread lends its [`Driver`] to a task, and sleeps. It takes the driver back when the runtime is blocked or
 //! saturated, when the worker has a crowd to serve or falls idle, and at the end.
 
-mod polling;
-
 use crate::driver::Driver;
 use crate::sync::lock;
 use crate::wake_ups::Courier;
 use moorline_core::driver::{Next, SocketId};
 use moorline_core::{Instant, Micros};
 use moorline_io::{Timer, now};
-use polling::Polling;
 use std::fs::{DirEntry, read_dir, read_link};
 use std::future::poll_fn;
 use std::io;
@@ -68,7 +65,6 @@ struct Delegation {
     /// Its last step asked for a sleep, which nothing has ended yet.
     is_asleep: bool,
     is_given_back: bool,
-    polling: Polling,
     /// Whether the task's runtime has several.
     has_threads: Option<bool>,
 }
@@ -270,7 +266,6 @@ impl Delegation {
             lateness,
             is_asleep,
             is_given_back,
-            polling: Polling::default(),
             has_threads: None,
         }
     }
@@ -302,11 +297,9 @@ impl Delegation {
         let has_event = self.driver.is_between_rounds() && self.poll_events(context)?;
         // tokio ends a yield with a wake-up of its own, even if the task has run since.
         if self.is_asleep && !has_event && since == Instant::default() {
-            return Ok(self.rest());
+            return Ok(Poll::Pending);
         }
-        if std::mem::take(&mut self.is_asleep) {
-            self.polling.on_work(now(), has_event);
-        }
+        self.is_asleep = false;
         loop {
             let received = self.driver.received();
             IS_IN_TASK.set(true);
@@ -326,22 +319,10 @@ impl Delegation {
                 Next::Sleep(until) => {
                     self.watch(until)?;
                     self.is_asleep = !self.poll_events(context)?;
-                    self.polling.on_idle(self.last_sleep);
-                    return Ok(if self.is_asleep { self.rest() } else { Poll::Ready(()) });
+                    return Ok(if self.is_asleep { Poll::Pending } else { Poll::Ready(()) });
                 }
             }
         }
-    }
-
-    /// A runtime looks at its sockets, without sleeping, before it polls a task that has yielded. With several threads, one
-    /// that sleeps would be watching them instead.
-    fn rest(&mut self) -> Poll<()> {
-        if self.has_threads() || !self.polling.goes_on(now()) {
-            return Poll::Pending;
-        }
-        // The peer may be waiting for this very core.
-        std::thread::yield_now();
-        Poll::Ready(())
     }
 
     /// Follows the worker's sockets and its deadline.
