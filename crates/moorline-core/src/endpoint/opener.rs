@@ -1,6 +1,6 @@
 //! Opening streams from another thread, with no round trip to the connection's owner.
 
-use super::Operation;
+use super::{BareWriter, Operation};
 use crate::connection::Blueprint;
 use crate::{ConnectionRef, Direction, Framing, Side, StreamId, StreamWriter, Turn};
 
@@ -59,16 +59,21 @@ impl StreamOpener {
     /// Opens a stream, which the peer learns of with its first frame. `None` if none is available, or if the connection
     /// has ended.
     pub fn open(&mut self, direction: Direction) -> Option<StreamWriter> {
+        self.open_bare(direction).map(|bare| StreamWriter::new(self.connection.clone(), bare, self.dropped_code))
+    }
+
+    #[doc(hidden)]
+    pub fn open_bare(&mut self, direction: Direction) -> Option<BareWriter> {
         let index = direction as usize;
         let available = self.available[index].checked_sub(1)?;
         let (stream, (link, hold)) =
             (StreamId::new(self.side, direction, self.next[index]), self.blueprint.link(direction));
         self.connection.push(Operation::Open(stream, hold)).ok()?;
         (self.next[index], self.available[index]) = (self.next[index] + 1, available);
-        let mut writer = StreamWriter::new(self.connection.clone(), stream, link, self.dropped_code);
+        let mut writer = BareWriter::new(stream, link);
         if let Some(framing) = self.framing {
             // The writer's next call gives the same error.
-            _ = writer.begin_with(&framing.stream_prefixes[index]);
+            _ = writer.begin_with(&self.connection, &framing.stream_prefixes[index]);
         }
         Some(writer)
     }

@@ -37,7 +37,7 @@ impl SendStream {
         let (id, name) = (self.id(), group.name());
         let member = match self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
             Some(restored) => restored,
-            None => self.writer()?.join_with(group, greeting)?,
+            None => self.writer.join_with(&self.hold.connection, group, greeting)?,
         };
         let Some(carried) = self.hold.carried() else { return Ok(member) };
         let grip = self.hold.grip(&mut self.hold.shared.state.lock());

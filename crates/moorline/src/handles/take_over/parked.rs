@@ -215,9 +215,8 @@ impl<H: Park + Sends> Parked<H> {
     fn poll_writable(&mut self, context: &Context<'_>, len: usize, has_asked: &mut bool) -> Poll<()> {
         let send = self.parts().send.expect("it sends");
         let hold = send.hold.clone();
-        let Ok(writer) = send.writer() else { return Poll::Ready(()) };
         // In a freeze it is `resume` that waits.
-        let ask = |_: &mut State| writer.poll_writable(context, len.max(1), has_asked);
+        let ask = |_: &mut State| send.writer.poll_writable(&hold.connection, context, len.max(1), has_asked);
         hold.unless_frozen(&mut hold.shared.state.lock(), ask).unwrap_or(Poll::Ready(()))
     }
 }
