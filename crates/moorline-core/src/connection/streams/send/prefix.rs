@@ -58,7 +58,7 @@ impl SendHalf {
     }
 
     pub(super) fn reset_frame(&self, stream: StreamId, keeps_prefix: bool) -> Option<Frame<'static>> {
-        let (&(code, ref cause), final_size) = (self.rare.as_ref()?.reset.as_ref()?, self.sent);
+        let (&(code, ref cause), final_size) = (self.rare.as_ref()?.reset.as_deref()?, self.sent);
         // In these cases the prefix may never have arrived.
         let is_excepted = final_size < END || matches!(cause, SendError::Stopped(_));
         Some(match keeps_prefix && !is_excepted {
