@@ -25,3 +25,7 @@ pub(crate) fn is_in_task() -> bool {
 pub(crate) fn offer_to(_: &Courier) {}
 
 pub(crate) async fn spawned_tasks_have_run() {}
+
+pub(crate) fn let_worker_send() -> bool {
+    false
+}

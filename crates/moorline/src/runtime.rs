@@ -4,6 +4,10 @@
 //! the thread lends its [`Driver`] to a task, and sleeps. It takes the driver back when the runtime is blocked or
 //! saturated, when the worker has a crowd to serve or falls idle, and at the end.
 
+mod vanguard;
+
+pub(crate) use vanguard::let_worker_send;
+
 use crate::driver::Driver;
 use crate::sync::lock;
 use crate::wake_ups::Courier;
@@ -22,6 +26,7 @@ use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Handle, RuntimeFlavor};
+use vanguard::Rearguard;
 
 /// How often the thread looks whether the task still runs. A blocked runtime holds the worker for up to two of these,
 /// which must stay within the 50 ms that accepted bytes may wait (P1).
@@ -65,6 +70,7 @@ struct Delegation {
     /// Its last step asked for a sleep, which nothing has ended yet.
     is_asleep: bool,
     is_given_back: bool,
+    rearguard: Rearguard,
     /// Whether the task's runtime has several.
     has_threads: Option<bool>,
 }
@@ -266,6 +272,7 @@ impl Delegation {
             lateness,
             is_asleep,
             is_given_back,
+            rearguard: Rearguard::default(),
             has_threads: None,
         }
     }
@@ -285,6 +292,7 @@ impl Delegation {
 
     /// Ready if there is more to do once the other tasks have run.
     fn poll(&mut self, context: &mut Context<'_>) -> io::Result<Poll<()>> {
+        vanguard::set_waiting(None);
         let since = Instant(self.wake_up.since.swap(0, Relaxed));
         if since != Instant::default() {
             // It takes three in a row, so that one preemption of the whole process does not count.
@@ -303,7 +311,14 @@ impl Delegation {
         loop {
             let received = self.driver.received();
             IS_IN_TASK.set(true);
-            let next = self.driver.step();
+            let next = if self.driver.is_between_rounds() && !self.has_threads() {
+                self.rearguard.split(|| self.driver.step())
+            } else {
+                self.driver.step()
+            };
+            if self.driver.is_between_rounds() {
+                self.rearguard.wake();
+            }
             IS_IN_TASK.set(false);
             let has_received = self.driver.received() != received;
             match next {
@@ -312,6 +327,7 @@ impl Delegation {
                 // The tasks that were woken run first, so that their replies carry the ACK.
                 Next::Again if has_received || self.driver.is_between_rounds() => {
                     self.wake_up.since.store(now().0, Relaxed);
+                    vanguard::set_waiting((has_received && !self.has_threads()).then(|| context.waker()));
                     return Ok(Poll::Ready(()));
                 }
                 Next::Again => {}
