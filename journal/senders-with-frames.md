@@ -33,7 +33,7 @@ On the deep buffer a frame's first packet waits 29, 33 and 43 ms at p90, where i
 | The end of a burst is not the radio's | That is 2.5% again. Deep, 2% loss: 86 and 74%. |
 | Samples keep their wait in the socket | The worst loss on a deep buffer falls from 1.4 to 0.5%, and the shallow test's from 0.8 to 0.5%. |
 
-**A wrong guess.** I took any worker that is late twice in a row for one with frames. A slowed gateway then held more, and a test of groups' memory failed. A worker with no time to spare begins no frames.
+**A wrong guess.** I took any worker that is late twice in a row for one with frames. A slowed gateway then held more, and a test of groups' memory failed. A quiet gateway under a CPU quota would have been taken for one too. So only a worker that its application steps has frames, and only with time to spare.
 
 **What is left.** One instant passes one buffer, so a buffer shorter than a frame bounds the rate: 68% of 5 Mbit/s at 20 and 33 ms. That path now gives 48%, where it gave 52.
 Its two tests pass with almost nothing to spare. Radio loss on a shallow buffer still costs most of the rest. CUBIC shares the pacer's change, and was not measured.

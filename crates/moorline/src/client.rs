@@ -91,12 +91,12 @@ impl ClientBuilder {
 
     /// Like [`Self::bind`], but starts no worker. The host runs each [`Driver`] on a thread of its own choosing.
     pub fn bind_hosted(self, address: SocketAddr) -> Result<(Client, Vec<Driver>), BindError> {
-        self.open(Local::Address(address))
+        self.open(Local::Address(address)).map(Driver::for_host)
     }
 
     /// Like [`Self::adopt`], but the host runs the worker.
     pub fn adopt_hosted(self, socket: UdpSocket) -> Result<(Client, Vec<Driver>), BindError> {
-        self.open(Local::Supplied(socket))
+        self.open(Local::Supplied(socket)).map(Driver::for_host)
     }
 
     fn start(self, local: Local) -> Result<Client, BindError> {

@@ -14,13 +14,15 @@ struct Upload {
 
 /// What 10 s bring after slow start, over a bottleneck with `buffer` of queue.
 fn upload(kbit: u64, rtt: Micros, buffer: Micros, frame: Micros) -> Upload {
-    lossy_upload(kbit, rtt, buffer, frame, 0)
+    lossy_upload(kbit, rtt, buffer, frame, 0, true)
 }
 
-fn lossy_upload(kbit: u64, rtt: Micros, buffer: Micros, frame: Micros, loss_percent: u64) -> Upload {
+fn lossy_upload(kbit: u64, rtt: Micros, buffer: Micros, frame: Micros, loss_percent: u64, is_hosted: bool) -> Upload {
     let mut world = World::new();
     world.one_way = rtt / 2;
     let mut world = world.with_pair(|config| config.transport.stream_window = 8 << 20);
+    let now = world.now;
+    world[CLIENT].configure_workers(now, |worker| if is_hosted { worker.hosted() } else { worker });
     let (client, server) = world.connect();
     let (address, stream) = (world[CLIENT].address, world.open(&client));
     let mut link = Bottleneck::new(kbit * 125, (kbit * buffer / 8000) as usize);
@@ -111,7 +113,7 @@ fn bursts_that_overflow_the_buffer_cut_the_window() {
 #[test]
 fn a_sender_with_frames_bears_a_radios_loss() {
     for (kbit, rtt) in [(5000, 40), (50_000, 10), (20_000, 150)] {
-        let upload = lossy_upload(kbit, rtt * MS, 300 * MS, 33 * MS, 2);
+        let upload = lossy_upload(kbit, rtt * MS, 300 * MS, 33 * MS, 2, true);
         assert!(upload.kbit * 2 > kbit, "{} of {kbit} kbit/s", upload.kbit);
     }
 }
@@ -122,4 +124,11 @@ fn a_frames_first_packet_waits_behind_no_more_than_a_frame_and_keels_target() {
         let queue = upload(kbit, rtt * MS, 300 * MS, 33 * MS).queue / MS;
         assert!(queue < 33 + 20, "{queue} ms at {kbit} kbit/s");
     }
+}
+
+/// As under a CPU quota. It makes up for only 15 ms each time.
+#[test]
+fn a_worker_on_its_own_thread_has_no_frames_however_often_it_is_late() {
+    let [own, hosted] = [false, true].map(|it| lossy_upload(20_000, 150 * MS, 300 * MS, 50 * MS, 0, it).kbit);
+    assert!(own * 3 < hosted * 2, "{own} and {hosted} kbit/s");
 }

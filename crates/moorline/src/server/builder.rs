@@ -236,6 +236,6 @@ impl ServerBuilder {
         if self.takes_over {
             return Err(ConfigError("a take-over needs the server's own threads".into()).into());
         }
-        self.open(Local::Address(address), Arc::new(service))
+        self.open(Local::Address(address), Arc::new(service)).map(Driver::for_host)
     }
 }
