@@ -48,7 +48,11 @@ all its replicas once for each sibling in every planned replacement.
 **Real processes then broke the other half**, that no message is in two logs. A home was paused until it was out, entered again, and was handed the next log.
 Messages for the lost one were still in a link to it, and it appended them, behind their sender's later ones. A log that is handed over had heard its readers' ways
 at once. It now hears each only after that replica has said that it has gone over. An epoch in each `Publish` would have missed the case where the *same* log leaves and comes back.
-3,000 seeds had not shown this.
+3,000 seeds had not shown this, and the first scripted test for it passed without the fix.
+
+So a tenth of the harsh seeds now play *lapses*: a gateway is paused until it is out, and returns while a link to it is still held up. 1,000 seeds with lapses in every harsh one found two more bugs.
+One was [older](bugs/late-refusal-of-another-log.md). In the other, a gateway that had *refused* a member kept a copy of its message, heard the log's last word, and sent the copy to the next log behind the member's later ones.
+Only a member's present seat may do that.
 
 A gateway that reaches no home for a minute still gives up all that it holds.
 
@@ -71,6 +75,7 @@ In the first 600 seeds:
 | A gateway that is out goes on sending to its home | 126 | unconfirmed kept |
 | A log's last word clears the messages of a member that is behind | 172 | group order |
 | A gateway that is in again trusts its old attaches | 4 | unconfirmed kept |
+| A log that is handed over takes what was on its way to an earlier one | 100 | group gap |
 | A member moves while its messages are unsent | 1 | group leak |
 
 A gateway that stays with a lost home after it has answered the inquiry survived 1,000 seeds, so that has no patch. Two scripted tests fail with it.

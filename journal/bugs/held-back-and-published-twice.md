@@ -5,6 +5,7 @@ If its answer was lost, so did the source's last calls, under another sender's n
 
 **Fix.** The case no longer arises. A connection stays while a member's stream has unread bytes, unless its handler has just said, by `Member::await_rest`,
 that they are the start of a message. The source can never complete that. The price is that an evacuation drains a relay that always holds a whole message back.
+On the handles any unread byte of a member's stream keeps the connection, as it does without the option.
 
 | option | why not |
 |---|---|

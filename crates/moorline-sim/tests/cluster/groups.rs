@@ -1,7 +1,7 @@
 //! Groups that span the cluster. The scene checks that each has one log whenever time passes.
 
 use moorline_core::{Metric, Publisher, SendError};
-use moorline_sim::cluster::groups::{Ending, Plan, Scene};
+use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_groups_with};
 use moorline_sim::run_groups;
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
@@ -623,6 +623,16 @@ fn a_room_goes_on_after_two_hand_overs_whose_news_comes_out_of_order() {
 #[test]
 fn a_replica_is_heard_although_its_old_detach_has_crossed_a_hand_over() {
     assert_eq!(run_groups(78_400_494).violation, None);
+}
+
+#[test]
+fn the_late_refusal_of_a_lost_log_is_no_answer_for_the_next() {
+    assert_eq!(run_groups_with(5764, true).violation, None);
+}
+
+#[test]
+fn a_gateway_that_refused_a_member_sends_its_messages_to_no_later_log() {
+    assert_eq!(run_groups_with(5872, true).violation, None);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! One partition's work for the groups: it reads and flushes the ways of its links, and visits its shards.
 
 use super::frame::Frame;
+use super::homes::Offer;
 use super::inquiry::Rivals;
 use super::log::Request;
 use super::replica::{Cx, Replica};
@@ -286,12 +287,12 @@ impl Desk {
             Frame::Ack { name, offset } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_ack(endpoint, way, offset)));
             }
-            Frame::Log { name, term, log } => {
-                at.home(name, |homes, scope| homes.on_log(scope, endpoint, way, name, term, log))
+            Frame::Log { name, attempt, term, log } => {
+                at.home(name, |homes, scope| homes.on_log(scope, endpoint, way, Offer { name, attempt, term, log }))
             }
-            Frame::Taken { name } => at.home(name, |homes, scope| homes.on_taken(scope, way, name)),
-            Frame::Refused { name, gateway } => {
-                at.home(name, |homes, scope| homes.on_refused(scope, way, name, gateway))
+            Frame::Taken { name, attempt } => at.home(name, |homes, scope| homes.on_taken(scope, way, name, attempt)),
+            Frame::Refused { name, attempt, gateway } => {
+                at.home(name, |homes, scope| homes.on_refused(scope, name, attempt, gateway))
             }
             Frame::Attached { name, attempt, from, forgotten } => {
                 at.replica(name, |it, cx| it.on_attached(cx, attempt, from, forgotten));

@@ -138,11 +138,12 @@ frames! {
     9 Repeated { name: u64, sender: u64, number: u64 },
     /// The replica needs nothing before that offset, and has room for more.
     10 Ack { name: u64, offset: u64 },
-    /// The receiver may take it only in its term of that count.
-    11 Log { name: u64, term: u32, log: SavedLog<'a> },
-    12 Taken { name: u64 },
+    /// The receiver may take it only in its term of that count. Its answer bears the attempt, since the sender may have
+    /// stopped waiting by then, and sent the group's next log.
+    11 Log { name: u64, attempt: u64, term: u32, log: SavedLog<'a> },
+    12 Taken { name: u64, attempt: u64 },
     /// The receiver of a `Log` has not used it and never will. It takes that gateway for the home.
-    13 Refused { name: u64, gateway: Option<u16> },
+    13 Refused { name: u64, attempt: u64, gateway: Option<u16> },
     /// That attach depends on other gateways. Unless the sender's ring is sound, they may be out of reach.
     14 PutOff { name: u64, attempt: u64, is_sound: bool },
     /// The home keeps that member's place for the sender, or the member has ended.

@@ -16,6 +16,14 @@ use std::sync::Arc;
 /// How many of a shard's logs may be on their way. Their groups wait meanwhile, so the others go on being served.
 const UNANSWERED_MAX: usize = 16;
 
+/// A log that another gateway hands over.
+pub(super) struct Offer<'a> {
+    pub name: u64,
+    pub attempt: u64,
+    pub term: u32,
+    pub log: SavedLog<'a>,
+}
+
 #[derive(Default)]
 pub(super) struct Homes {
     logs: HashMap<u64, Log>,
@@ -125,42 +133,35 @@ impl Homes {
     }
 
     /// A log of a group that is cleared was given up for lost by its sender, so another may have followed it.
-    pub fn on_log(
-        &mut self,
-        scope: Scope<'_>,
-        endpoint: &Endpoint,
-        way: &Arc<Way>,
-        name: u64,
-        term: u32,
-        log: SavedLog<'_>,
-    ) {
+    pub fn on_log(&mut self, scope: Scope<'_>, endpoint: &Endpoint, way: &Arc<Way>, offer: Offer<'_>) {
+        let Offer { name, attempt, term, log } = offer;
         let home = scope.ring.home(name);
         let is_for_us = home == Some(scope.cluster.gateway()) && scope.ring.term().is_some_and(|it| it.count == term);
         if !is_for_us || scope.ring.is_cleared(name) || self.logs.contains_key(&name) {
             home.and_then(|home| scope.way_to(home));
-            return way.send(&Frame::Refused { name, gateway: home });
+            return way.send(&Frame::Refused { name, attempt, gateway: home });
         }
-        way.send(&Frame::Taken { name });
+        way.send(&Frame::Taken { name, attempt });
         self.insert(name, Log::adopt(scope, endpoint, name, &log));
     }
 
-    fn take_unanswered(&mut self, name: u64, way: &Arc<Way>) -> Option<Log> {
-        self.logs.get_mut(&name)?.sent_by.take_if(|(sent_by, _)| Arc::ptr_eq(sent_by, way))?;
+    fn take_unanswered(&mut self, name: u64, attempt: u64) -> Option<Log> {
+        self.logs.get_mut(&name)?.sent_by.take_if(|(.., awaited)| *awaited == attempt)?;
         self.unanswered.remove(&name);
         self.logs.remove(&name)
     }
 
     /// Also for a way that went down, or a target that went out, before the answer. Only the target knows whether it has the log.
-    pub fn on_taken(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64) {
-        let Some(mut log) = self.take_unanswered(name, way) else { return };
+    pub fn on_taken(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64, attempt: u64) {
+        let Some(mut log) = self.take_unanswered(name, attempt) else { return };
         log.send_readers_to(way.gateway);
         self.waiting.remove(&name).into_iter().flatten().for_each(|request| request.send_to(name, way.gateway));
         self.handed_over += 1;
         self.hand_over(scope);
     }
 
-    pub fn on_refused(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64, home: Option<u16>) {
-        let Some(mut log) = self.take_unanswered(name, way) else { return };
+    pub fn on_refused(&mut self, scope: Scope<'_>, name: u64, attempt: u64, home: Option<u16>) {
+        let Some(mut log) = self.take_unanswered(name, attempt) else { return };
         home.and_then(|home| scope.way_to(home));
         log.send_readers_to(scope.cluster.gateway());
         self.insert(name, log);
@@ -182,8 +183,9 @@ impl Homes {
                     return self.misplaced.push(name);
                 }
                 Some((peer, way)) => {
-                    way.send(&Frame::Log { name, term: peer.term.count, log: log.save() });
-                    log.sent_by = Some((way, peer));
+                    let attempt = scope.unique();
+                    way.send(&Frame::Log { name, attempt, term: peer.term.count, log: log.save() });
+                    log.sent_by = Some((way, peer, attempt));
                     self.unanswered.insert(name);
                 }
                 None => self.deferred.push(name),
@@ -217,11 +219,11 @@ impl Homes {
                 self.log(name).into_iter().for_each(|log| log.dismiss_unreachable(ring, own));
             }
             for name in self.unanswered.clone() {
-                if let Some((way, target)) = self.logs.get(&name).and_then(|log| log.sent_by.clone())
+                if let Some((way, target, attempt)) = self.logs.get(&name).and_then(|log| log.sent_by.clone())
                     && !ring.reached_by(&way).any(|peer| peer == target)
                 {
                     lock(&scope.cluster.groups().siblings).note_mislaid(name);
-                    self.on_taken(scope, &way, name);
+                    self.on_taken(scope, &way, name, attempt);
                 }
             }
         }

@@ -104,8 +104,8 @@ pub(super) struct Log {
     visits_unread: u8,
     held: Held,
     pub is_due: bool,
-    /// Where it has been sent. Nothing is added while that gateway's answer is awaited.
-    pub sent_by: Option<(Arc<Way>, Peer)>,
+    /// Where it has been sent, and the attempt. Nothing is added while that gateway's answer is awaited.
+    pub sent_by: Option<(Arc<Way>, Peer, u64)>,
 }
 
 impl Log {

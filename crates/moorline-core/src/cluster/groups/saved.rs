@@ -151,9 +151,10 @@ impl Cluster {
         claimed
     }
 
-    /// A member that the handler has not asked for counts as dropped.
+    /// A member that the handler has not asked for counts as dropped. With no handler, the source has the members back.
     pub(crate) fn settle_places(&self, connection: &Connection) {
         self.for_seats_of(connection.key, |replica, cx, index, _| {
+            replica.seat(index).is_left_behind |= !connection.has_application();
             if replica.seat(index).handle == Handle::Unclaimed {
                 replica.abandon(cx, index, connection.config.dropped_code);
             }

@@ -93,6 +93,11 @@ enum Weather {
 
 /// Runs one seed of a cluster's groups. The same seed always gives the same report.
 pub fn run_groups(seed: u64) -> Report {
+    run_groups_with(seed, seed % 10 == 9)
+}
+
+/// The same. If it `has_lapses`, most of a harsh seed's faults are gateways that go out and return.
+pub fn run_groups_with(seed: u64, has_lapses: bool) -> Report {
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
@@ -115,7 +120,7 @@ pub fn run_groups(seed: u64) -> Report {
         rng,
         weather,
         has_moves,
-        has_lapses: seed % 10 == 9,
+        has_lapses,
         is_tight,
         abdicated: Vec::new(),
         trace,
