@@ -14,7 +14,7 @@ A second checker would have repeated the rules for rooms, so that one was extend
 
 ## The method
 
-`testbed/cluster/run` plays 15 scenarios on two servers: `moorline gateway`, and one on the handles that follows the guide. Five gateways of two workers
+`testbed/cluster/run` plays 20 scenarios on two servers: `moorline gateway`, and one on the handles that follows the guide. Five gateways of two workers
 stand behind the kernel's ECMP, each with a ferry. Reset keys rotate every 2 s, packet keys every 200 packets, and 100 connections a second change worker. Every start has an empty disk, but for two in `frozen_then_killed`.
 
 Gateways are evacuated, killed, paused for 0.2 to 6 s, partitioned, and cut off from everybody. That also happens amid moves, amid an evacuation, with 2% loss and in a roll of the secret.
@@ -55,7 +55,7 @@ Rooms and echoes are parked between messages, and requests are held. Each row ha
 | A stream's and a connection's saved state pass with them | take-over.md | saved state |
 | SIGTERM exits with 0. Nothing panics, is repaired or is left over | cluster.md | the harness, from exit codes and metrics |
 
-After each clean run, 15 lies are planted in its record one at a time, and 7 more in its store. The run fails unless the right rule catches each.
+After each clean run, 16 lies are planted in its record one at a time, and 9 more where there is a store. The run fails unless the right rule catches each.
 Once a bug was planted in the server too: its echo parked while it awaited the store. That broke saved state, sequence and stream ended 31 times each, and stored wrongly 5 times.
 
 It does not judge the bound of one round trip and 50 ms, overload, bad handshakes, datagrams or Firefox. The audit, the simulator and the browsers' cases do.
@@ -100,3 +100,41 @@ The second is a known issue. The rule now excuses only a kill within 1 s of the 
 On the old records it still fails `cut_off` on the handles, in both runs.
 
 The second reader agreed with the allowances for Chromium and the dead ferry, and with the firewall rule.
+
+## The third run
+
+At 249119ec, 27 of 30 runs passed. `cut_off` on the handles was among them, and passed once more by itself. Other work kept the load at 44 to 133 on 32 cores.
+
+| Failed | Cause | What changed |
+|---|---|---|
+| `evacuations` on both: 21 long waits, at a load of about 125 | Chromium's echoes took up to 7.9 s, in one run from before any fault. No other device's took 1 s. | No rule. The check now prints how long the page takes for an order that needs no gateway. At a load of 110 that was 0.7 to 2.2 s, beside echoes of 2.4 to 4.0 s. |
+| `all_leave` on the handles: all 44 of the page's phones stalled | Chromium 156's renderer crashed as the drain's deadline ended its sessions. It did so in 2 of 4 runs, with a null pointer at the same instruction. **What triggers it is not traced.** | No rule. |
+
+## What the rules had left out
+
+| Promise | Now judged by |
+|---|---|
+| A room's messages do not stall. Only greetings and FINs had been timed | long wait |
+| A gateway that is cut off from the others still accepts. Any partition had excused a failed dial | dial failed |
+| What a game server's `Publisher` confirmed reaches every member | gap: on the handles, each room has one more phone that speaks through a publisher |
+| A member with no error gets all that a living gateway took after its greeting, [whatever became of the home](a-lost-homes-messages.md) | last words, without its excuse for a later order, and stored but not relayed |
+| The list can change with nobody harmed | `list_changes` |
+| The same promises hold when faults meet | `homes_killed_in_turn`, `killed_behind_a_fault`, `leaves_with_unconfirmed`, `barely_out` |
+
+One allowance is new, and was written before the code that needs it was run: beside a long pause or a cut, each move that the gateways count as [lost](lost-moves.md) may explain one reset.
+
+Still not judged are the 2 s for code 3 (the rule allows 7), a needless code 3 beside a real fault, the stop that tells a member of its own lost message, and that a restarted gateway
+resets its phones before they time out. A close within 1 s of any kill is excused from last words, though not from the store's rule.
+
+The additions found two faults, and both are fixed.
+
+| Found | How it showed |
+|---|---|
+| Siblings stopped forwarding to a gateway that was taken off their lists, as the manual says to do first | In `list_changes`, 18 phones were not heard for 2.5 to 13.4 s. |
+| A woken home put old messages, which their sender had given up, into the room's next log | In `long_pauses`, a member got a sender's message 38, and then 29 to 37. It showed in 1 of 8 runs with such pauses, so later passes prove little by themselves. |
+
+Between the third run and the last, five more runs broke long wait at a load of 93 to 134, and Chromium's echoes were the slow ones. In three of them three separate browsers stood still and went on in the same second.
+One run missed a planted lie, since a stream that had one long wait could not be given another. Each wait now counts.
+
+The check also counts closes that were told "delivered" and whose last words nobody heard. After the fix for a lost home there were 8 to 13 in each run of `cut_off`, `partitions` and `long_pauses`.
+No member without an error was owed those messages, but their senders were never told.
