@@ -104,6 +104,8 @@ async def false_alarms(stage: Stage, count: int) -> None:
         stage.links.set(wifi=replace(WIFI, loss=0.05))
         await asyncio.sleep(60)
         print(f"Moves in {count} phone-minutes at 5% loss: {matches.moves() - moves}.")
+        if matches.moves():
+            raise ValueError("a phone left a route that worked")
 
 
 async def idle(stage: Stage, _count: int) -> None:
@@ -112,7 +114,8 @@ async def idle(stage: Stage, _count: int) -> None:
     await asyncio.sleep(25)
     if (await phone.communicate(b"Ehello"))[0] != b"hello":
         raise ValueError("no echo")
-    print(f"Bytes by cellular in 25 s: {stage.links.set()['cell'] - before}.")
+    if sent := stage.links.set()["cell"] - before:
+        raise ValueError(f"an idle phone sent {sent} bytes by cellular in 25 s")
 
 
 async def crowd(stage: Stage, _count: int) -> None:
