@@ -35,7 +35,7 @@ fn keep(buffer: Box<[u8]>) {
     _ = STOCK.try_with(|stock| {
         let spares = &mut stock.borrow_mut()[size_index(buffer.len())];
         if spares.len() * buffer.len() < STOCK_MAX {
-            if !crate::x::on(11) { buffer.first_chunk::<CAPACITY_MIN>().into_iter().for_each(prefetch); }
+            buffer.first_chunk::<CAPACITY_MIN>().into_iter().for_each(prefetch);
             spares.push(buffer);
         }
     });

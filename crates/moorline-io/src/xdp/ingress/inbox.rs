@@ -74,12 +74,6 @@ impl Ring {
                 // SAFETY: it lies within the double mapping, and the kernel leaves it alone until it is freed.
                 wants_more = take(unsafe { slice::from_raw_parts(record.add(RECORD_HEADER_LEN), len) });
             }
-            if moorline_core::x::on(9) {
-                for at in (0..len + 64).step_by(64) {
-                    // SAFETY: a hint.
-                    unsafe { std::arch::x86_64::_mm_prefetch::<3>(self.produced.at(self.page + (position + at + (24 << 10)) % RING_LEN).cast()) };
-                }
-            }
             position = position.wrapping_add((RECORD_HEADER_LEN + len).next_multiple_of(8));
         }
         self.consumer().store(position, Release);
