@@ -18,7 +18,7 @@ FIN was often taken for lost: 56 congestion events in 15 s, against 4.
 
 **Why a third was still lost.** The FIN's ACK must follow the stop's ACK, or quinn [forgets the stop](recloses-1-ack-without-stop.md). ACKs stop short of that FIN for a round trip, which is 40 ms
 in every 100. Acknowledging past it makes each request a loss. Acknowledging it behind the stop gave 98%, and [false confirmations under loss](../withheld-acks.md#the-options).
-The wait itself was not the cause, though: [ACKs that catch up gradually](../withheld-acks.md#catching-up) give 92 to 96%.
+The wait itself was not the cause, though: [ACKs that catch up gradually](../withheld-acks.md#catching-up) give about 90%.
 
 **Tests.** `another_stacks_early_answer_to_a_dropped_reader_…`, `requests_that_get_long_answers_…` and `a_peer_that_knows_no_notice_…`, in `given_up/withheld_fins.rs`, were expected failures.
 

@@ -7,7 +7,7 @@ use super::AckPolicy;
 use super::stops_sent::StopsSent;
 use crate::snapshot::saved;
 use crate::wire::{EcnCounts, Frame, varint_len};
-use crate::{Ecn, Instant, StreamId};
+use crate::{Ecn, Instant, Micros, StreamId};
 use catch_up::CatchUp;
 
 /// An older one is never acknowledged, which to the peer is a loss. Nor is one taken that so many have passed (P3).
@@ -126,9 +126,9 @@ impl Withheld {
     }
 
     /// The newest packet has bulk data, and is not in `counts` yet.
-    pub fn on_bulk(&mut self, now: Instant, number: u64, counts: EcnCounts) {
+    pub fn on_bulk(&mut self, now: Instant, number: u64, counts: EcnCounts, ack_delay: Micros) {
         let is_hidden = self.packets.iter().any(|packet| packet.hidden_until > now);
-        self.catch_up.push(Edge { number, arrived: now, until: Instant::default(), counts }, is_hidden);
+        self.catch_up.push(Edge { number, arrived: now, until: Instant::default(), counts }, is_hidden, ack_delay);
     }
 
     /// The counts of the packets that are above `number`.
@@ -161,7 +161,7 @@ impl Withheld {
         self.packets.iter_mut().for_each(|packet| packet.streams.retain(|&stream| !is_free(stream)));
         let released = Vec::from_iter(self.packets.extract_if(.., |packet| packet.streams.is_empty()));
         for packet in released.iter().filter(|packet| packet.hidden_until > now) {
-            self.catch_up.begin(now, packet.number, packet.arrived);
+            self.catch_up.begin(now, packet);
         }
         released
     }
