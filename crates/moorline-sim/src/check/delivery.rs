@@ -12,6 +12,7 @@ impl Checker {
         if !data.is_empty() {
             self.last_read_at = self.now;
         }
+        self.note_offer(reader);
         self.judge_rate(reader, data.len())?;
         let (now, at_close) = (self.now, self.party(reader).received_at_close.as_ref());
         let limit = at_close.map_or(u64::MAX, |received| received.get(&stream).copied().unwrap_or(0));
@@ -34,6 +35,7 @@ impl Checker {
     }
 
     pub(super) fn on_read_failed(&mut self, reader: End, stream: StreamId, error: &ReadError) -> Verdict {
+        self.note_offer(reader);
         let (overflow_code, may_evict) = (self.terms.of(reader.peer()).overflow_code, self.may_evict(reader));
         let may_overflow = self.may_overflow(reader.peer(), stream);
         let flow = self.flow(reader.peer(), stream);
@@ -107,15 +109,17 @@ impl Checker {
     }
 
     /// Once all is quiet: a datagram that was taken has crossed a clean path, or its host has `counted` its drop.
-    pub fn judge_datagrams(&self, host: HostId, counted: u64) -> Verdict {
+    /// One that a receive rate refused is among those that receivers counted as `unread`.
+    pub fn judge_datagrams(&self, host: HostId, counted: u64, unread: u64) -> Verdict {
         let is_clean = |end: End| {
             self.party(end).is_open()
                 && self.party(end.peer()).is_open()
-                && self.party(end.peer()).rate.is_none()
                 && self.troubled_until(end) < self.pair(end).dialed_at
         };
         let senders = self.ends().filter(|&end| self.host_of(end) == Some(host) && is_clean(end));
-        let vanished: u64 = senders.map(|end| self.party(end).datagrams_unreceived.len() as u64).sum();
+        let (limited, free): (Vec<_>, _) = senders.partition(|end| self.party(end.peer()).rate.is_some());
+        let missing = |ends: Vec<End>| ends.iter().map(|&it| self.party(it).datagrams_unreceived.len()).sum::<usize>();
+        let vanished = missing(free) as u64 + (missing(limited) as u64).saturating_sub(unread);
         demand!(
             vanished <= counted,
             "P3 vanished",

@@ -16,10 +16,11 @@ impl Run {
         self.await_zero(Metric::HeldBytes)?;
         // No stream waits for datagrams, which may still be crossing a long path.
         self.pass(self.recorder.with_checker(|checker| checker.datagram_transit()))?;
+        let unread = self.hosts().map(|host| self.world[host].count(Metric::UnreliableUnread)).sum();
         for host in self.hosts() {
             let drops = Metric::ALL.iter().filter(|metric| metric.name().starts_with("unreliable_datagrams_dropped"));
             let counted = drops.map(|&metric| self.world[host].count(metric)).sum();
-            self.recorder.with_checker(|checker| checker.judge_datagrams(host, counted))?;
+            self.recorder.with_checker(|checker| checker.judge_datagrams(host, counted, unread))?;
         }
         self.reach_stage(Stage::Closing)?;
         self.await_zero(Metric::Connections)?;
