@@ -25,4 +25,4 @@ Each ends with an error, and confirms nothing falsely.
 | After `disable_active_migration` | RFC 9000 18.2 | `a_client_stays_with_its_worker_until_it_has_an_id_and_for_good_if_it_may_not_move` |
 | With no unused ID | RFC 9000 9.5. IDs come only by a working path, so [any number runs out](../scarce-ids.md). | `a_client_with_no_unused_id_times_out_where_it_is`, `a_server_with_no_unused_id_never_follows_…` |
 
-Challenges [no longer spend IDs](K37-challenges-spend-the-ids.md) that moves need. `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer` is expected to fail.
+Challenges [no longer spend IDs](K37-challenges-spend-the-ids.md) that moves need. [A test](../limits-of-paths.md) asserts the limit.

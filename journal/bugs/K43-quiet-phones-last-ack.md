@@ -20,4 +20,4 @@ They last until the default keep-alive, from when on the phone asks by itself. T
 
 **Cost.** About 155 more bytes for each message to a quiet phone, and five more ACK frames to parse. No more packets. CPU not measured.
 
-**Left.** An outage of over 10 s with a longer keep-alive or none: `a_quiet_phone_without_keep_alives_…` is expected to fail. A port that changes between a phone's request and its ACK of the answer. Other stacks' phones.
+**Left.** An outage of over 10 s with a longer keep-alive or none: that is [a limit](../limits-of-paths.md). A port that changes between a phone's request and its ACK of the answer. Other stacks' phones.

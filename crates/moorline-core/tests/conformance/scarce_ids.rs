@@ -351,21 +351,26 @@ fn a_server_follows_with_its_last_id_a_client_that_answers_from_its_next_address
     }
 }
 
-/// IDs come only in answer to a packet that spends one (RFC 9000 9.5).
+/// Each network takes an unused ID (RFC 9000 9.5), and new ones come only in an answer. A phone has four.
 #[test]
-#[should_panic(expected = "it did not happen")]
-fn a_phone_survives_any_run_of_networks_that_go_before_their_first_answer() {
-    let (mut world, client, server) = World::connected(|_| {});
-    let gateway = world[SERVER].address;
-    world.lose(move |datagram| datagram.from == gateway && !datagram.is_long());
-    for _ in 0..10 {
-        move_client(&mut world, &client, true);
-        world.run_for(3 * RTT);
+fn a_phone_survives_networks_that_go_before_their_first_answer_until_its_ids_run_out_and_is_then_told() {
+    for networks in 1..=10 {
+        let (mut world, client, server) = World::connected(|_| {});
+        let gateway = world[SERVER].address;
+        world.lose(move |datagram| datagram.from == gateway && !datagram.is_long());
+        for _ in 0..networks {
+            move_client(&mut world, &client, true);
+            world.run_for(3 * RTT);
+        }
+        world.heal();
+        if networks <= 4 {
+            let address = world[CLIENT].address;
+            world.expect(2 * SECOND + 3 * RTT, |_| server.log().paths.last().is_some_and(|it| it.remote == address));
+            world.expect_working(&client, &server);
+        } else {
+            world.expect(17 * SECOND, |_| client.failure() == Some(Code::NO_VIABLE_PATH));
+        }
     }
-    world.heal();
-    world.expect(40 * SECOND, |world| {
-        server.log().paths.last().is_some_and(|route| route.remote == world[CLIENT].address)
-    });
 }
 
 #[test]

@@ -60,6 +60,14 @@ fn a_path_that_carries_full_datagrams_now_and_then_is_not_given_up_as_too_narrow
     }
 }
 
+#[test]
+fn ticks_keep_their_bound_on_a_port_that_lasts_three_round_trips_or_more() {
+    for (one_way, seed) in [100 * MS, 166 * MS].into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed))) {
+        let gap = longest_gap(one_way, 0.0, seed);
+        assert!(gap <= 2 * SECOND + 6 * one_way, "a tick waited {gap} µs, with {one_way} µs each way and seed {seed}");
+    }
+}
+
 /// A server learns of a port half a round trip after it opens, and needs another to prove it (RFC 9000 8).
 #[test]
 #[should_panic(expected = "a tick waited")]

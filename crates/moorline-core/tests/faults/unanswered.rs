@@ -57,8 +57,8 @@ fn a_quiet_phone_gets_a_message_that_was_sent_in_an_outage_after_a_rebinding() {
 }
 
 /// Its ACKs of `first` messages come from the new port, and the next message falls into the outage.
-fn expect_message_after_outages(first: usize, keep_alive: Option<Duration>) {
-    for outage in (300 * MS..26 * SECOND).step_by(700_000) {
+fn expect_message_after_outages(first: usize, keep_alive: Option<Duration>, outage_max: Micros) {
+    for outage in (300 * MS..outage_max).step_by(700_000) {
         let (mut world, client, server) = World::connected(|config| config.transport.keep_alive = keep_alive);
         world.run_for(2 * SECOND);
         let (inner, outer, began) = (world[CLIENT].address, world.new_address(), world.now);
@@ -88,14 +88,16 @@ fn expect_message_after_outages(first: usize, keep_alive: Option<Duration>) {
 
 #[test]
 fn a_quiet_phone_that_was_rebound_gets_its_message_after_an_outage_of_any_length() {
-    [1, 2].into_iter().for_each(|first| expect_message_after_outages(first, Some(Duration::from_secs(10))));
+    [1, 2]
+        .into_iter()
+        .for_each(|first| expect_message_after_outages(first, Some(Duration::from_secs(10)), 26 * SECOND));
 }
 
-/// No size of ACK pays for challenges without end.
+/// A server may send three times what came from the new port (RFC 9000 8), which is a dozen challenges. Only the phone
+/// can earn it more.
 #[test]
-#[should_panic(expected = "no message after an outage of 1")]
-fn a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage() {
-    expect_message_after_outages(1, None);
+fn a_quiet_phone_without_keep_alives_gets_its_message_after_an_outage_of_up_to_ten_seconds() {
+    expect_message_after_outages(1, None, 10 * SECOND + 200 * MS);
 }
 
 #[test]
