@@ -6,7 +6,7 @@ wherever no warning would do. A review found four faults in that, on real proces
 | Fault | On 0.1.0 | Now |
 |---|---|---|
 | [1. A close loses posted bytes while quinn uploads](bugs/acks-1-close-beside-an-upload.md) | 12 to 77% of 1 MB after 10 s | All, in 0.5 to 0.8 s |
-| [2. Early answers slow quinn's upload](bugs/acks-2-early-answers-slow-quinn.md) | 8% of the rate | [About 90%](#catching-up), and 100% with `discard` |
+| [2. Early answers slow quinn's upload](bugs/acks-2-early-answers-slow-quinn.md) | 8% of the rate | [61 to 69%](#catching-up), and 100% with `discard` |
 | [3. Any peer's MAX_STREAM_DATA of 0 resets our stream](bugs/acks-3-limit-of-zero.md) | Nothing arrives | Ignored |
 | [4. Two ends acknowledge each other's ACKs](bugs/acks-4-notices-never-end.md) | 443 datagrams in 20 s | 4 |
 
@@ -91,32 +91,35 @@ plain stop, which a discarded stream obeys. The scripted test had played only a 
 quinn still lost a third of its rate beside ten stopped requests a second, and we had blamed the round trip for which ACKs stop short of each FIN. That only asks for a window of two round trips.
 Its window never got there. The one ACK at the end of the wait freed all of it, the burst filled the path's queue, and the next stop's ACK stood at the back of that queue.
 
-So the ACKs of bulk data now keep the spacing in which their packets came, compressed by a 32nd (`recovery/withheld/catch_up.rs`). No packet waits longer than the FIN did. Once the probe timeout
-that the FIN was allowed has passed, none waits beyond `max_ack_delay`. The FIN's own ACK still follows the stop's, so nothing more is confirmed.
+So we had the ACKs of bulk data keep the spacing in which their packets came, a little compressed. No packet waited longer than the FIN did, and the FIN's own ACK still followed the stop's.
+It worked, and was reverted.
 
 Each pair is quinn's rate in one run, with a stop and with a dropped reader. All ran on real processes, on a busy machine.
 
-| The spacing, as a share of the packets' own | With no bound but the FIN's wait | Within that timeout or `max_ack_delay` | Within `max_ack_delay` alone |
+| The spacing, as a share of the packets' own | With no bound but the FIN's wait | Within the FIN's probe timeout or `max_ack_delay` | Within `max_ack_delay` alone |
 |---|---|---|---|
 | None: one ACK | 61 to 69% in four runs | | |
 | 0.75 or 0.8, which is what a sender's pacing allows | 85/88, 91/91, 93/94 | 85/80, 81/83, 79/85 | |
 | 0.87 | 96/96, 92/95 | 80/85, 81/85, 82/87 | 69/69, 71/71, 75/71 |
 | 0.94 | 96/95, 95/98 | 90/92, 87/88, 89/90 | |
+| 0.97 | | 88/89, 87/82, 96/93, 91/87 | |
 | 0.98 | | 91/93, 87/91, 92/91 | |
 | 1, which never catches up | 75/77, 91/70 | | |
 
 The first column's design is the commit "Let withheld ACKs catch up gradually, and fit stops ahead of an ACK by their size". It is the fastest, and a second reader refused it: it broke
-RFC 9000 13.2.1 for eight round trips, only for speed, and `P5 late ACK` had to be loosened for it. The second column's was kept, and that rule is as it was.
+RFC 9000 13.2.1 for eight round trips, only for speed, and `P5 late ACK` had to be loosened for it.
 
-**Cost.** After such a FIN, another stack's bulk data is acknowledged up to `max_ack_delay` late, for up to 32 times that. It hears of a loss that much later.
-A congestion mark ends the lag at once. A Moorline peer never meets it. The case asks for 85%, so its margin is small.
+The second column's is "Keep catching-up ACKs within the old bounds, and restore P5 late ACK". It missed the case's 85% in one run. Seed 179943096401124 then showed that it was not within those bounds either, which give a
+packet that comes after the release only `max_ack_delay`. That leaves about the third column, which gains too little for a mechanism.
+
+So the issue is open. Whoever accepts the departure from the RFC can have 92 to 96% with the first commit. An application gets 100% with `discard`.
 
 ## How many stops go ahead of an ACK
 
 56 was what fits if every stop has a caveat and the longest code and stream number, at 19 bytes. An ordinary one takes 4. The places now go by the longest stop that has one, so up to 266 fit
 in the same 1,064 bytes. A close keeps to 56, since its application may still change a stop's code.
 
-Beyond that, accepted bytes behind a full window still leave one round trip later. A FIN's ACK that arrives without its stop confirms the stream, so it must share the stop's packet or follow the stop's ACK.
+Beyond that, accepted bytes behind a full window can still leave one round trip later. A FIN's ACK that arrives without its stop confirms the stream, so it must share the stop's packet or follow the stop's ACK.
 We called that a limit, and a second reader showed that it is one only if a single packet of the peer's finishes more streams than one of ours can stop. Otherwise several packets could each have
 their own stops, and an ACK of only those FINs. That is not built, and `further_streams.rs` has a test that is expected to fail.
 

@@ -83,12 +83,12 @@ impl Numbers {
         }
     }
 
-    /// The ranges of the numbers below `end`, from the highest down.
+    /// The ranges that end at or below `end`, from the highest down.
     #[inline(always)]
     pub fn descending_from(&self, end: u64) -> impl ExactSizeIterator<Item = Range<u64>> + Clone {
-        let lower = || (0..self.len()).take_while(|&index| self.get(index).start < end).count();
+        let lower = || (0..self.lower_len()).take_while(|&index| self.get(index).end <= end).count();
         let count = if self.end() <= end { self.len() } else { lower() };
-        Descending { numbers: self, count }.map(move |range| range.start..range.end.min(end))
+        Descending { numbers: self, count }
     }
 
     #[inline(always)]
@@ -195,8 +195,7 @@ mod tests {
                     assert_eq!(numbers.pop_first(), set.pop_first());
                     numbers = numbers.to_set().into();
                 }
-                let below = set.iter().rev().map(|it| it.start..it.end.min(end)).filter(|it| !it.is_empty());
-                assert!(numbers.descending_from(end).eq(below));
+                assert!(numbers.descending_from(end).eq(set.iter().rev().filter(|range| range.end <= end)));
                 assert_eq!((numbers.contains(end), numbers.first()), (set.contains(end), set.first()));
                 assert_eq!(numbers.has_gaps(), set.len() > 1);
             }

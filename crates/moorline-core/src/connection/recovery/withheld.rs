@@ -1,14 +1,11 @@
 //! What stands between discarded stream data and its ACK: packets that have been applied and are not acknowledged yet,
 //! and warnings that go ahead of every ACK.
 
-mod catch_up;
-
 use super::AckPolicy;
 use super::stops_sent::StopsSent;
 use crate::snapshot::saved;
 use crate::wire::{EcnCounts, Frame, varint_len};
-use crate::{Ecn, Instant, Micros, StreamId};
-use catch_up::CatchUp;
+use crate::{Ecn, Instant, StreamId};
 
 /// An older one is never acknowledged, which to the peer is a loss. Nor is one taken that so many have passed (P3).
 const PACKETS_MAX: usize = 64;
@@ -68,19 +65,9 @@ pub(super) struct Packet {
     pub counts: EcnCounts,
 }
 
-/// A packet that ACKs stop short of, and the ECN counts of all below it.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Edge {
-    pub number: u64,
-    pub arrived: Instant,
-    pub until: Instant,
-    pub counts: EcnCounts,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Withheld {
     packets: Vec<Packet>,
-    catch_up: CatchUp,
     forgotten_below: u64,
     /// The streams for which the packet at hand must wait.
     pub at_hand: Vec<StreamId>,
@@ -118,28 +105,17 @@ impl Withheld {
     }
 
     /// The first packet that ACKs stop short of.
-    pub fn hidden(&self, now: Instant) -> Option<Edge> {
-        let edge =
-            |it: &Packet| Edge { number: it.number, arrived: it.arrived, until: it.hidden_until, counts: it.counts };
-        let withheld = self.packets.iter().find(|packet| packet.hidden_until > now).map(edge);
-        withheld.into_iter().chain(self.catch_up.edge(now)).min_by_key(|edge| edge.number)
-    }
-
-    /// The newest packet has bulk data, and is not in `counts` yet.
-    pub fn on_bulk(&mut self, now: Instant, number: u64, counts: EcnCounts, ack_delay: Micros) {
-        let is_hidden = self.packets.iter().any(|packet| packet.hidden_until > now);
-        self.catch_up.push(Edge { number, arrived: now, until: Instant::default(), counts }, is_hidden, ack_delay);
+    pub fn hidden(&self, now: Instant) -> Option<&Packet> {
+        self.packets.iter().filter(|packet| packet.hidden_until > now).min_by_key(|packet| packet.number)
     }
 
     /// The counts of the packets that are above `number`.
     pub fn counts_above(&mut self, number: u64) -> impl Iterator<Item = &mut EcnCounts> {
-        let withheld = self.packets.iter_mut().rev().take_while(move |packet| packet.number > number);
-        withheld.map(|packet| &mut packet.counts).chain(self.catch_up.above(number).map(|edge| &mut edge.counts))
+        self.packets.iter_mut().rev().take_while(move |packet| packet.number > number).map(|packet| &mut packet.counts)
     }
 
     pub fn hide_nothing(&mut self) {
         self.packets.iter_mut().for_each(|packet| packet.hidden_until = Instant::default());
-        self.catch_up.clear();
     }
 
     pub fn streams(&self) -> Vec<StreamId> {
@@ -157,13 +133,9 @@ impl Withheld {
 
     /// Takes out the packets that waited only for streams that are now `free`.
     #[cold]
-    pub fn release(&mut self, now: Instant, mut is_free: impl FnMut(StreamId) -> bool) -> Vec<Packet> {
+    pub fn release(&mut self, mut is_free: impl FnMut(StreamId) -> bool) -> Vec<Packet> {
         self.packets.iter_mut().for_each(|packet| packet.streams.retain(|&stream| !is_free(stream)));
-        let released = Vec::from_iter(self.packets.extract_if(.., |packet| packet.streams.is_empty()));
-        for packet in released.iter().filter(|packet| packet.hidden_until > now) {
-            self.catch_up.begin(now, packet);
-        }
-        released
+        self.packets.extract_if(.., |packet| packet.streams.is_empty()).collect()
     }
 
     pub fn is_unused(&self) -> bool {
@@ -180,7 +152,7 @@ saved!(Packet => WithheldPacket { number, arrived, ecn, policy, streams }
 saved!(Stops => Stops { stopping, sent } afresh { shorter_by: 0 });
 saved!(Withheld => Withheld { packets, forgotten_below, notices, warned, stops } afresh {
     notices_sent: StopsSent::default(), has_given_way: false, at_hand_until: Until::StopIsSent, at_hand: Vec::new(),
-    at_hand_hidden_until: Instant::default(), catch_up: CatchUp::default(),
+    at_hand_hidden_until: Instant::default(),
 });
 
 #[cfg(test)]

@@ -94,14 +94,14 @@ fn and_beside_as_many_finished_ones_as_one_packet_can_stop() {
 /// Several packets could each have their own stops, ahead of an ACK of only those FINs.
 #[test]
 #[should_panic(expected = "they left late")]
-fn accepted_bytes_leave_in_time_beside_300_finished_streams_that_are_stopped() {
-    assert!(leaves_beside_stops(300, 5, true, 1), "they left late");
+fn accepted_bytes_leave_in_time_beside_more_finished_streams_than_one_packet_can_stop() {
+    assert!(leaves_beside_stops(150, LONG_CODE, true, 1), "they left late");
 }
 
 /// An ACK that came without one of these stops would confirm that stream, so it waits a round trip for theirs.
 #[test]
 fn accepted_bytes_wait_one_more_round_trip_beside_more_finished_streams_than_that() {
-    for (count, code) in [(100, LONG_CODE), (300, 5)] {
+    for (count, code) in [(150, LONG_CODE), (300, 5)] {
         assert!(leaves_beside_stops(count, code, true, 2), "they left late beside {count}");
     }
 }
