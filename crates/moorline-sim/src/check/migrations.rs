@@ -36,9 +36,9 @@ impl Checker {
         spares.spent = (*heard_at, if spares.spent.0 == *heard_at { spares.spent.1 + 1 } else { 1 });
         let (party, Spares { received, used, spent: (heard_at, spent) }) =
             (self.party(client), &self.wires[tap].spares);
-        let is_last = received.difference(used).all(|it| party.retired.contains(it));
+        let is_last = || received.difference(used).all(|it| party.retired.contains(it));
         // An answer to a reachability probe is reason enough to spend one, and so is a close.
-        if *spent >= SPARES && is_last && party.is_open() && party.probe_answered_at < *heard_at {
+        if *spent >= SPARES && party.is_open() && party.probe_answered_at < *heard_at && is_last() {
             let silence = self.now - *heard_at;
             let is_late = silence >= self.idle_timeout(client) / 4 * 3;
             demand!(is_late, "P5 stranded", "{client} spent its last ID after {silence} us with no answer");
