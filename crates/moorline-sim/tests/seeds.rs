@@ -104,6 +104,12 @@ fn a_probe_does_not_have_a_quarter_of_a_late_flight_sent_again() {
 }
 
 #[test]
+#[should_panic(expected = "P5 round trip")]
+fn a_pause_is_no_round_trip_for_a_connection_that_then_changes_worker() {
+    run_and_pass(vec![179_947_939_100_896]);
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     run_and_pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
