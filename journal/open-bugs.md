@@ -33,13 +33,10 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 | Issue | Tests | Cases |
 |---|---|---|
-| A client that is stepped 30 times a second | `a_sender_with_frames_gets_most_of_what_a_punctual_one_does` | |
-| A failover leaves a server over a queue | `a_server_is_not_left_over_a_queue_on_the_way_to_it_alone` | |
+| A stepped client on a lossy path with a short buffer | **None.** [The figures](senders-with-frames.md). | |
 | Matches take over 3 s to meet again | | `parted-matches` |
-| An unanswered dial spends the ticket | `a_failover_still_resumes_after_a_tunnel` | |
 | A first look-up on a dead default network | **None.** [Only Android can ask a given network](dialling-a-name.md). | |
 | A large client chain | `a_client_with_a_large_chain_resumes` | |
-| CRYPTO_BUFFER_EXCEEDED on one dial | `a_ticket_that_does_not_open_leaves_room_for_a_chain_that_has_grown` | |
 | tokio prints a panic | `nor_does_anything_panic_beside_a_runtime_that_has_one` | |
 
 ## Browsers and the cluster
