@@ -12,21 +12,19 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | 125,000 phones change network | | `all-move` |
 | Loud halls, and a port that changes every second, on an overloaded worker | | `halls`, `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders` |
-| [A deep overload delivers less than 0.1.0, and a slow handler stalls streams](skimming.md#real-sockets) | | |
+| [A deep overload delivers less than 0.1.0](skimming.md#real-sockets) | | |
 | A surge on a small budget | **None.** [The figures](skimming.md). | |
 | The process passes its budget at its peak | | `memory` |
-| Over 56 finished streams are stopped | `accepted_bytes_leave_in_time_beside_100_finished_streams_that_are_stopped` | |
+| More stops than a packet holds | `accepted_bytes_leave_in_time_beside_more_finished_streams_than_one_packet_can_stop` | |
 
 ## Streams and paths
 
 | Issue | Tests | Cases |
 |---|---|---|
-| A NAT's change just before an outage | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_long_outage` | |
-| Four quick changes of address | `a_phone_survives_any_run_of_networks_that_go_before_their_first_answer` | |
 | Many changes in one outage | **None.** [7 of 6,000 random runs](bugs/routes-that-stick.md) showed it. | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
-| A quinn phone stalls after an outage | | `first-data-cut` |
-| A loss after a slow handshake, and 30% loss | | `held-finished`, `heavy-loss` |
+| Stopped requests slow a quinn phone's upload | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets` | |
+| A late flight is repeated | `a_probe_does_not_have_a_quarter_of_a_late_flight_sent_again` | |
 | A phone takes more memory than with 0.1.0 | **None.** [The figures](speed-of-0.2.0.md#measured-again-with-the-flat-record). | |
 
 ## Clients
@@ -64,16 +62,3 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 ## Expected failures with no row
 
 `halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic. So do two tests of `moorline-patience`.
-
-## Seeds that are not traced
-
-These are from [the last sweeps](old-bugs-at-0.2.0.md#fresh-seeds). None has a test.
-
-| Seed | What was seen |
-|---|---|
-| 8100072430 | `P2 owed reset`: an ID drew no reset with its token. |
-| 8100198360 | `P4 good handshake`: AEAD_LIMIT_REACHED, "too many packets before the handshake was confirmed". |
-| 8100204517 | `P5 eighth`: a server sent 44,457 bytes, and none of one waiting stream. |
-| 8100037406, 8100202210 | Stopped after 60 s, with no verdict. |
-| 7100000574, with `--groups` | `unconfirmed kept`: a member lacked a message. It passes on later code, which may only have made it another run. |
-| 8100001625, with `--room` | P5 memory: the gateway still holds 90632 bytes |
