@@ -104,7 +104,6 @@ fn a_probe_does_not_have_a_quarter_of_a_late_flight_sent_again() {
 }
 
 #[test]
-#[should_panic(expected = "P5 round trip")]
 fn a_pause_is_no_round_trip_for_a_connection_that_then_changes_worker() {
     run_and_pass(vec![179_947_939_100_896]);
 }

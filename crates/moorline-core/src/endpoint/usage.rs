@@ -30,6 +30,8 @@ pub(crate) struct Usage {
     pub hoarded: Gauge,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
+    /// The instant at which its last stall ended.
+    pub resumed_at: Gauge,
 }
 
 impl Usage {
