@@ -35,3 +35,28 @@ With real phones the larger part of that is on the phone, but the ferry's machin
 Side by side it took 0.546 and 0.525 of a core, against 0.541 and 0.520, with the same user time.
 
 **Not tried.** One UDP socket for all tunnels, with batched calls. The UDP calls are under 20% of the time, and the gateway would have to name the tunnel in each reply.
+
+## The kernel's floor
+
+Two commits ran in turn on a quiet 32-core EPYC virtual machine, with thin LTO. Each run played the workload without TCP and then with it. All were valid, and within the delay budget.
+"Carry both directions of a tunnel in one poll" has no split socket, no nested futures and no timer for each batch.
+
+| Cores | The ferry | In the kernel | In user space | The gateway's extra | In all |
+|---|---|---|---|---|---|
+| As it is | 0.459, 0.439, 0.424 | 0.335, 0.334, 0.305 | 0.124, 0.105, 0.119 | 0.17, -0.04, 0.18 | 0.63, 0.40, 0.61 |
+| One poll | 0.442, 0.397, 0.431 | 0.327, 0.290, 0.331 | 0.115, 0.107, 0.100 | 0.05, 0.07, 0.07 | 0.50, 0.47, 0.50 |
+
+The ferry's median moved by 0.008, which is within the spread, so that commit was reverted. The gateway's code is the same in both rows, and its six runs have a median of 0.07.
+**So a ferry that took no time in user space would still cost 0.40 here.** No function of that part is over 2% of the whole.
+
+| Share of the ferry's time, by `perf` in the first row's runs | |
+|---|---|
+| `writev` to phones | 49 to 50% |
+| `send` to the gateway | 8 to 9% |
+| `recv`, from both | 7 to 9% |
+| `epoll_wait`, and the pause | 4% |
+| Within the first two: delivery to the receiver (`net_rx_action`) | 36 to 38% |
+| Within that: waking it (`sock_def_readable`) | 23 to 24% |
+
+Delivery is 0.16 of a core, and most of it is the simulated phones' own TCP, which loopback charges to the ferry. Without it the sum would be about 0.35. That is no measurement
+of two machines, where the ferry would pay for its network card and for what it receives. `recvmmsg` would save one empty `recv` in each batch, about 2% by this profile, and was not built.

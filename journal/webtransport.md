@@ -165,6 +165,31 @@ The three shares ran side by side, and changed cores each round. All 18 runs wer
 | 0.1 | 10.17, 10.52, 10.83, 9.97, 10.53, 10.64 | 4,815, 4,739, 4,739, 4,641, 4,726, 4,838 | 5,660, 5,631, 5,631, 5,483, 5,673, 5,787 | 2.0 to 2.8 |
 | 1 | 10.35, 10.64, 10.74, 10.59, 10.68, 10.96 | 6,316, 5,991, 6,181, 5,985, 6,089, 6,090 | 6,948, 6,686, 6,847, 6,843, 6,945, 6,738 | 2.0 to 2.7 |
 
-By the medians a session takes 2% more CPU, which is within the noise. **Its memory misses the aim of 10%:** it is 33% more after the ramp, and 25% more at the end.
+By the medians a session takes 2% more CPU, which is within the noise. Its memory missed the aim of 10%: it was 33% more after the ramp, and 25% more at the end.
 
 The fuzzer ran the parsers and h3's header decoder 29 million times in 5 minutes, and found nothing.
+
+## Cutting the memory
+
+| Bytes more than a native connection | Before | After | How |
+|---|---|---|---|
+| First streams that wait for housekeeping | about 1,240 | 0 | They are compacted once the response, and then the answer to the page's first stream, is acknowledged. |
+| The request and its `PeerInfo` | 167 | 0 | A session shares them with the worker's last, if the request is the same. One with a token of 32 bytes keeps its own 186. |
+| The handler | 200 | about 160 | Two places for streams' roles, not four. |
+| HTTP/3's three streams | 96 | 96 | |
+
+The parts are from the count above and the types' sizes, and were not measured one by one. `tests/sessions/memory.rs` counts what a server frees, a second after seven streams have opened:
+1,401 bytes more than for a native connection before, and 85 after, or 271 with a token. I had expected about 256, and did not trace the difference.
+
+Five rounds of 20,000 phones ran as above, with `--profile quick`, side by side. The load was 35 to 107 on 32 cores, so the generator called every run invalid for its lag. All kept the promises.
+
+| Bytes a phone | After the ramp | At the end |
+|---|---|---|
+| Native | 5,266, 5,192, 4,815, 4,734, 5,152 | 6,000, 5,926, 6,204, 5,888, 7,563 |
+| Sessions, before | 6,034, 6,458, 5,916, 6,300, 6,424 | 6,673, 7,425, 6,698, 6,736, 7,682 |
+| Sessions, after | 5,472, 5,369, 5,045, 4,937, 5,890 | 6,388, 6,312, 6,094, 5,988, 6,414 |
+
+By the medians a session now takes **4% more after the ramp and 5% at the end**, where it took 22 and 12%. The worst round was 14% more. Of three earlier rounds, two gave 6 and 4%, and one
+was too starved to say: 9,084 native, and 6,260. It has not run on a quiet machine.
+
+These phones all send one request, and open no QPACK streams. A browser's two are discarded, and so still never compacted.
