@@ -178,7 +178,7 @@ pub(super) struct Links {
     /// Oldest first. Two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
     dialling: BTreeMap<u16, SocketAddr>,
-    /// Those of them that had no time, and are dialled again at the next beat.
+    /// Those of them that had no time, and are queued again at the next beat.
     busy: Vec<u16>,
     /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
     failed: BTreeSet<u16>,
@@ -270,7 +270,7 @@ impl Cluster {
     }
 
     /// Judges that are late get the time that handshakes would take. Each beat makes room again, so that neither they
-    /// nor gateways that are out of reach stop all dials. It also repeats the failed ones, ahead of their turn.
+    /// nor gateways that are out of reach stop all dials. It also repeats one failed dial ahead of its turn.
     pub(super) fn pace_dials(&self, listed: usize, is_beat: bool, are_judges_in_time: bool) {
         let mut links = lock(&self.0.links);
         (links.listed, links.are_judges_in_time) = (listed, are_judges_in_time);
@@ -282,7 +282,7 @@ impl Cluster {
                 failed.insert(gateway);
             }
             failed.retain(|gateway| !up.contains_key(gateway));
-            failed.clone().into_iter().for_each(|gateway| _ = self.begin_dial(&mut links, gateway));
+            _ = failed.clone().into_iter().any(|gateway| self.begin_dial(&mut links, gateway) == Ok(true));
         }
         self.begin_dials(&mut links);
     }
