@@ -71,9 +71,47 @@ On the old one's core the worst fell from 193 ms to 79. **That is not the gain o
 **400 gateways with phones and faults broke a promise, in a valid run.** It was `moorline fleet harbor.toml --cluster --gateways 400 --phones 10 --duration 20 --drain 12 --kills 3 --pauses 3 --threads 4 --gateway-cpus 6-31`.
 The gateways took 7.97 cores, p99 was 5 ms and the worst 3,203. No byte was wrong and nothing stalled, but **3,220 room streams got a code 3 that the checker does not excuse**, besides 22 that it does.
 The checker keeps one example of each cause. This one was in the ramp, before any fault, on a phone that had dialled 3.0 s earlier. How many of the others were is unknown.
-My guess is that phones joined rooms before the cluster had formed. It was not traced.
+My guess is that phones joined rooms before the cluster had formed. [That was wrong](bugs/dials-bury-a-slow-gateway.md).
 
-## Not measured
+## At 80% load
 
-A replacement at 80% load with this code, and 400 gateways under dozens of faults since a cut is no longer told on every link.
-The late code 3 was not traced. That storm of statuses is only my guess at its cause.
+The same kind of machine and build, with eight gateways behind ECMP. Load is that of their eight cores in the calm seconds before the first replacement. A new gateway with a free core
+took the old one's once that had exited. These are all the runs, and each was valid. **The host was not quiet**, so the virtual cores' wait for it is given.
+
+| phones | replaced | new gateway's core | load, % | p99, p99.9, worst, ms | over 50 ms | exits, s | wait, s |
+|---|---|---|---|---|---|---|---|
+| 60,000 | 3 | Free | 85 | 15.5, 25.1, 57 | 15 | 8.1 to 8.8 | 158 |
+| 60,000 | 3 | Free | 82 | 11.6, 24.0, 187 | 5,286 | 8.0 to 8.9 | 7 |
+| 60,000 | 3 | The old one's | 78 | 23.7, 87.2, 310 | 40,858 | 7.9 to 8.4 | 2 |
+| 59,000 | All 8 | Free | 85 | 31.1, 55.6, 242 | 38,164 | 8.2 to 9.1 | 337 |
+| 59,000 | All 8 | Free | 81 | 34.0, 161, 653 | 115,051 | 7.9 to 9.3 | 40 |
+| 59,000 | All 8 | Free | 83 | 22.7, 190, 1,228 | 48,838 | 7.9 to 9.7 | 85 |
+
+The first three are at 249119ec, and the others at 4e14a259. No connection or stream ended, and every gateway exited with 0. **The aim of 50 ms is missed.** The last run also broke the
+referee's rule that no echo or tick takes 1 s, twice. The last two refused 14 and 66 handshakes.
+
+- Each rehash takes the cores to between 86 and 99%, because plain ECMP gives most phones another gateway. The worst message of such a second takes 20 to 170 ms.
+- The worst of all came in bursts of one or two seconds, which **are not traced**. The second run's 187 ms came before any replacement, and its replacements stayed under 48 ms. So not all are the cluster's.
+
+## 400 gateways again
+
+`moorline fleet harbor.toml --cluster --gateways 400 --threads 4 --gateway-cpus 6-31`, with links' ends logged. Each cell has the unexpected code 3 resets of each run.
+
+| code | 10 phones each, 3 kills and 3 pauses in 10 s | 20 each, 20 kills and 20 pauses in 5 s |
+|---|---|---|
+| Before [the fix](bugs/dials-bury-a-slow-gateway.md) | 0 and 4,489 | 11,688 |
+| "Keep siblings' dials from burying a slow gateway" | 0, 0, 0. Valid, and every promise was kept. | 2, 0, 0 |
+| 4e14a259 | Not run | 264, 302, 6,841 |
+
+All runs of the second column were invalid for the phones' lag, and took 22 of 26 cores on average. Twenty restarts need 8,000 new links within 5 s.
+
+**The last row is not explained.** Its host was busier, with 27 to 47 s of wait against 2 to 14, and it has other changes too. Thousands of links ended because their siblings did not answer in time, and dialling them again added to
+the overload. In its third run 4,090 terms ended and 3 streams stalled. Failed dials were then all repeated at each beat, outside the pace. Now one is, which changed little in the simulator and was not run here.
+
+The second row's runs with 40 faults also had 4 to 6 stateless resets that the checker did not excuse. It forgot that a phone's gateway had been killed if the next one to get its packets was killed too. The last row has that fixed, and had none.
+
+## A lost machine under the referee
+
+The referee reported stalls when one of 8 machines went silent. It is not told of the loss, and its phones have no failover, so those of that machine wait for their idle timeout.
+With 4,000 phones, a run of 20 s ended before that, with 3,172 stalled streams. In one of 60 s, 487 phones timed out, which is an eighth, and **no stream stalled**.
+Its 338 code 3 resets came within one second. The 43 echoes and ticks that took over 1 s were all of phones that had changed address, and the balancer used the dead machine for 5 s more.

@@ -10,8 +10,8 @@ CONNECTION_REFUSED, 395,526 times in the last of those runs. There 356 phones of
 - A refusal counted as a cut. So [a fault was known](../time-loses-nobody.md) all over the cluster, and members who only waited for the mesh were lost after 3 s.
 - The dial that would have shown the cut to be healed waited behind up to 399 first dials.
 
-**Fix.** A step begins up to 64 handshakes. The first repeat waits longer on a longer list, up to 300 ms. A dial that is refused as overloaded is repeated at the next beat, and no
-user hears of it. A failed one is repeated then too, ahead of its turn.
+**Fix.** A step begins up to 64 handshakes. The first repeat waits longer on a longer list, up to 300 ms. A dial that is refused as overloaded is queued again at the next beat, and no
+user hears of it. Each beat repeats one failed dial ahead of its turn. [The runs](../replacements-traced.md#400-gateways-again).
 
 In the simulator, one of 40 gateways was 200, 400 or 800 times as slow. Each cell has the failed dials and the lost members.
 
