@@ -108,6 +108,8 @@ from a newcomer, but gateways must also come back with empty disks.
 | **Under half of the list** | Needs most of the list | If low numbers more than double the list in a split |
 
 The first was built, in "Have a first start hear all but one of the list", and reverted. It passed 1,500 random pushes of 7 to 11 low numbers to 2 to 10 gateways under faults.
-But two of 40 machines that stay dead after a power cut are ordinary, and would leave every room dead. The other failure takes a change that the manual forbids. It needs no split
-if the old gateways are not reloaded, since no newcomer then speaks to them.
+But two of 40 machines that stay dead after a power cut are ordinary, and would leave every room dead. The other failure takes a change that the manual forbids.
 `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list` shows both sides of the boundary.
+
+Writing that down showed that the failure needed no split at all: until the old gateways were reloaded, nobody spoke to them. So a judge that is not founded now calls on every unheard gateway
+at each beat, and waits 1.3 s for them. One answer from the old cluster tells it of the former judges. What is left needs the forbidden change **and** a new judge that reaches no old gateway.

@@ -14,12 +14,13 @@ pub(super) struct Census {
     /// They may have any other judges than ours.
     unlike: BTreeSet<u16>,
     listed: usize,
+    began: Instant,
     complete_since: Option<Instant>,
 }
 
 impl Census {
-    pub fn new(listed: BTreeSet<u16>) -> Self {
-        Self { listed: listed.len(), unheard: listed.clone(), unlike: listed, complete_since: None }
+    pub fn new(now: Instant, listed: BTreeSet<u16>) -> Self {
+        Self { listed: listed.len(), unheard: listed.clone(), unlike: listed, began: now, complete_since: None }
     }
 
     /// The unheard, unless they are less than half of the list, and no majority of the former judges.
@@ -28,13 +29,18 @@ impl Census {
         (2 * self.unheard.len() >= self.listed || 2 * former > own.former.len()).then_some(&self.unheard)
     }
 
+    pub fn unheard(&self) -> impl Iterator<Item = u16> {
+        self.unheard.iter().copied()
+    }
+
     pub fn on_beat(&mut self, now: Instant, gateway: u16, said: &Summary, own: &mut Bench) {
         if !own.displaces(&said.bench) {
             self.unheard.remove(&gateway);
         }
         self.complete_since = self.awaited(own).is_none().then(|| self.complete_since.unwrap_or(now));
-        // The leases that they gave with their last list must have run out.
-        own.is_founded |= self.complete_since.is_some_and(|since| own.former.is_empty() || now - since >= HOLD);
+        // The unheard must have had time to answer, and the leases that former judges gave must have run out.
+        let is_first_start = own.former.is_empty() && (self.unheard.is_empty() || now - self.began >= HOLD);
+        own.is_founded |= self.complete_since.is_some_and(|since| is_first_start || now - since >= HOLD);
         if said.is_only && said.bench.judges == own.judges {
             self.unlike.remove(&gateway);
         }

@@ -75,7 +75,10 @@ impl Clerk {
         for (message, lane) in messages {
             match message {
                 Message::Beat(beat) => self.judge(cx, now, &beat, lane, out),
-                Message::Answer(answer) => self.standing.on_answer(answer),
+                Message::Answer(answer) => {
+                    self.standing.on_answer_to_call(now, &answer);
+                    self.standing.on_answer(answer);
+                }
             }
         }
         let summary = self.standing.summary();
@@ -90,6 +93,9 @@ impl Clerk {
         let is_beat = self.standing.is_beat_due(now);
         if is_beat {
             self.beat_at = now;
+            for (gateway, call) in self.standing.calls(now) {
+                send(cx, gateway, self.list[&gateway], Lane::Short, &Message::Beat(call), out);
+            }
         }
         let mut has_judged_itself = false;
         for (judge, address, lane, beat) in self.standing.take_beats(now, || clock.unix_us()) {

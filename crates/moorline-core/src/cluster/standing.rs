@@ -137,7 +137,7 @@ impl Standing {
         for judge in &bench.judges {
             self.seats.entry(*judge).or_insert_with(|| Seat::new(list[judge])).address = list[judge];
         }
-        self.census = Census::new(list.keys().copied().collect());
+        self.census = Census::new(now, list.keys().copied().collect());
         let last = std::mem::replace(&mut self.bench, bench);
         if last.judges != self.bench.judges {
             self.last_bench.get_or_insert((last, now + PATIENCE));
@@ -198,8 +198,27 @@ impl Standing {
 
     /// The gateways that a judge waits for before it lets a cluster form.
     pub fn awaited(&self) -> Option<&BTreeSet<u16>> {
-        let counts = !self.bench.is_founded && self.bench.judges.contains(&self.own.gateway);
-        self.census.awaited(&self.bench).filter(|_| counts)
+        self.census.awaited(&self.bench).filter(|_| self.takes_census())
+    }
+
+    fn takes_census(&self) -> bool {
+        !self.bench.is_founded && self.bench.judges.contains(&self.own.gateway)
+    }
+
+    /// A gateway with an older list never beats to a new judge, so that one asks. With no stamp, a beat only draws an answer.
+    pub fn calls(&self, now: Instant) -> Vec<(u16, Beat)> {
+        let Some(address) = self.address.filter(|_| self.takes_census()) else { return Vec::new() };
+        let entry = Entry { peer: self.own, address, is_enrolled: false };
+        let beat = Beat { entry, sent_at: now, stamp: Stamp::default(), version: 0, summary: self.summary() };
+        self.census.unheard().filter(|it| !self.seats.contains_key(it)).map(|it| (it, beat.clone())).collect()
+    }
+
+    /// Such an answer can only make a census wait for more.
+    pub fn on_answer_to_call(&mut self, now: Instant, answer: &Answer) {
+        let is_fresh = answer.term.incarnation == self.own.term.incarnation && now - answer.sent_at < HOLD;
+        if is_fresh && self.takes_census() && self.bench.displaces(&answer.summary.bench) {
+            self.bench.learn(&answer.summary);
+        }
     }
 
     /// As for [`Self::on_beat`], [`Self::review`] must have seen `now`.

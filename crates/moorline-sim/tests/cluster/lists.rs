@@ -186,6 +186,20 @@ fn a_first_start_waits_for_most_of_the_list_and_a_later_one_does_not() {
     within(&mut site, 2 * SECOND, |site| site.are_the_cluster(&hosts[3..9]));
 }
 
+#[test]
+fn any_number_of_newcomers_that_can_reach_the_old_gateways_wait_for_their_reloads() {
+    for (count, added) in [(1, 8), (3, 8), (8, 9), (11, 30)] {
+        let mut site = Site::new(1);
+        let old = start_newcomers(&mut site, &[], 50..50 + count);
+        run(&mut site, 3 * SECOND);
+        let all = start_newcomers(&mut site, &old, 0..added);
+        run(&mut site, 10 * SECOND);
+        assert!(site.are_the_cluster(&old), "{added} added to {count}");
+        old.iter().for_each(|&host| site.set_list(host, &all));
+        within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all));
+    }
+}
+
 /// One more, and they see just what a first start sees whose other machines are dead (journal/cluster-growth.md).
 #[test]
 fn newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list() {
