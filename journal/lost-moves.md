@@ -14,7 +14,7 @@ so the phone waited its whole idle timeout of 30 s, and the application had its 
 | Ask everybody whenever a gateway leaves | After a rehash every gateway has sent connections to every other, so each exit would cost 160,000 questions among 400. |
 | **Ask everybody once there is cause** | Built. |
 
-There is cause if a target's term has left the view, and either a record to it has no answer, or a packet comes for a name that was sent to it.
+There is cause if a target's term has left the view, and a record to it has no answer.
 
 ## The argument
 
@@ -23,9 +23,12 @@ A pass now names its term, so a source knows the only term in which a record can
 1. It begins in a view that lacks that term. So the target adopts nothing more, sends no record, and closes what still has our IDs before it is in again.
 2. Whoever got the connection from the target is in that view and tells of it, or is out too. A record on its way is refused, since an answer changes the pass. The source changes its own at the end.
 3. Any such news has a higher count of moves, and replaces the entry. Only entries that are still the source's own note of its send are forgotten.
-4. Their records are given back under the same lock, so no later refusal restores one. An earlier refusal has withdrawn its names from the search.
+4. Their records are given back under the same lock, so no later refusal restores one. An earlier answer has withdrawn its names from the search.
 
 My first design also forgot names that a sibling had said were at a gateway that is out. That is wrong: the sibling may still hold the record, and restore it after a refusal.
+
+I also first reset answered moves whose phones had not settled. The check from outside saw that as more resets than lost moves: a paused target still held such a connection, and would have closed it with a reason.
+Those are left to the target again, so they time out if it is dead.
 
 ## The price, and what is left
 

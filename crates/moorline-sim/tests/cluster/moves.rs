@@ -196,16 +196,21 @@ fn a_phone_whose_connection_is_lost_in_a_move_is_reset_once_the_target_is_out() 
 }
 
 #[test]
-fn a_phone_whose_new_gateway_died_while_it_had_no_signal_is_reset_when_it_is_back() {
-    let (mut scene, [_, target, _], phone) = scene();
-    enter_tunnel(&mut scene, phone);
+fn a_move_that_was_answered_is_left_to_its_paused_target_while_a_lost_one_is_reset() {
+    let (mut scene, [source, target, _], answered) = scene();
+    enter_tunnel(&mut scene, answered);
     ask_for(&mut scene, target);
-    assert_eq!(scene.holder(phone), Some(target));
-    scene.site.kill(target);
-    run(&mut scene, 1400 * MS);
+    scene.record().plan.targets.clear();
+    let lost = scene.dial();
+    run(&mut scene, 300 * MS);
+    scene.record().plan.targets = vec![target.0.into()];
+    assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) == 2));
+    scene.record().plan.targets.clear();
+    scene.site.world[target].paused = true;
     scene.balancer.borrow_mut().tunnels.clear();
-    run(&mut scene, 3 * SECOND);
-    assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset));
+    run(&mut scene, 5 * SECOND);
+    let ends = [answered, lost].map(|phone| scene.record().phone(phone).end.clone());
+    assert_eq!((ends, scene.count(Metric::ClusterMovesLost)), ([None, Some(ConnectionError::Reset)], 1));
 }
 
 #[test]

@@ -462,10 +462,6 @@ impl Ledger {
         std::mem::take(&mut self.departures.awaited).into_values().collect()
     }
 
-    pub fn take_answered(&mut self, link: &Link, number: u64) -> Option<Departure> {
-        self.departures.awaited.remove(&(link.gateway(), number))
-    }
-
     /// Whether a record that has come has yet to be answered. It has been if its recall overtook it.
     pub fn is_undecided(&mut self, link: &Link, number: u64, oldest_awaited: u64) -> bool {
         let answers = self.answers.entry(link.0.incarnation).or_default();

@@ -57,7 +57,7 @@ pub(crate) enum Place {
 struct Entry {
     place: Place,
     moves: u64,
-    /// Whom this gateway sent it to, if the name is this gateway's and nothing later is known.
+    /// Whom this gateway sent it to, if the name is this gateway's and neither an answer nor later news has come.
     target: Option<Peer>,
     /// When its connection must have given it up.
     due: Instant,
@@ -98,10 +98,6 @@ impl Places {
         }
         self.by_expiry.insert((entry.forgotten_at, old.name));
         self.entries.insert(old.name, entry);
-    }
-
-    pub(super) fn target_of(&self, name: Name) -> Option<Peer> {
-        self.entries.get(&name)?.target
     }
 
     pub(super) fn set_target(&mut self, name: Name, target: Option<Peer>) {

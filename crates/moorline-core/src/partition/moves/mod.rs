@@ -142,12 +142,7 @@ impl Partition {
                 let whole = moves.ledger().on_piece(link, left, bytes);
                 whole.into_iter().for_each(|whole| self.on_moves_message(cluster, moves, link, &whole));
             }
-            Message::Answer { number, is_adopted } => {
-                if !is_adopted {
-                    moves.ledger().on_refusal(link, number);
-                }
-                self.on_answer(cluster, moves, link, number, is_adopted);
-            }
+            Message::Answer { number, is_adopted } => self.on_answer(cluster, moves, link, number, is_adopted),
             Message::Packet { moves, route, ecn, bytes } => {
                 let datagram = &mut Incoming { bytes: &mut bytes.to_vec(), route, ecn };
                 if !self.decode(datagram.bytes).is_some_and(|id| self.follow_connection(id, datagram, moves + 1)) {
@@ -174,9 +169,6 @@ impl Partition {
             Some(((Place::Here(key), _), _)) => self.deliver(key, datagram, Some(id)),
             Some(((Place::At(gateway), moves), cluster)) if moves >= moves_min => {
                 self.cx.metrics.count(cluster.relay(gateway, moves, datagram));
-                if self.moves().is_some_and(|it| it.ledger().doubt(cluster, id.into(), self.cx.now)) {
-                    self.review_soon();
-                }
                 true
             }
             _ => false,
