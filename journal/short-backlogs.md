@@ -67,3 +67,13 @@ Only `mix-requests` gains beyond the scatter. Turns between batches find their c
 ## What is left
 
 A worker that its host slows by half is overloaded, whatever it does. The first and third causes above remain.
+
+## Reverted
+
+Opening at once broke P5 in the simulator, so "Open ordinary flows' datagrams at once through a short backlog" was reverted. The cost that it saved is still there.
+
+| | Crowds of talkers that fail `P5 quiet delay`, of 60 | Shifted starts in which a mass move passes 3 s, of 8 |
+|---|---|---|
+| With it | 4: seeds 2004, 2232, 2316 and 2436, with a p99.9 of 156 to 272 ms | 2, up to 4.2 s |
+| Only while light flows wait under 10 ms | 0 | 2, up to 3.5 s |
+| Reverted | Those four pass | 0, up to 2.99 s |

@@ -28,25 +28,6 @@ fn a_heavy_connection_heeds_a_reset_without_waiting_for_its_turn() {
 }
 
 #[test]
-fn a_slow_moment_sets_few_datagrams_aside() {
-    let mut world = gateway(10);
-    let phones = dial_crowd(&mut world, 2000, 4.0);
-    world.run_for(3 * SECOND);
-    phones.take_delay(1.0);
-    let counts =
-        |world: &World| [Metric::DatagramsDeferred, Metric::DatagramsReceived].map(|it| world[SERVER].count(it));
-    let before = counts(&world);
-    for slowdown in [20, 10] {
-        world[SERVER].slowdown = slowdown;
-        world.run_for(100 * MS);
-    }
-    let [deferred, received] = [0, 1].map(|it| counts(&world)[it] - before[it]);
-    let delay = phones.take_delay(0.9);
-    assert!(delay > 10 * MS, "the worker kept up: {delay} µs");
-    assert!(deferred < received / 4, "{deferred} of {received}");
-}
-
-#[test]
 fn at_a_full_socket_those_who_fill_it_wait_and_nothing_is_lost() {
     let mut world = gateway(1);
     let (players, talkers) = (dial_crowd(&mut world, 10, 40.0), dial_crowd(&mut world, 1200, 1.3));
