@@ -45,7 +45,8 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Chromium gives up sooner | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. | |
 | Chromium crashes at a drain's deadline | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it. | |
 | What was sent to a home that is lost | It follows from [one copy of each log](a-lost-homes-messages.md#what-cannot-be-saved). `a_game_server_is_told_once_that_its_messages_were_lost_with_their_log` passes, and pins it | |
-| Late code 3 among 400 gateways on one machine | **None.** [One run](replacements-traced.md#on-a-quiet-machine) showed it. | |
+| Dozens of faults among 400 gateways on one machine | **None.** [The runs](replacements-traced.md#400-gateways-again). | |
+| A replacement at 80% load | **None.** [The runs](replacements-traced.md#at-80-load). | |
 | A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
 | Newcomers with low numbers that are most of the list | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list` passes, and pins both sides of the bound | |
 | A take-over is refused in a cluster | `a_take_over_leaves_its_gateway_in_the_cluster` | |
