@@ -8,19 +8,19 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Rules 1 to 6 | [One owner](rule-1-one-owner.md), [no pending flag](rule-2-no-pending-flag.md), [what a send accepts](rule-3-send-accepts.md), [reset tokens](rule-4-reset-tokens.md), [handshakes](rule-5-handshakes.md), [the fleet](rule-6-fleet.md) |
 | Deploys | [Take-over](take-over.md), [parked streams](parked-streams.md), [their cost](parked-streams-cost.md), [when an old process may exit](when-an-old-process-may-exit.md), [which releases take over](take-over-versions.md), [a connection as bytes](snapshots.md), [the record's schema](record-schema.md), [its version 2](record-version-2.md), [late posts](late-posts.md) |
 | Endings | [A drain that guesses nothing](drains.md), [which ACKs are withheld](withheld-acks.md), [discarded data](discarded-data.md), [what a close confirms](closing.md), [timeouts and pauses](endings.md) |
-| The cluster | [Who is in](cluster-membership.md), [growing it](cluster-growth.md), [links](cluster-links.md), [moves between gateways](moves-between-gateways.md), [those on real processes](moves-tested.md), [the handles' moves](handles-between-gateways.md), [groups](cluster-groups.md), [evacuation](evacuation.md), [at scale](cluster-at-scale.md), [checked from outside](cluster-check.md), [time loses no member](time-loses-nobody.md), [a replacement's late messages](replacements-traced.md), [a deploy by moves](deploy-by-moves.md) |
+| The cluster | [Who is in](cluster-membership.md), [growing it](cluster-growth.md), [links](cluster-links.md), [moves between gateways](moves-between-gateways.md), [those on real processes](moves-tested.md), [the handles' moves](handles-between-gateways.md), [groups](cluster-groups.md), [evacuation](evacuation.md), [at scale](cluster-at-scale.md), [checked from outside](cluster-check.md), [time loses no member](time-loses-nobody.md), [a replacement's late messages](replacements-traced.md), [a deploy by moves](deploy-by-moves.md), [a lost home's messages](a-lost-homes-messages.md), [lost moves](lost-moves.md) |
 | Browsers | [WebTransport](webtransport.md), [reliable reset and the drafts](reliable-reset.md) |
 | Any network | [Routes](routes.md), [dialling a name](dialling-a-name.md), [the ferry](ferry.md), [its cost](ferry-cost.md), [a player's address](ferry-address.md), [why a player lags](why-a-player-lags.md) |
 | Overload | [A heavy sender's backlog](backlogs.md), [a player's rate](receive-rate.md), [newcomers in a surge](newcomers.md), [a restart's rush](restart-rush.md), [one eviction score](one-score.md) |
-| CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [their tail](handles-tail.md), [the flat record](flat-record.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md) |
+| CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [their tail](handles-tail.md), [the flat record](flat-record.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md), [the handles' memory](handles-memory.md), [their overlap](handles-overlap.md), [short backlogs](short-backlogs.md) |
 | Measurements | [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md), [the changes before 0.1.0](changes-before-0.1.0.md) |
 | The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md), [how 0.1.0 shares](shares-in-0.1.0.md) |
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
-| Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md) |
+| Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md), [senders with frames](senders-with-frames.md), [limits of paths](limits-of-paths.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [those of 0.1.0](turns-in-0.1.0.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |
 | Testing | [The checks of 0.2.0](checks-of-0.2.0.md), [the simulator](simulator.md), [starvation there](starvation-in-the-simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md), [a second reading](second-reading-of-0.2.0.md), [another](second-reading-overload.md) |
-| Finishing 0.2.0 | [The outside check](outside-check-of-0.2.0.md), [old bugs and fresh seeds](old-bugs-at-0.2.0.md), [the cluster on separate machines](cluster-on-machines.md), [one large gateway](one-large-gateway.md), [the published figures](figures-of-0.2.0.md), [a last look at speed](last-look-at-speed.md), [skimming](skimming.md), [upgrading from 0.1.0](upgrading-from-0.1.0.md), [words and hooks](words-and-hooks.md) |
+| Finishing 0.2.0 | [The outside check](outside-check-of-0.2.0.md), [old bugs and fresh seeds](old-bugs-at-0.2.0.md), [the cluster on separate machines](cluster-on-machines.md), [one large gateway](one-large-gateway.md), [the published figures](figures-of-0.2.0.md), [a last look at speed](last-look-at-speed.md), [skimming](skimming.md), [upgrading from 0.1.0](upgrading-from-0.1.0.md), [words and hooks](words-and-hooks.md), [the last fixes' second reading](second-reading-of-the-last-fixes.md) |
 
 ## Bugs
 

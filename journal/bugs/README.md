@@ -11,6 +11,10 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## The cluster
 
+- [Dials buried a slow gateway, and rooms were lost everywhere](dials-bury-a-slow-gateway.md)
+- [Messages that a relay held back were published twice after an unanswered move](held-back-and-published-twice.md)
+- [A late refusal left a group with two logs](late-refusal-of-another-log.md)
+- [A gateway that was taken off the list got no forwarded packets](removed-gateway-gets-no-packets.md)
 - [Members were lost while a cluster first formed](code-3-at-a-first-start.md)
 - [400 gateways on a busy machine stayed out after an outage](large-cluster-stayed-out.md)
 
@@ -253,6 +257,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## Handshakes, TLS and secrets
 
+- [A dial that was allowed a day ended after 18 hours with AEAD_LIMIT_REACHED](a-day-of-dialling.md)
 - [callers-2: a ticket that held a large chain failed the next handshake](callers-2-large-tickets.md)
 - [Freeing a finished stream lost what had been posted to it (clients-3, recorded-4)](clients-3-freed-stream.md)
 - [disks-3: a frozen qlog directory or key log kept a gateway from starting](disks-3-frozen-diagnostics.md)
@@ -288,6 +293,10 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## Memory and overload
 
+- [Past half of the budget, whole backlogs were offered at once](backlog-past-half-the-budget.md)
+- [A finished backlog was offered 1,200 bytes at a time](finished-backlog-in-large-pieces.md)
+- [A partition that was dropped under pressure spun for ever](partition-dropped-under-pressure.md)
+- [A stream was given room, and its unread bytes only a round later](room-without-an-offer.md)
 - [A tiny budget dropped a burst on a worker that was a moment late](a-tiny-budget-drops-a-burst.md)
 - [`open_bi` starved tasks in line once the runtime was 10 ms late (clientfixes-1)](clientfixes-1-open-bi-starves.md)
 - [core-6: the gateway keeps some 100 MiB after an overload (open)](core-6-memory-partly-kept.md)
@@ -313,6 +322,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## Paths, IDs and loss recovery
 
+- [A connection that changed worker after a pause took the pause for a round trip](pause-unknown-to-a-sleeping-worker.md)
 - [callers-4: a client with more than 16 servers never left a dead port](callers-4-seventeen-servers.md)
 - [callers-5: a port that was blocked only outbound was not left](callers-5-port-blocked-outbound.md)
 - [On a network with a smaller MTU a client changed port for ever (clients-10)](clients-10-refused-size.md)
@@ -366,6 +376,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## Streams' turns and deadlines
 
+- [A connection's record forgot which stream had waited longest](line-forgets-its-order.md)
 - [On `host_thread`, accepted bytes waited 2 to 6 times the deadline (clients-13, clientfixes-3)](clients-13-host-thread-pacer.md)
 - [In C, an empty send cancelled WRITABLE (clients-2)](clients-2-empty-send-loses-writable.md)
 - [`open_bi` hung with free streams, behind futures that nobody polled (handles-8)](handles-8-open-behind-unpolled.md)
@@ -406,6 +417,9 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## The API, C and the rest
 
+- [The checker's own faults, from 250,000 seeds and the planted bugs](checker-after-250000-seeds.md)
+- [C and C#: settings during a dial were dropped, and C# passed bad text on](settings-during-a-dial.md)
+- [Three ways to leave a task asleep (wake-ups-1 to 3)](wake-ups-1-3-tasks-left-asleep.md)
 - [A seed that did not replay](a-seed-that-did-not-replay.md)
 - [Four faults around the commit, found in the first fixes](around-the-commit.md)
 - [audit-1: the audit took a dead connection's last offer for a sign of life](audit-1-last-offer-taken-for-an-arrival.md)
