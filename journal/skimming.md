@@ -92,3 +92,5 @@ The loads of `testbed/known`, twice each on a busy machine, in runs that the gen
 | Its streams that counted as stalled | 141, 138 | 152, 166 | 148, 1,200 |
 
 Some streams waited out the whole quota in every build. Neither that nor the 1,200 is traced.
+
+[A later look](cost-of-being-behind.md) traced the quota and the slow handler, and narrowed when a turn skims.
