@@ -8,7 +8,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 
 | Issue | Tests | Cases |
 |---|---|---|
-| Streams wait under a quota | | `quota` |
+| [Streams wait under a quota](cost-of-being-behind.md) | Its scripted scene passes, but fails in 3 of 8 shifted starts | `quota` |
 | 125,000 phones change network | | `all-move` |
 | Loud halls, and a port that changes every second, on an overloaded worker | | `halls`, `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders` |
