@@ -79,3 +79,17 @@ In the first 600 seeds:
 | A member moves while its messages are unsent | 1 | group leak |
 
 A gateway that stays with a lost home after it has answered the inquiry survived 1,000 seeds, so that has no patch. Two scripted tests fail with it.
+
+## Cost
+
+Under cachegrind, in a simulated scene of 4 gateways, 48 phones and 12 rooms, the functions of `cluster::groups` took 9,660 instructions for each ordered message before
+"Deliver to a group's next log all that its members are owed", and 9,870 after. Time and lock contention on real workers were not measured.
+
+## The last sweeps
+
+At ec5fdf64, 1,750 fresh seeds each of `--groups` and `--moves` passed, from 9200000000. No seed hangs among the 3,000 from 8100000000, whose sweep had once timed out:
+at 249119ec all passed, in about 11 minutes on 5 threads of a busy machine.
+
+On slightly earlier code than ec5fdf64, with every seed forced to be harsh and to have lapses, one of 3,000 failed `unconfirmed kept`: 8857. A home was paused with a log that a returning gateway won.
+It woke up out, dropped the log, and answered the inquiry while it was still in the asker's view. So there was no second round, and a third gateway sent a message to the lost log
+320 ms after the next had begun. Its publisher had code 3. **The invariant needs a gateway that has gone out to answer as a suspect**, and with that the seed passes.
