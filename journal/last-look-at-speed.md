@@ -89,3 +89,17 @@ Somebody who wrote neither read the cold part's flag, `next.rs`, the flight, the
 `tests/streams/troubled_line.rs` has a dozen or more waiting streams meet resets, STOP_SENDING, new priorities, key updates, moves between partitions, a new address, and records of both versions, under loss, copies and reordering.
 In 3,000 seeds, 11,027 streams were cut short and 29,186 others were under way when the trouble ended. All of those arrived whole. It has no writers on other threads, no groups and no moves between gateways.
 It fails if the line is dropped when a record is loaded.
+
+## Memory as the ramp ends, by call site
+
+Both releases were built on the system's allocator and run under heaptrack, once each, with 2,000 phones of `mix-requests`. These are the live bytes just after the last handshake began, divided by the phones.
+
+| | 0.1.0 | 0.2.0 | grows with |
+|---|---|---|---|
+| All | 4,037 | 4,449 | |
+| The connection and its keys | 1,664 | 1,792 | Phones |
+| The wheel's lines, one for each bucket in use | Not among the large sites | 131 | Mostly workers: 256 KiB each |
+| Send buffers, with the stock of rings | About 100 | 198 | Partly workers: at most 1.75 MiB each |
+| Other spare buffers | Not among the large sites | 70 | Partly workers |
+
+So the bytes that we could not explain above seem to be mostly a worker's, and to weigh less with more phones. Some 500 of 0.1.0's bytes had no readable site, and mimalloc's own waste is not in this. Nothing was changed.

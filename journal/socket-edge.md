@@ -90,3 +90,17 @@ on plain sockets only fewer packets lower the kernel's share.
 | Socket buffers, the queueing discipline and the device | The rest, with no function above 2% but the interrupts that hand buffers back | No |
 
 Nothing new was built. On plain sockets the gain must come from our own code, fewer packets and fewer wake-ups.
+
+## And once more, by symbol
+
+`harbor.toml` on the wire with 11,000 phones, on Linux 7.3 and a machine that was compiling. The kernel had 65% of the gateway's 22,471 samples: 46 in the worker's calls, and 19 in NAPI.
+
+| what our use of the socket might cause | share, % | |
+|---|---|---|
+| The route, with its check of the source address | About 4 | As above |
+| Copying and checking arguments and payloads | About 5 | As above |
+| Control messages and IP IDs | No symbol reached 0.12 | |
+| Timestamps | About 0.5 | We ask for none |
+| Switching between the worker and NAPI | About 5 | The wire polls 2,000 times a second |
+
+The hash map of the machine's own BPF hook was the largest item again, at over 7%. Nothing was changed.
