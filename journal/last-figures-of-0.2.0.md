@@ -20,7 +20,7 @@ most likely on `mix-requests`. Two later changes to the scheduler under overload
 
 \* No higher load was tried. On `harbor` that is so for old alone, whose p99 there was 7.1 and 9.8 ms, so those two ratios may be a little lower still.
 
-**The machine moves these more than the code since the last pass does.** The guest waited 135 s for its host in old's first turn, 16 s in new's, and under 5 s in each later one. A message's cost fell by up to a fifth from the first turn to the last.
+**The machine probably moves these more than the code since the last pass does.** The guest waited 135 s for its host in old's first turn, 16 s in new's, and under 5 s in each later one. A message's cost fell by up to a fifth from the first turn to the last.
 Loads that failed early held later. New's mean CPU for a message on `harbor` was 1.44 times less than old's by AF_XDP, and 1.19 times on sockets, each near its own limit.
 
 ## Every run

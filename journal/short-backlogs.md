@@ -45,9 +45,9 @@ Most of the code is in "Try switches for what a short backlog costs".
 | Doubling an assembler from 2 KiB | | | +1.1 |
 | No prefetch of a ring that returns to the stock | +3.7 | | |
 
-## The decision
+## The change, since [reverted](#reverted)
 
-Setting datagrams aside keeps a hog from filling the socket. In a short backlog there is no hog, and the socket is still emptied in each round. So ordinary flows' datagrams are now opened at once until the socket
+Setting datagrams aside keeps a hog from filling the socket. In a short backlog there is no hog, and the socket is still emptied in each round. So ordinary flows' datagrams were opened at once until the socket
 has waited 10 ms, light flows 50 ms or others 250 ms. Heavy flows' wait as before, and so do rising flows' once light ones are late. The limits on sends, which P1 needs, begin where they did.
 
 A first form also spared rising flows while light ones were late or heavy ones far behind, and lifted their limit on sends. It failed `at_a_full_socket_those_who_fill_it_wait_and_nothing_is_lost`.
@@ -66,7 +66,9 @@ Only `mix-requests` gains beyond the scatter. Turns between batches find their c
 
 ## What is left
 
-A worker that its host slows by half is overloaded, whatever it does. The first and third causes above remain.
+A worker that its host slows by half is overloaded, whatever it does. All three causes above remain.
+
+In one invalid run with every class forced behind at random, a tick after a phone's move took 1.03 s, and the referee counted three wedges. That was not traced.
 
 ## Reverted
 
