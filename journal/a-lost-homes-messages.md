@@ -92,4 +92,5 @@ at 249119ec all passed, in about 11 minutes on 5 threads of a busy machine.
 
 On slightly earlier code than ec5fdf64, with every seed forced to be harsh and to have lapses, one of 3,000 failed `unconfirmed kept`: 8857. A home was paused with a log that a returning gateway won.
 It woke up out, dropped the log, and answered the inquiry while it was still in the asker's view. So there was no second round, and a third gateway sent a message to the lost log
-320 ms after the next had begun. Its publisher had code 3. **The invariant needs a gateway that has gone out to answer as a suspect**, and with that the seed passes.
+320 ms after the next had begun. Its publisher had code 3. **The invariant needs a gateway that has gone out to answer as a suspect**, as it now does.
+`a_home_that_wakes_up_out_has_every_gateway_leave_it_before_the_next_log_begins` plays that seed, which fails without it.

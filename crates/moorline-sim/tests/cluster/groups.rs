@@ -1,7 +1,7 @@
 //! Groups that span the cluster. The scene checks that each has one log whenever time passes.
 
 use moorline_core::{Metric, Publisher, SendError};
-use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_groups_with};
+use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_lapses};
 use moorline_sim::run_groups;
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
@@ -627,12 +627,17 @@ fn a_replica_is_heard_although_its_old_detach_has_crossed_a_hand_over() {
 
 #[test]
 fn the_late_refusal_of_a_lost_log_is_no_answer_for_the_next() {
-    assert_eq!(run_groups_with(5764, true).violation, None);
+    assert_eq!(run_lapses(5764).violation, None);
 }
 
 #[test]
 fn a_gateway_that_refused_a_member_sends_its_messages_to_no_later_log() {
-    assert_eq!(run_groups_with(5872, true).violation, None);
+    assert_eq!(run_lapses(5872).violation, None);
+}
+
+#[test]
+fn a_home_that_wakes_up_out_has_every_gateway_leave_it_before_the_next_log_begins() {
+    assert_eq!(run_lapses(8857).violation, None);
 }
 
 #[test]

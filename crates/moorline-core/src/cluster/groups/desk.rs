@@ -372,7 +372,8 @@ fn heed_suspects(cluster: &Cluster, ring: &Ring, rivals: &Rivals, trusted: &[u16
     if suspects.contains(&cluster.gateway()) {
         siblings.forget_mislaid(rivals);
     }
-    siblings.has_mislaid(rivals)
+    // One that has gone out has dropped its logs, and may still be in the asker's view.
+    siblings.has_mislaid(rivals) || ring.view.is_none() && ring.has_been_in()
 }
 
 impl Drop for Desk {

@@ -93,16 +93,22 @@ enum Weather {
 
 /// Runs one seed of a cluster's groups. The same seed always gives the same report.
 pub fn run_groups(seed: u64) -> Report {
-    run_groups_with(seed, seed % 10 == 9)
+    run(seed, false)
 }
 
-/// The same. If it `has_lapses`, most of a harsh seed's faults are gateways that go out and return.
-pub fn run_groups_with(seed: u64, has_lapses: bool) -> Report {
+/// The same. Its weather is harsh, and most of its faults are gateways that go out and return.
+pub fn run_lapses(seed: u64) -> Report {
+    run(seed, true)
+}
+
+fn run(seed: u64, must_lapse: bool) -> Report {
+    let has_lapses = must_lapse || seed % 10 == 9;
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
     let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
     let weather = if weather == Weather::Planned && seed % 4 == 3 { Weather::Overloaded } else { weather };
+    let weather = if must_lapse { Weather::Harsh } else { weather };
     let idle_timeout = scene::IDLE_TIMEOUT * if weather == Weather::Overloaded { 20 } else { 1 };
     let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
     let is_tight = weather == Weather::Harsh && rng.random_ratio(1, 5);
