@@ -126,12 +126,13 @@ One allowance is new, and was written before the code that needs it was run: bes
 Still not judged are the 2 s for code 3 (the rule allows 7), a needless code 3 beside a real fault, the stop that tells a member of its own lost message, and that a restarted gateway
 resets its phones before they time out. A close within 1 s of any kill is excused from last words, though not from the store's rule.
 
-The additions found two faults, and both are fixed.
+The additions found three faults, which are fixed.
 
 | Found | How it showed |
 |---|---|
 | Siblings stopped forwarding to a gateway that was taken off their lists, as the manual says to do first | In `list_changes`, 18 phones were not heard for 2.5 to 13.4 s. |
 | A woken home put old messages, which their sender had given up, into the room's next log | In `long_pauses`, a member got a sender's message 38, and then 29 to 37. It showed in 1 of 8 runs with such pauses, so later passes prove little by themselves. |
+| A source reset phones whose moves a paused target had already answered | In `long_pauses`, 3 resets stood against 2 lost moves. In that run a Chromium listener also lost its session 4 s after the pause, which is **not traced**. |
 
 Between the third run and the last, five more runs broke long wait at a load of 93 to 134, and Chromium's echoes were the slow ones. In three of them three separate browsers stood still and went on in the same second.
 One run missed a planted lie, since a stream that had one long wait could not be given another. Each wait now counts.

@@ -26,7 +26,7 @@ Both had been loosened with nobody's agreement, and both were **refused**.
 | A room's last check of memory waits for a phone whose close was lost | Agreed. It waits only then, and for P2's 40 s. |
 | Handshake keys may seal 2^22 packets | Agreed. RFC 9001 allows 2^23. |
 | `moorline fleet` lets a lost move end in a reset, and remembers an orphan through a second kill | Agreed. Resets and timeouts share one cap. A target's long pause now ends those connections, which is a weaker promise. |
-| `P5 late ACK` lets ACKs catch up slowly behind another stack's FIN | **Not agreed.** The rule was right. The change widens a departure from RFC 9000 13.2.1 for speed. |
+| `P5 late ACK` lets ACKs catch up slowly behind another stack's FIN | **Refused**, and reverted. The rule was right, and the change widened a departure from RFC 9000 13.2.1 for speed. |
 
 ## Limit or bug?
 
