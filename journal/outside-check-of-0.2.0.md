@@ -139,3 +139,23 @@ One run missed a planted lie, since a stream that had one long wait could not be
 
 The check also counts closes that were told "delivered" and whose last words nobody heard. After the fix for a lost home there were 8 to 13 in each run of `cut_off`, `partitions` and `long_pauses`.
 No member without an error was owed those messages, but their senders were never told.
+
+## The last two runs
+
+Both were `JOBS=4 testbed/cluster/run`, with the same rules. Neither had a wrong, repeated, reordered or missing message by those rules. The second was made because one more fix had landed.
+
+**At ae0e9433, 30 of 40 passed,** at a load of mostly 100 to 180 on 32 cores.
+
+| Failed | What the record shows |
+|---|---|
+| `evacuations`, `keyring` and `short_pauses` on both, and `lossy_evacuations` on the handles: long wait | Chromium's echoes took up to 6.6 to 18.6 s, and the page's own orders 1.3 to 11.3 s. No other device's took 2.5 s. |
+| `killed_amid_moves` on the handles, and `killed_in_evacuation`: 12 Chromium sessions ended | They reported data more than 1 s after a kill, so they count as a live gateway's. The page's lag would explain that, but it is not traced. |
+| `all_leave` on the handles | The renderer crashed again, at the same instruction. |
+
+**At 86d4ed22, 38 of 40 passed,** at a load of 24 to 89, with 19.6 million messages. Each of the 38 caught all its planted lies. These failures are open, and no rule was changed for them.
+
+| Failed | What the record shows |
+|---|---|
+| `cut_off` on the handles: two quinn phones had code 3 too late | They heard nothing on any stream until 7.5 s after a cut of 8.5 s. That fits [quinn's stall after an outage](../docs/limits.md). |
+| The same run: a slow reader had code 1 after 1.6 s in a flooded room, when the judge finds under 256 KiB that could have waited | **Not traced.** It joined 54 ms after the cut healed. If its gateway was still behind, it was also owed a burst from before it joined, which the judge does not count. |
+| `barely_out`: a close by TCP ended as undelivered | **Not traced.** It ended 9 ms after its last message, 1 s into a gateway's pause. A lost move's reset would look so. |
