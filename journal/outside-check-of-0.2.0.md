@@ -158,4 +158,4 @@ Both were `JOBS=4 testbed/cluster/run`, with the same rules. Neither had a wrong
 |---|---|
 | `cut_off` on the handles: two quinn phones had code 3 too late | They heard nothing on any stream until 7.5 s after a cut of 8.5 s. That fits [quinn's stall after an outage](../docs/limits.md). |
 | The same run: a slow reader had code 1 after 1.6 s in a flooded room, when the judge finds under 256 KiB that could have waited | **Not traced.** It joined 54 ms after the cut healed. If its gateway was still behind, it was also owed a burst from before it joined, which the judge does not count. |
-| `barely_out`: a close by TCP ended as undelivered | **Not traced.** It ended 9 ms after its last message, 1 s into a gateway's pause. A lost move's reset would look so. |
+| `barely_out`: a close by TCP ended as undelivered | **Not traced.** It ended 9 ms after its last message, 1 s into a gateway's pause. No move was lost. A stop with code 3 that crossed the close would look so, but the phone records no stops. |
