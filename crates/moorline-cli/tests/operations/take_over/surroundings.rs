@@ -72,7 +72,7 @@ fn another_users_calls_do_not_keep_a_successor_out() {
 fn the_metrics_keep_their_port_at_a_wider_address_and_at_a_narrower_one() {
     let site = Site::new();
     let port = patience::free_address().port();
-    let first = site.gateway_command("127.0.0.1:0".parse().unwrap(), &format!("--metrics 127.0.0.1:{port}"));
+    let first = successor(&site, "127.0.0.1:0".parse().unwrap(), &format!("--metrics 127.0.0.1:{port}"));
     let mut gateway = Gateway::start(first);
     for ip in [Ipv4Addr::UNSPECIFIED, Ipv4Addr::LOCALHOST] {
         let mut new = Gateway::start(successor(&site, gateway.address, &format!("--metrics {ip}:{port}")));
