@@ -9,6 +9,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Issue | Tests | Cases |
 |---|---|---|
 | [Streams wait under a quota](cost-of-being-behind.md) | Its scripted scene passes, but fails in 3 of 8 shifted starts | `quota` |
+| A slow moment near full load | **None.** [The trace](short-backlogs.md). | |
 | 125,000 phones change network | | `all-move` |
 | Loud halls, and a port that changes every second, on an overloaded worker | | `halls`, `hopping` |
 | Quiet phones beside a surge or loud rooms | | `bystanders` |
@@ -23,6 +24,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 |---|---|---|
 | Many changes in one outage | **None.** [7 of 6,000 random runs](bugs/routes-that-stick.md) showed it. | |
 | A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
+| [Five untraced seeds](old-bugs-at-0.2.0.md#the-last-sweep): two hangs, a pause taken for a round trip, and a missed turn | `the_seeds_that_failed_in_a_large_sweep_pass` | |
 | Stopped requests slow a quinn phone's upload | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets` | |
 | A late flight is repeated | `a_probe_does_not_have_a_quarter_of_a_late_flight_sent_again` | |
 | A phone takes more memory than with 0.1.0 | **None.** [The figures](speed-of-0.2.0.md#measured-again-with-the-flat-record). | |
@@ -48,6 +50,7 @@ in the repository shows the bug, so nothing would notice a fix or a change for t
 | Dozens of faults among 400 gateways on one machine | **None.** [The runs](replacements-traced.md#400-gateways-again). | |
 | A replacement at 80% load | **None.** [The runs](replacements-traced.md#at-80-load). | |
 | A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
+| An early code 1, and an undelivered close over TCP | **None.** [One run of each](outside-check-of-0.2.0.md#the-last-two-runs), untraced. | |
 | Newcomers with low numbers that are most of the list | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list` passes, and pins both sides of the bound | |
 | A take-over is refused in a cluster | `a_take_over_leaves_its_gateway_in_the_cluster` | |
 
