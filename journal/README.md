@@ -20,7 +20,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md), [senders with frames](senders-with-frames.md), [limits of paths](limits-of-paths.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [those of 0.1.0](turns-in-0.1.0.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |
 | Testing | [The checks of 0.2.0](checks-of-0.2.0.md), [the simulator](simulator.md), [starvation there](starvation-in-the-simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md), [a second reading](second-reading-of-0.2.0.md), [another](second-reading-overload.md) |
-| Finishing 0.2.0 | [The outside check](outside-check-of-0.2.0.md), [old bugs and fresh seeds](old-bugs-at-0.2.0.md), [the cluster on separate machines](cluster-on-machines.md), [one large gateway](one-large-gateway.md), [the published figures](figures-of-0.2.0.md), [a last look at speed](last-look-at-speed.md), [skimming](skimming.md), [upgrading from 0.1.0](upgrading-from-0.1.0.md), [words and hooks](words-and-hooks.md), [the last fixes' second reading](second-reading-of-the-last-fixes.md), [what being behind costs](cost-of-being-behind.md) |
+| Finishing 0.2.0 | [The outside check](outside-check-of-0.2.0.md), [old bugs and fresh seeds](old-bugs-at-0.2.0.md), [the cluster on separate machines](cluster-on-machines.md), [one large gateway](one-large-gateway.md), [the published figures](figures-of-0.2.0.md), [a last look at speed](last-look-at-speed.md), [skimming](skimming.md), [upgrading from 0.1.0](upgrading-from-0.1.0.md), [words and hooks](words-and-hooks.md), [the last fixes' second reading](second-reading-of-the-last-fixes.md), [what being behind costs](cost-of-being-behind.md), [those measured again](last-figures-of-0.2.0.md) |
 
 ## Bugs
 

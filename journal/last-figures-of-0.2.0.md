@@ -51,3 +51,26 @@ heavy-tail new  17.5+ 8.8/14 | 18.4+ 3.5/6 | 19.3- 36/61, 18.4+ 3.7/8
 
 The 77 runs with a result were valid and kept their promises. The other may have passed its limit of 54 s, as a collapse would. Its log was not kept.
 **`mix-requests` collapsed once**, to a p99 of 3.8 s at a load that it later held. So the change for short backlogs had not removed that cliff.
+
+## The release itself
+
+The same staircases ran once more on the final code, f351dc03, beside 20c7414. This time both releases reached a load that failed.
+
+```
+AF_XDP old      42.4+ 9.3/27, 44.5- 29/59, 42.4+ 4.4/6 | 44.5- 10.1/24, 42.4- 28/46, 40.4+ 4.8/8 | 42.4- 38/97, 40.4+ 6.5/10, 42.4+ 5.4/9
+AF_XDP new      57.5- 41/79, 52.2+ 3/9, 54.8+ 2.5/4 | 57.5+ 9/20, 60.4- 42/79, 57.5+ 6.2/9 | 60.4- 68/112, 54.8- 44/77, 49.7+ 2.3/3
+sockets old     32.8- 17/26, 31.2+ 5.1/7 | 32.8- 10.5/20, 31.2+ 8/11 | 32.8+ 8.2/11, 34.4- 38/60
+sockets new     37- 22/29, 33.6+ 4.1/7 | 35.2+ 5.4/7, 37+ 8.9/11 | 38.8- 38/55, 35.2- 11/20
+large new       11.7 no result | 10.6+ 3.3/6 | 11.1+ 4.8/8
+requests new    16.7+ 3.8/11 | 17.5- 535/934, invalid | 16.7- 1446/2703
+streams new     17.1+ 2.3/3 | 18- 136/231 | 17.1- 106/204
+rooms new       19.4- 11/19 | 18.5+ 8.4/12 | 19.4+ 9.2/14
+ticks new       17.1+ 2.4/12 | 18- 40/71 | 17.1- 23/42
+uplink new      12.6- 53/146 | 12+ 1.9/3 | 12.6- 138/227
+heavy-tail new  17.5- 11/37 | 16.7- 26/87 | 15.9+ 6.2/31
+```
+
+Taking the most that two runs held, **`harbor` is 57,500 against 42,400 by AF_XDP, or 1.36 times, and 35,200 against 31,200 on sockets, or 1.13.** The manual has these. No run with a result broke a promise.
+
+**The turns were not alike.** By our mistake, old's checkout lacked the mixes' files, so its mixes never ran, and its `harbor` had the machine half idle. The guest waited 1, 4 and 1 s for its host in old's turns,
+and 18, 3 and 95 s in new's. That favours old. So the mixes keep the ratios of [the first pass](figures-of-0.2.0.md), although three of them held 5 to 9% less here. We cannot say whether the host or the code did that.

@@ -43,3 +43,5 @@ Both had been loosened with nobody's agreement, and both were **refused**.
 | A client with a chain of over 8 KiB never resumes | **A choice.** A ticket need not hold the whole chain. |
 | More finished streams are stopped than one packet can name | **A choice.** Several packets could each carry some stops, and acknowledge only those FINs. |
 | Newcomers that are most of the list form a second cluster | **A choice.** They could be told that they join. The test that shows both sides of the boundary is agreed. |
+
+The outside check's own new allowance, one reset for each move that the gateways count as lost, had another reader. It is agreed: the manual promises that reset, it counts only beside a long pause or a cut, and a run with one reset too many failed on it.
