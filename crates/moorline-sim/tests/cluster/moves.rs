@@ -29,7 +29,7 @@ pub fn ask_for(scene: &mut Scene, gateway: HostId) {
 }
 
 /// Stops at the instant at which the source has sent a record.
-fn send_to(scene: &mut Scene, source: HostId, target: HostId) {
+pub fn send_to(scene: &mut Scene, source: HostId, target: HostId) {
     scene.record().plan.targets = vec![target.0.into()];
     assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) > 0));
     scene.record().plan.targets.clear();

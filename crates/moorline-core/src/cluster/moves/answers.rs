@@ -14,10 +14,8 @@ pub(crate) struct Departure {
     pub term: Term,
     /// The only term in which the record can be adopted.
     pub(super) target: Peer,
-    /// The key that it had.
-    pub key: Key,
     /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.
-    pub reserved: Option<Key>,
+    pub reserved: Key,
     /// Its handler's [`Consent`](crate::connection::Consent), which must not be dropped under the ledger's lock.
     pub(super) seal: Option<Box<dyn Send>>,
     /// The link on which its answer was last asked for.

@@ -429,7 +429,15 @@ impl Ledger {
     }
 
     /// The commit. Returns false if the link took nothing.
-    pub fn send(&mut self, link: &Link, name: Name, record: &Record<'_>, at: Instant, term: Term) -> bool {
+    pub fn send(
+        &mut self,
+        link: &Link,
+        name: Name,
+        record: &Record<'_>,
+        at: Instant,
+        term: Term,
+        reserved: Key,
+    ) -> bool {
         let (gateway, number) = (link.gateway(), self.departures.next_number);
         // Another partition may have taken the room, or heard that the pass is withdrawn.
         let count = self.channel(link).filter(|it| it.pass == Some(record.pass)).map(|it| it.term);
@@ -439,9 +447,8 @@ impl Ledger {
         if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
             return false;
         }
-        let (key, link) = (name.key(), link.clone());
         let departure =
-            Departure { message, at, term, target, key, reserved: None, seal: None, link, cut_off_at: None };
+            Departure { message, at, term, target, reserved, seal: None, link: link.clone(), cut_off_at: None };
         self.departures.awaited.insert((gateway, number), departure);
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
@@ -453,9 +460,9 @@ impl Ledger {
     }
 
     /// For the record that has just been sent.
-    pub fn reserve(&mut self, link: &Link, key: Option<Key>, seal: Option<Box<dyn Send>>) {
+    pub fn keep_seal(&mut self, link: &Link, seal: Option<Box<dyn Send>>) {
         let last = (link.gateway(), self.departures.next_number - 1);
-        self.departures.awaited.entry(last).and_modify(|it| (it.reserved, it.seal) = (key, seal));
+        self.departures.awaited.entry(last).and_modify(|it| it.seal = seal);
     }
 
     pub fn take_departures(&mut self) -> Vec<Departure> {

@@ -189,14 +189,16 @@ impl Partition {
             connection,
             places,
         };
+        let reserved = endpoint.directory().register_stand_in(self.cx.rng.next_u64(), self.cx.partition)?;
         cluster.keep_places(link, places);
         let mut ledger = moves.ledger();
-        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term)) {
+        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term, reserved)) {
             drop(ledger);
+            endpoint.directory().release(reserved);
             cluster.release_places(places);
             return None;
         }
-        ledger.reserve(link, endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition), seal);
+        ledger.keep_seal(link, seal);
         drop(ledger);
 
         cluster.leave_places_behind(key, places);
@@ -209,16 +211,15 @@ impl Partition {
     }
 
     pub(super) fn on_answer(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, number: u64, is_adopted: bool) {
-        let Some(mut departure) = moves.ledger().take_answered(link, number) else { return };
+        let Some(departure) = moves.ledger().take_answered(link, number) else { return };
         if is_adopted {
             return self.end_departure(&departure);
         }
         self.cx.metrics.count(Metric::ClusterMovesRefused);
-        departure.reserved = departure.reserved.or_else(|| self.register_arrival());
         let mut record = departure.record();
         record.moves += 1;
         record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
-        let loaded = self.claim_slot(&departure).and_then(|key| self.load_arrival(key, &record, Clock::Shared));
+        let loaded = self.load_arrival(self.claim_slot(&departure), &record, Clock::Shared);
         let Some(connection) = loaded else { return self.give_back(&departure) };
         cluster.release_places(record.places);
         moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));
@@ -226,8 +227,9 @@ impl Partition {
     }
 
     /// The slot was reserved by the partition that the connection left.
-    fn claim_slot(&self, departure: &Departure) -> Option<Key> {
-        departure.reserved.inspect(|&key| self.endpoint.directory().adopt(key, self.cx.partition, false))
+    fn claim_slot(&self, departure: &Departure) -> Key {
+        self.endpoint.directory().adopt(departure.reserved, self.cx.partition, false);
+        departure.reserved
     }
 
     /// The record may be the only copy of what was acknowledged, so its handler is restored for its last calls. The target
@@ -235,7 +237,7 @@ impl Partition {
     pub(super) fn give_back(&mut self, departure: &Departure) {
         self.cx.metrics.count(Metric::ClusterMovesLost);
         self.endpoint.cluster().into_iter().for_each(|cluster| cluster.release_places(departure.record().places));
-        let key = self.claim_slot(departure).unwrap_or(departure.key);
+        let key = self.claim_slot(departure);
         match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
             Some(mut connection) => {
                 let places = departure.record().places;
@@ -260,6 +262,6 @@ impl Partition {
     }
 
     fn end_departure(&self, departure: &Departure) {
-        departure.reserved.into_iter().for_each(|key| _ = self.endpoint.directory().release(key));
+        self.endpoint.directory().release(departure.reserved);
     }
 }
