@@ -7,7 +7,7 @@ use super::watched::{Topic, Watched};
 use crate::ConnectionRef;
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 /// So many of a predecessor's quiet connections are given out before their tasks have had a turn. Starting theirs takes about a
 /// millisecond, which is how long they then delay a connection that has a message.
@@ -40,7 +40,12 @@ impl Arrivals {
             .or_else(|| self.quiet.pop_first().map(|(_, it)| it).inspect(|_| self.given += 1))
             .or_else(|| pop(&mut self.connections))
             .map(Ok)
-            .or((self.is_stopped && self.away == 0).then_some(Err(Stopped)))
+            .or(self.has_ended().then_some(Err(Stopped)))
+    }
+
+    /// Whether `accept` may have given `Stopped`.
+    pub fn has_ended(&self) -> bool {
+        self.is_stopped && self.away == 0
     }
 
     pub fn next_failure(&mut self) -> Option<Result<HandshakeFailure, Stopped>> {
@@ -62,10 +67,19 @@ impl Arrivals {
     }
 }
 
-/// A connection that is on its way to another gateway may come back, so `accept` goes on meanwhile.
+/// `accept` goes on while a connection is on its way from another gateway, or to one that may refuse it.
 pub(super) struct Away(Weak<Watched<Arrivals>>);
 
 impl Away {
+    /// `None` if nobody would accept it.
+    pub fn arriving(listener: &Arc<Watched<Arrivals>>) -> Option<Self> {
+        let mut arrivals = listener.lock();
+        (!arrivals.has_ended()).then(|| {
+            arrivals.away += 1;
+            Self(Arc::downgrade(listener))
+        })
+    }
+
     /// `None` if the connection may not go.
     pub fn begin(listener: &Weak<Watched<Arrivals>>, has_unread: bool) -> Option<Self> {
         let arrivals = listener.upgrade()?;

@@ -209,3 +209,15 @@ async fn an_evacuation_waits_for_the_task_that_relays_a_closed_connections_last_
     scene.listeners[0].endpoint().shut_down();
     until(async || scene.listeners.iter().any(|it| it.endpoint().total(Metric::ClusterMessagesOrdered) == 1)).await;
 }
+
+#[tokio::test]
+async fn one_that_arrives_just_as_accept_ends_is_refused() {
+    let (scene, connection) = Scene::new(carrying).await;
+    scene.listeners[1].stop_only_accept();
+    assert_eq!(scene.listeners[1].accept().await, Err(Stopped));
+    connection.move_to_gateway(1);
+    let count = |gateway: usize, metric| scene.listeners[gateway].endpoint().total(metric);
+    until(async || count(0, Metric::ClusterMovesRefused) + count(1, Metric::ClusterMovesAdopted) > 0).await;
+    assert_eq!(scene.listeners[1].try_accept(), Err(Stopped));
+    scene.stream(&scene.accept(0).await).await;
+}

@@ -1,7 +1,7 @@
 //! The [`Service`] behind a listener, which queues what the workers accept or restore.
 
 use super::{FAILURES_MAX, HandshakeFailure, ListenerOptions};
-use crate::handles::arrivals::Arrivals;
+use crate::handles::arrivals::{Arrivals, Away};
 use crate::handles::bridge::Bridge;
 use crate::handles::shared::{Shared, push_evicting};
 use crate::handles::take_over::{Carried, Census};
@@ -101,6 +101,8 @@ impl Service for Door {
         if saved.is_empty() && turn.is_closing() {
             shared.carried.as_ref()?.on_connection_dropped();
         } else {
+            // Before the restore, since handles that are made and dropped act on their streams.
+            let _awaited = if turn.has_changed_gateway() { Some(Away::arriving(&self.arrivals)?) } else { None };
             bridge.restore(turn, saved)?;
             let mut arrivals = self.arrivals.lock();
             if turn.has_changed_gateway() {
