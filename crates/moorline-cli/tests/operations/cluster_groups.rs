@@ -4,6 +4,7 @@ use crate::cluster::{await_members, list, start};
 use crate::protocol::{join, read_error};
 use crate::site::{PATIENCE, Site, assert_echoes, block_on};
 use moorline::{ReadError, RecvStream, SendStream};
+use rustix::process::Signal;
 use std::time::{Duration, Instant};
 use tokio::io::AsyncReadExt;
 
@@ -43,5 +44,36 @@ fn a_room_spans_gateways_and_gives_code_3_when_its_home_is_killed() {
         assert_heard(&mut other.0, &mut one.1).await;
         other.0.finish().unwrap();
         assert_eq!(other.1.recv().await, Ok(None));
+    });
+}
+
+#[test]
+fn a_gateway_that_is_stopped_with_unconfirmed_messages_fails_and_says_so() {
+    let site = Site::new();
+    let (addresses, client) = (list::<3>(&site), site.client());
+    let mut gateways = [0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster --drain-timeout 100ms"));
+    await_members(&Vec::from_iter(&gateways), 3);
+    block_on(async {
+        let mut phones = Vec::new();
+        for gateway in &gateways {
+            let connection = gateway.connect(&client).await;
+            phones.push((join(&connection, 7).await, connection));
+        }
+        let deadline = Instant::now() + PATIENCE;
+        while gateways.iter().all(|gateway| gateway.metric("cluster_logs") == 0) {
+            assert!(Instant::now() < deadline, "no gateway counts the log");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let leaver = gateways.iter().position(|gateway| gateway.metric("cluster_logs") == 0).unwrap();
+        (0..3).filter(|&other| other != leaver).for_each(|other| gateways[other].signal(Signal::STOP));
+        let ((speaker, _), connection) = &mut phones[leaver];
+        speaker.send_all(b"\0\x02hi").await.unwrap();
+        connection.close(0, "").await.unwrap();
+        let leaver = &mut gateways[leaver];
+        leaver.signal(Signal::TERM);
+        leaver.await_log("an exit would lose messages");
+        leaver.signal(Signal::TERM);
+        leaver.await_log("stopped with messages");
+        assert_eq!(leaver.await_exit().code(), Some(1));
     });
 }

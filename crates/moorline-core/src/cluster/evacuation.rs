@@ -11,8 +11,6 @@ use std::time::Duration;
 const PATIENCE: Micros = 3 * SECOND;
 /// A balancer tells nobody that it has dropped a gateway. This long with no packet to pass on and no dial is taken for that.
 const QUIET: Micros = SECOND;
-/// How long past its deadline it waits for siblings that are merely slow, since the application may never stop publishing.
-const OVERTIME: Micros = 60 * SECOND;
 
 pub(crate) struct Evacuation {
     pub period: Micros,
@@ -31,7 +29,12 @@ struct Progress {
 }
 
 impl Evacuation {
-    /// Any partition's step. Returns whether it is over.
+    /// Whether the balancer has dropped this gateway, or its time is up.
+    pub fn has_served_out(&self) -> bool {
+        lock(&self.progress).as_ref().is_some_and(|progress| progress.is_over)
+    }
+
+    /// Any partition's step. Returns [`Self::has_served_out`].
     pub fn review(&self, endpoint: &Endpoint, now: Instant, has_wishes: bool) -> bool {
         let mut guard = lock(&self.progress);
         let progress = guard.get_or_insert(Progress { began: now, wished_at: now, brought: (0, now), is_over: false });
@@ -48,14 +51,8 @@ impl Evacuation {
             (progress.began + self.period - now, endpoint.is_idle() && now - progress.brought.1 >= QUIET);
         let may_move = moves.is_some() && now - progress.wished_at < PATIENCE;
         let drains = is_unneeded || left <= self.period / 2 || !may_move;
-        // Only once it drains can no connection come after the look.
         let is_draining = endpoint.drain_code().is_some();
-        let owes_nothing = || endpoint.cluster().is_none_or(|it| it.has_handed_over_logs() && it.has_confirmed_all());
-        let is_hopeless = || {
-            now >= progress.began + self.period + OVERTIME || endpoint.cluster().is_some_and(|it| it.waits_in_vain())
-        };
-        let is_done = || (is_unneeded || left == 0) && owes_nothing() || left == 0 && is_hopeless();
-        progress.is_over |= is_draining && is_done() || endpoint.is_shut_down();
+        progress.is_over |= is_draining && (is_unneeded || left == 0) || endpoint.is_shut_down();
         let is_over = progress.is_over;
         drop(guard);
         if drains && !is_draining {
@@ -73,7 +70,14 @@ impl Endpoint {
     /// What is left at half time is [drained](Self::drain), with `per_second` and `code`. That begins sooner if for 3 s no
     /// connection has had anywhere to go, and at once with no shared address or no cluster. A further call changes nothing.
     pub fn evacuate(&self, per_second: u32, deadline: Duration, code: u64) {
-        let Some(cluster) = self.cluster() else { return self.drain(per_second, deadline, code) };
+        match self.cluster() {
+            Some(_) => self.begin_leaving(per_second, deadline, code),
+            None => self.drain(per_second, deadline, code),
+        }
+    }
+
+    pub(crate) fn begin_leaving(&self, per_second: u32, deadline: Duration, code: u64) {
+        let Some(cluster) = self.cluster() else { return };
         _ = cluster.0.evacuation.set(Evacuation {
             period: micros(deadline),
             per_second,
@@ -84,13 +88,11 @@ impl Endpoint {
         self.wake_all();
     }
 
-    /// Whether [`Self::evacuate`] has begun in a cluster, and the process should not exit yet. That lasts until no
-    /// connection is left and the balancer has sent nothing for a second, or else until the deadline.
-    ///
-    /// It also lasts until the groups' logs are handed over, and their homes have confirmed all that was published here.
-    /// For that it outlasts the deadline by up to a minute, unless those homes are out of reach.
+    /// Whether an evacuation or a drain has begun in a cluster, and the process [may not exit](Self::may_exit) yet. That
+    /// lasts until no connection is left and the balancer has sent nothing for a second, or else until the deadline, and
+    /// then for as long as anything is [owed](Self::owed). A shutdown ends it.
     pub fn is_evacuating(&self) -> bool {
-        self.evacuation().is_some_and(|it| !lock(&it.progress).as_ref().is_some_and(|progress| progress.is_over))
+        self.evacuation().is_some() && !self.is_shut_down() && !self.may_exit()
     }
 
     pub(crate) fn evacuation(&self) -> Option<&Evacuation> {

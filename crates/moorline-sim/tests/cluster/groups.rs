@@ -439,15 +439,31 @@ fn evacuate_behind(backlog: u64, idle_timeout_s: u64) {
 }
 
 #[test]
-fn a_gateway_outstays_its_deadline_for_a_home_that_is_slow_but_not_for_one_that_is_cut_off() {
-    for is_cut in [false, true] {
+fn a_gateway_outstays_its_deadline_for_a_home_that_is_slow_or_cut_off() {
+    for cut_from in [0, 1, 3] {
         let (mut scene, _, gateways, _) = room();
         scene.back_up_links(2 * SECOND).unwrap();
-        scene.site.wires.borrow_mut().cut(&gateways[..is_cut.into()], &gateways[3..]);
+        scene.site.wires.borrow_mut().cut(&gateways[..cut_from], &gateways[3..]);
         evacuate(&scene, gateways[3], 1);
-        assert!(scene.run_until(12 * SECOND, |scene| !scene.site.world[gateways[3]].endpoint.is_evacuating()).unwrap());
-        assert_eq!(scene.site.cluster(gateways[3]).has_confirmed_all(), !is_cut);
+        let may_exit = |scene: &Scene| !scene.site.world[gateways[3]].endpoint.is_evacuating();
+        if cut_from > 0 {
+            assert!(!scene.run_until(12 * SECOND, may_exit).unwrap(), "it left with messages");
+            assert!(scene.site.world[gateways[3]].endpoint.owed().messages);
+            scene.site.wires.borrow_mut().faults.clear();
+            scene.site.wires.borrow_mut().backlog = 0;
+        }
+        assert!(scene.run_until(12 * SECOND, may_exit).unwrap());
+        assert!(scene.site.cluster(gateways[3]).has_confirmed_all());
+        assert_eq!(scene.count(Metric::ClusterMessagesLost), 0);
     }
+}
+
+#[test]
+fn a_drain_hands_the_logs_over() {
+    let (mut scene, _, [home, ..], _) = room();
+    scene.site.world[home].endpoint.drain(100, std::time::Duration::from_secs(2), 0);
+    scene.run_for(2 * SECOND).unwrap();
+    assert_eq!(scene.site.world[home].count(Metric::ClusterLogsHandedOver), 1);
 }
 
 #[test]

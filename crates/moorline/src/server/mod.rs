@@ -1,10 +1,12 @@
 //! The side that accepts connections.
 
 mod builder;
+mod exit;
 mod start;
 
 pub(crate) use builder::Hooks;
 pub use builder::{Datapath, HandedOver, ServerBuilder};
+pub(crate) use exit::await_exit;
 #[cfg(target_os = "linux")]
 pub(crate) use start::{Parts, refusal_in_cluster};
 
@@ -94,8 +96,7 @@ impl Server {
     /// Refuses new connections, and tells `per_second` of the others a second to finish. Each is closed gracefully with
     /// code 0 once its streams have ended, or by the deadline: see [`Endpoint::drain`].
     ///
-    /// It blocks until none is left, so a handler must call [`Endpoint::drain`] instead. After a hand-over it blocks until
-    /// this process [may exit](ServerBuilder::hand_over), or until the deadline.
+    /// It blocks until the process may exit, as [`Self::evacuate`] does, so a handler must call [`Endpoint::drain`] instead.
     pub fn drain(&self, per_second: u32, deadline: Duration) {
         self.drain_with_code(per_second, deadline, 0);
     }
@@ -103,24 +104,27 @@ impl Server {
     /// Like [`Self::drain`], with the code that clients hear.
     pub fn drain_with_code(&self, per_second: u32, deadline: Duration, code: u64) {
         self.endpoint().drain(per_second, deadline, code);
-        // Nothing moves in a drain, but a cluster's groups must still have all that was published here.
-        self.evacuate(per_second, deadline);
+        self.await_exit(deadline);
     }
 
     /// Moves every connection that can move to another gateway of the [cluster](ServerBuilder::cluster), and
-    /// [drains](Self::drain) the rest: see [`Endpoint::evacuate`]. It blocks until the process may exit.
+    /// [drains](Self::drain) the rest: see [`Endpoint::evacuate`].
+    ///
+    /// It blocks until the process may exit: nothing is [owed](Endpoint::owed), and any
+    /// [hand-over](ServerBuilder::hand_over) has ended. The deadline ends connections, but not that wait, so stop
+    /// publishing. To give up, have another thread ask [`Endpoint::owed`] and call [`Endpoint::shut_down`].
     pub fn evacuate(&self, per_second: u32, deadline: Duration) {
-        let began = std::time::Instant::now();
         self.endpoint().evacuate(per_second, deadline, 0);
-        while self.endpoint().is_evacuating() && !self.pool.has_left() {
-            thread::sleep(Duration::from_millis(5));
-        }
-        // Only the directory counts a connection that is between two workers.
+        self.await_exit(deadline);
+    }
+
+    fn await_exit(&self, deadline: Duration) {
+        await_exit(self.endpoint(), &self.succession, deadline, || true);
+        // Even after a shutdown, handlers have their last calls. Only the directory counts one that is between two workers.
         let is_empty = || self.pool.is_finished() && self.endpoint().is_idle();
         while !is_empty() && !self.pool.has_left() {
             thread::sleep(Duration::from_millis(5));
         }
-        self.succession.await_departure(self.endpoint(), began, deadline);
     }
 
     /// Ends every connection now, without waiting for delivery. It returns once the peers have been

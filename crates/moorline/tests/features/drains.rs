@@ -56,8 +56,10 @@ async fn both_ends_hear_of_a_drain_which_waits_for_an_upload_and_not_for_lasting
         tokio::time::sleep(Duration::from_millis(1500)).await;
         upload.send_last(&b" and done"[..]).await.unwrap();
         assert_eq!(uploaded.recv_to_end(100).await.unwrap(), b"begun and done"[..]);
+        // `uploaded` is still held when the drain closes the connection.
+        served.closed().await;
+        drop((uploaded, unread_inputs, ticks));
     };
-    // `uploaded` is still held when the drain returns.
     patiently(async { tokio::join!(listener.drain_with_code(1000, Duration::from_secs(3600), 7), finishing) }).await;
     assert!(matches!(patiently(phone.closed()).await, ConnectionError::PeerClosed { code: 7, .. }));
     assert_eq!((upload.delivered().await, phone.draining().await.is_ok()), (Ok(()), true));
@@ -84,4 +86,26 @@ async fn the_time_that_streams_have_follows_a_second_drain() {
     }
     served.abort(0, "");
     assert_eq!(patiently(served.draining()).await, Ok(Duration::ZERO));
+}
+
+#[tokio::test]
+async fn neither_a_drain_nor_an_evacuation_returns_while_a_task_holds_confirmed_bytes() {
+    for (is_evacuation, deadline_ms) in [(false, 60_000), (false, 50), (true, 50)] {
+        let ends = Ends::new();
+        let (phone, served) = ends.connect().await;
+        phone.open_uni().await.unwrap().send_last(&b"purchase"[..]).await.unwrap();
+        patiently(phone.close(0, "")).await.unwrap();
+        let mut purchase = served.accept_uni().await.unwrap();
+        purchase.recv_to_end(100).await.unwrap();
+        let (listener, deadline) = (&ends.listener, Duration::from_millis(deadline_ms));
+        let mut leaving = Box::pin(async {
+            if is_evacuation { listener.evacuate(100, deadline).await } else { listener.drain(100, deadline).await }
+        });
+        assert!(poll_once(&mut leaving).is_pending());
+        patiently(listener.wait_idle()).await;
+        let early = tokio::time::timeout(Duration::from_millis(300), &mut leaving).await;
+        assert!(early.is_err(), "the process was told to exit before the store");
+        drop(purchase);
+        patiently(leaving).await;
+    }
 }

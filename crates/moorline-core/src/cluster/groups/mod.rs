@@ -195,12 +195,6 @@ impl Cluster {
         self.all_shards(|shard| shard.replicas.unconfirmed() == 0 && !shard.replicas.keep_places())
     }
 
-    /// Whether this gateway or a sibling is out or cut off, and no message here awaits a home that is within reach.
-    pub(super) fn waits_in_vain(&self) -> bool {
-        !self.all_shards(|shard| shard.ring.is_sound)
-            && self.all_shards(|shard| shard.ring.view.is_none() || !shard.replicas.expect_confirmation())
-    }
-
     /// The groups whose logs this gateway would add to at `now`, with those logs' epochs.
     #[cfg(feature = "test-hooks")]
     pub fn logs_served(&self, now: crate::Instant) -> BTreeSet<(u64, u64)> {

@@ -206,6 +206,10 @@ impl Ledger {
         self.inquiry.is_some()
     }
 
+    pub fn unanswered(&self) -> usize {
+        self.departures.awaited.len()
+    }
+
     pub fn awaits_answers(&self) -> bool {
         !self.departures.awaited.is_empty() || self.channels.iter().any(|channel| channel.syncs > 0)
     }

@@ -66,6 +66,10 @@ impl Service for Door {
         arrivals.wake_all();
     }
 
+    fn unfinished_connections(&self) -> usize {
+        self.census.count_left_behind(|state| state.has_received)
+    }
+
     fn pause(&self) -> Vec<u8> {
         let Some(state) = &self.options.carried else { return Vec::new() };
         self.census.set_frozen(true);

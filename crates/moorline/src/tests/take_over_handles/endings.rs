@@ -168,14 +168,12 @@ async fn what_nobody_can_accept_any_more_is_not_waited_for() {
 
 /// A supervisor may stop the old process as soon as the new one serves, and a program exits once it has drained.
 #[tokio::test]
-async fn a_drain_after_a_hand_over_waits_for_what_stayed_until_its_deadline() {
+async fn a_drain_after_a_hand_over_waits_for_what_stayed_even_past_its_deadline() {
     let (mut scene, _connection) = Scene::new().await;
     send_and_leave(&scene).await;
     scene.deploy().await;
     let old = &scene.listeners[0];
-    patiently(old.drain(1000, Duration::from_millis(50))).await;
-
-    let mut drain = pin!(old.drain(1000, Duration::MAX));
+    let mut drain = pin!(old.drain(1000, Duration::from_millis(50)));
     let mut upload = old.accept().await.unwrap().accept_uni().await.unwrap();
     let early = tokio::time::timeout(Duration::from_millis(200), &mut drain).await;
     assert!(early.is_err(), "the drain has returned with confirmed bytes unread");

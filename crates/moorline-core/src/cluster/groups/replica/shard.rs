@@ -29,10 +29,6 @@ impl Replicas {
         self.due.iter().map(|name| self.all[name].unconfirmed).sum()
     }
 
-    pub fn expect_confirmation(&self) -> bool {
-        self.due.iter().any(|name| self.all[name].expects_confirmation())
-    }
-
     pub fn keep_places(&self) -> bool {
         self.due.iter().any(|name| self.all[name].keeps_places())
     }

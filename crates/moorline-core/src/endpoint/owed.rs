@@ -1,0 +1,71 @@
+//! The one question that is asked before a process is told that it may exit.
+
+use super::Endpoint;
+use std::fmt;
+use std::sync::Weak;
+
+/// What a process has accepted or confirmed, and would lose if it exited now. See [`Endpoint::owed`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Owed {
+    /// Connections that were sent to other gateways, which have yet to say whether they have them.
+    pub moves: usize,
+    /// On the handles: connections that have ended after receiving on streams, and of which tasks still have a stream, a
+    /// member or a stay, or have yet to accept one.
+    pub tasks: usize,
+    /// Posts and publications since a hand-over that the successor has yet to take.
+    pub late: usize,
+    /// A cluster's group has yet to confirm something that was published here, or the place of a member that has moved.
+    pub messages: bool,
+    /// It is leaving its cluster, and has yet to hand some group's log over.
+    pub logs: bool,
+}
+
+impl Owed {
+    /// Whether an exit would lose none of these.
+    pub fn is_nothing(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl fmt::Display for Owed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { moves, tasks, late, messages, logs } = *self;
+        let parts = [
+            (moves > 0).then(|| format!("connections whose moves have no answer ({moves})")),
+            (tasks > 0).then(|| format!("ended connections whose streams tasks have yet to accept and drop ({tasks})")),
+            (late > 0).then(|| format!("posts and publications that the successor lacks ({late})")),
+            messages.then(|| "messages that their groups have not confirmed".into()),
+            logs.then(|| "groups' logs that no other gateway has taken".into()),
+            self.is_nothing().then(|| "nothing".into()),
+        ];
+        formatter.write_str(&Vec::from_iter(parts.into_iter().flatten()).join("; "))
+    }
+}
+
+impl Endpoint {
+    /// What an exit would lose now, beside the connections that it would end. Ask it before you give up on a drain or an
+    /// evacuation.
+    pub fn owed(&self) -> Owed {
+        let (cluster, service) = (self.cluster(), self.0.service.as_ref().and_then(Weak::upgrade));
+        // In this order, since each passes its work to a later one before it lets go.
+        Owed {
+            moves: cluster.and_then(|it| it.moves()).map_or(0, |it| it.ledger().unanswered()),
+            tasks: service.map_or(0, |it| it.unfinished_connections()),
+            late: self.late().map_or(0, |it| it.waiting()),
+            messages: cluster.is_some_and(|it| !it.has_confirmed_all()),
+            logs: self.evacuation().is_some() && cluster.is_some_and(|it| !it.has_handed_over_logs()),
+        }
+    }
+
+    /// Whether a [drain](Self::drain) or an [evacuation](Self::evacuate) is over: no connection is left, no packet needs
+    /// forwarding, and nothing is [owed](Self::owed). No deadline ends the wait for what is owed.
+    pub fn may_exit(&self) -> bool {
+        // Only once it drains can no connection come after the look.
+        self.drain_code().is_some()
+            && !self.is_accepting()
+            && self.evacuation().is_none_or(|it| it.has_served_out())
+            && self.is_idle()
+            && self.owed().is_nothing()
+    }
+}
