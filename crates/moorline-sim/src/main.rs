@@ -38,6 +38,9 @@ struct Arguments {
     /// Plays groups that span a cluster, whose members move while its gateways come and go
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     groups: bool,
+    /// Gives those groups exactly one kill, pause or cut, which may cost only its victim's members
+    #[arg(long, requires = "groups")]
+    one_fault: bool,
     /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     ferry: bool,
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         Arguments { room: true, .. } => |seed, _| run_room(seed),
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         Arguments { moves: true, .. } => |seed, _| run_moves(seed),
+        Arguments { one_fault: true, .. } => |seed, _| moorline_sim::cluster::groups::run_one_fault(seed),
         Arguments { groups: true, .. } => |seed, _| run_groups(seed),
         Arguments { ferry: true, .. } => |seed, _| run_ferry(seed),
         _ => run_seed,

@@ -31,6 +31,19 @@ pub(super) struct Tray {
     link_endpoint: Endpoint,
     partition: usize,
     contents: Mutex<Contents>,
+    #[cfg(feature = "test-hooks")]
+    watcher: std::sync::OnceLock<Watcher>,
+}
+
+#[cfg(feature = "test-hooks")]
+type Watcher = Arc<dyn Fn(u64, u64, &[u8]) + Send + Sync>;
+
+#[cfg(feature = "test-hooks")]
+impl Cluster {
+    /// Shows `watcher` the epoch, the offset and the message of each entry that a home gives to this gateway.
+    pub fn watch_entries(&self, watcher: Watcher) {
+        self.groups().trays.iter().for_each(|tray| _ = tray.watcher.set(watcher.clone()));
+    }
 }
 
 #[derive(Default)]
@@ -53,7 +66,23 @@ impl Contents {
 
 impl Tray {
     pub fn new(link_endpoint: &Endpoint, partition: usize) -> Self {
-        Self { link_endpoint: link_endpoint.clone(), partition, contents: Mutex::default() }
+        Self {
+            link_endpoint: link_endpoint.clone(),
+            partition,
+            contents: Mutex::default(),
+            #[cfg(feature = "test-hooks")]
+            watcher: Default::default(),
+        }
+    }
+
+    #[cfg(feature = "test-hooks")]
+    fn show(&self, frame: &Frame<'_>) {
+        if let (Some(watcher), &Frame::Entries { mut from, entries, .. }) = (self.watcher.get(), frame) {
+            for entry in super::frame::Entry::all_in(entries) {
+                watcher(from.epoch, from.offset, entry.message);
+                from.offset += entry.len() as u64;
+            }
+        }
     }
 
     /// `change` returns whether the desk's deadline may have moved.
@@ -264,6 +293,8 @@ impl Desk {
     fn on_frame(&mut self, endpoint: &Endpoint, now: Instant, ring: &mut Arc<Ring>, way: &Arc<Way>, frame: Frame<'_>) {
         let (cluster, siblings) = (&self.cluster, &self.cluster.groups().siblings);
         let at = Arrival { cluster, ring, way };
+        #[cfg(feature = "test-hooks")]
+        self.tray.show(&frame);
         match frame {
             Frame::Status { term, is_leaving, is_cut_off } => {
                 lock(siblings).on_status(way, term, is_leaving, is_cut_off);

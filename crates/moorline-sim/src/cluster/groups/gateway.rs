@@ -22,6 +22,7 @@ impl Gateway {
     fn serve(&self, turn: &mut Turn<'_>, members: BTreeMap<StreamId, (usize, Member)>) -> Box<Relay> {
         let phone = HostId::owning(turn.route().remote.ip()).expect("it is a phone");
         self.journal.open().phone(phone).holder = Some(self.host);
+        self.journal.open().note_hosts(phone, [Some(self.host), None]);
         Box::new(Relay { gateway: self.clone(), phone, members, closed_for: None, is_held: true })
     }
 }
@@ -140,6 +141,7 @@ impl Handler for Relay {
         turn.set_timer(Some(turn.now() + record.rng.random_range(MS..600 * MS)));
         if let Some(&target) = record.plan.targets.choose(&mut record.rng) {
             turn.move_to_gateway(target);
+            record.note_hosts(self.phone, [Some(self.gateway.host), Some(HostId(target as u8))]);
         }
         if record.rng.random_ratio(1, 5) {
             turn.move_to(record.rng.random_range(0..4));
@@ -151,6 +153,9 @@ impl Handler for Relay {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> bool {
+        for party in self.gateway.journal.open().parties.iter_mut().filter(|it| it.phone == Some(self.phone)) {
+            party.accepted_before_move = party.accepted.len();
+        }
         out.push(self.gateway.host.0);
         out.extend(self.members.iter().flat_map(|(stream, (party, _))| put([stream.0 as usize, *party])));
         true

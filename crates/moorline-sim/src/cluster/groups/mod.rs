@@ -5,6 +5,8 @@
 
 mod gateway;
 mod message;
+mod one_fault;
+mod orders;
 mod phone;
 mod record;
 mod rules;
@@ -89,26 +91,32 @@ enum Weather {
     /// Mild, with links that end. That could take a connection or a log that is on its way, so none is.
     Breaks,
     Harsh,
+    OneFault,
 }
 
 /// Runs one seed of a cluster's groups. The same seed always gives the same report.
 pub fn run_groups(seed: u64) -> Report {
-    run(seed, false)
+    run(seed, None)
 }
 
 /// The same. Its weather is harsh, and most of its faults are gateways that go out and return.
 pub fn run_lapses(seed: u64) -> Report {
-    run(seed, true)
+    run(seed, Some(Weather::Harsh))
 }
 
-fn run(seed: u64, must_lapse: bool) -> Report {
-    let has_lapses = must_lapse || seed % 10 == 9;
+/// The same, with exactly one kill, pause or cut.
+pub fn run_one_fault(seed: u64) -> Report {
+    run(seed, Some(Weather::OneFault))
+}
+
+fn run(seed: u64, forced: Option<Weather>) -> Report {
+    let has_lapses = forced == Some(Weather::Harsh) || seed % 10 == 9;
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
     let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
     let weather = if weather == Weather::Planned && seed % 4 == 3 { Weather::Overloaded } else { weather };
-    let weather = if must_lapse { Weather::Harsh } else { weather };
+    let weather = forced.unwrap_or(weather);
     let idle_timeout = scene::IDLE_TIMEOUT * if weather == Weather::Overloaded { 20 } else { 1 };
     let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
     let is_tight = weather == Weather::Harsh && rng.random_ratio(1, 5);
@@ -168,11 +176,15 @@ impl Run {
             Weather::Breaks => &[(Fault::AbortLink, 8)],
             Weather::Harsh if self.has_lapses => &LAPSES,
             Weather::Harsh => &HARSH,
+            Weather::OneFault => &[],
         };
         let faults = Weighted::<Fault>::subset(&mut self.rng, 0.7, &[&MILD, own].concat());
         self.add_phones();
         self.scene.run_until(IN_WITHIN, |scene| scene.site.are_the_cluster(&scene.gateways))?;
         self.scene.run_for(300 * MS)?;
+        if self.weather == Weather::OneFault {
+            return self.play_one_fault();
+        }
         let end = self.scene.site.world.now() + STORM;
         while self.scene.site.world.now() < end {
             if let Some(fault) = faults.draw(&mut self.rng) {
@@ -375,6 +387,13 @@ impl Run {
         for (host, phone) in self.scene.record().phones.iter().filter(|_| self.weather != Weather::Harsh) {
             demand!(phone.is_closed || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
         }
+        if self.weather != Weather::Harsh {
+            self.scene.record().judge_senders()?;
+        }
+        self.judge_leftovers()
+    }
+
+    fn judge_leftovers(&mut self) -> Verdict {
         self.scene.gateways.iter().for_each(|&host| self.drain(host));
         self.scene.run_for(8 * SECOND)?;
         let left = [Metric::ClusterGroups, Metric::ClusterLogs, Metric::HeldBytes].map(|it| self.scene.count(it));

@@ -1,5 +1,6 @@
 //! What the phones, handlers and game servers of a scene are told to do, and what they have seen.
 
+use super::orders::Orders;
 use crate::Violation;
 use crate::world::HostId;
 use moorline_core::ConnectionError;
@@ -79,6 +80,8 @@ pub struct Party {
     pub(super) is_lost: bool,
     pub(super) sent: usize,
     pub(super) accepted: Vec<Accepted>,
+    /// How many of those were accepted before its connection was last saved for another gateway.
+    pub(super) accepted_before_move: usize,
     pub(super) heard: Vec<MessageId>,
 }
 
@@ -108,6 +111,10 @@ pub struct PhoneRecord {
     pub end: Option<ConnectionError>,
     /// One of its ends has chosen to close it.
     pub is_closed: bool,
+    /// The last machine that had its handler, and the one that it last asked to move to.
+    pub(super) last_hosts: [Option<HostId>; 2],
+    /// One of those was a victim at the time.
+    pub(super) has_met_victim: bool,
 }
 
 /// The plan, and what has come of it.
@@ -121,6 +128,10 @@ pub struct Record {
     /// By room and epoch, the two looks between which each log began.
     pub(super) logs_begun: BTreeMap<u64, BTreeMap<u64, Range<Moment>>>,
     logs_seen_at: Moment,
+    pub(super) orders: Orders,
+    /// The machines that a seed's one fault has hit, until they have recovered, and then.
+    victims: Vec<HostId>,
+    pub(super) past_victims: Vec<HostId>,
     /// The processes that were ended without waiting for confirmations.
     pub(super) killed: BTreeSet<u64>,
     /// Workers are being dropped, which gives their handlers last calls that a killed process would not run.
@@ -134,6 +145,19 @@ pub struct Record {
 impl Record {
     pub(super) fn phone(&mut self, host: HostId) -> &mut PhoneRecord {
         self.phones.entry(host).or_default()
+    }
+
+    pub(super) fn set_victims(&mut self, victims: &[HostId]) {
+        self.past_victims = std::mem::replace(&mut self.victims, victims.to_vec());
+        for (phone, hosts) in Vec::from_iter(self.phones.iter().map(|(&phone, it)| (phone, it.last_hosts))) {
+            self.note_hosts(phone, hosts);
+        }
+    }
+
+    pub(super) fn note_hosts(&mut self, phone: HostId, hosts: [Option<HostId>; 2]) {
+        let meets_victim = hosts.iter().flatten().any(|host| self.victims.contains(host));
+        let phone = self.phone(phone);
+        (phone.last_hosts, phone.has_met_victim) = (hosts, phone.has_met_victim || meets_victim);
     }
 
     pub(super) fn moment(&mut self) -> Moment {
@@ -202,6 +226,9 @@ impl Journal {
             parties,
             logs_begun,
             logs_seen_at: 0,
+            orders: Orders::default(),
+            victims: Vec::new(),
+            past_victims: Vec::new(),
             killed,
             is_killing,
             rng,

@@ -25,7 +25,7 @@ impl Record {
                 self.judge_delivery(member, &places, other)?;
             }
         }
-        Ok(())
+        self.judge_places()
     }
 
     fn is_live(&self, party: &Party) -> bool {

@@ -126,6 +126,17 @@ impl Scene {
             setup.config.memory_budget = self.memory_budget;
         });
         self.processes.insert(host, (process, GameServer::default()));
+        let orders = self.record().orders.clone();
+        self.site.cluster(host).watch_entries(Arc::new(move |epoch, offset, it| orders.note((epoch, offset), it)));
+    }
+
+    pub(super) fn processes_of(&self, hosts: &[HostId]) -> Vec<u64> {
+        hosts.iter().map(|host| self.processes[host].0).collect()
+    }
+
+    /// The machine that the balancer gives a phone's packets to.
+    pub(super) fn way_in(&self, phone: HostId) -> Option<HostId> {
+        self.balancer.borrow().flows.get(&phone).copied()
     }
 
     /// Adds a phone, which dials once.

@@ -1,0 +1,86 @@
+//! The promises to senders. A message may have no hearer, so these are judged by what homes have given to gateways.
+
+use super::message::first_in;
+use super::record::{Accepted, MessageId, Record};
+use crate::check::{Verdict, demand};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// A log's epoch, and an offset there.
+type Place = (u64, u64);
+
+/// Where each message has been given. It has a lock of its own, since it is written amid the gateways' work.
+#[derive(Clone, Default)]
+pub(super) struct Orders(Arc<Mutex<BTreeMap<MessageId, BTreeSet<Place>>>>);
+
+impl Orders {
+    fn open(&self) -> MutexGuard<'_, BTreeMap<MessageId, BTreeSet<Place>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Scripted tests also publish bytes that are no party's, and too short for the length that they begin with.
+    pub fn note(&self, place: Place, message: &[u8]) {
+        if let Some((id, _, true)) = first_in(message).filter(|&(_, len, _)| len == message.len()) {
+            self.open().entry(id).or_default().insert(place);
+        }
+    }
+}
+
+impl Record {
+    fn accepted(&self) -> impl Iterator<Item = (MessageId, &Accepted)> {
+        let parties = self.parties.iter().enumerate();
+        parties.flat_map(|(sender, party)| party.accepted.iter().enumerate().map(move |(at, it)| ((sender, at), it)))
+    }
+
+    /// No message has two places, no place has two messages, and each confirmed message has its place.
+    pub(super) fn judge_places(&self) -> Verdict {
+        let (orders, mut taken) = (self.orders.open(), BTreeMap::new());
+        for (id, places) in orders.iter() {
+            demand!(places.len() == 1, "two places", "{id:?} was given at {places:?}");
+            let other = taken.insert(places.first(), id);
+            demand!(other.is_none(), "two orders", "{id:?} and {other:?} were both given at {places:?}");
+        }
+        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !orders.contains_key(id)).map(|(id, _)| id);
+        demand!(lost.is_none(), "confirmed lost", "{lost:?} is in no order");
+        Ok(())
+    }
+
+    /// Each accepted message is in an order, unless its own gateway was killed. Call it once all has settled.
+    pub fn judge_senders(&self) -> Verdict {
+        let orders = self.orders.open();
+        let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
+        let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id)));
+        demand!(lost.is_empty(), "accepted lost", "{} messages are in no order, such as {:?}", lost.len(), lost[0]);
+        Ok(())
+    }
+
+    /// A log has each gateway's messages in the order of its calls. Those of a member that has moved may be early,
+    /// since its next gateway sends them too.
+    pub fn judge_calls(&self) -> Verdict {
+        let orders = self.orders.open();
+        let placed = self.accepted().filter_map(|(id, it)| Some((it.at, (id, it.process, *orders.get(&id)?.first()?))));
+        let mut furthest = BTreeMap::new();
+        for (id, process, (epoch, offset)) in BTreeMap::from_iter(placed).into_values() {
+            let earlier = furthest.entry((process, epoch)).or_insert((offset, id));
+            let is_in_turn = earlier.0 <= offset || self.parties[id.0].accepted_before_move > id.1;
+            demand!(is_in_turn, "call order", "{id:?} is ahead of {:?}, which was published first", earlier.1);
+            *earlier = (offset, id).max(*earlier);
+        }
+        Ok(())
+    }
+
+    /// How many messages each party has had accepted so far.
+    pub(super) fn accepted_so_far(&self) -> Vec<usize> {
+        self.parties.iter().map(|party| party.accepted.len()).collect()
+    }
+
+    /// So many of each party's messages are in an order by now, if they were accepted by one of those processes.
+    pub(super) fn judge_pace(&self, counts: &[usize], processes: &[u64]) -> Verdict {
+        let orders = self.orders.open();
+        let due = self.accepted().filter(|&((sender, number), _)| counts.get(sender) > Some(&number));
+        let late = due.filter(|(_, it)| processes.contains(&it.process)).find(|(id, _)| !orders.contains_key(id));
+        let late = late.map(|(id, _)| (id, self.parties[id.0].room));
+        demand!(late.is_none(), "publisher stall", "this message and room still wait: {late:?}");
+        Ok(())
+    }
+}
