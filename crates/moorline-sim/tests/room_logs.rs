@@ -48,7 +48,6 @@ fn a_home_that_reaches_nobody_confirms_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a message was lost")]
 fn one_cut_link_of_under_a_minute_loses_no_message() {
     let outcome_after = |seconds| {
         let (mut scene, room, gateways) = empty_room();

@@ -40,9 +40,18 @@ type Watcher = Arc<dyn Fn(u64, u64, &[u8]) + Send + Sync>;
 
 #[cfg(feature = "test-hooks")]
 impl Cluster {
-    /// Shows `watcher` the epoch, the offset and the message of each entry that a home gives to this gateway.
+    /// Shows `watcher` the epoch, the offset and the message of each entry that a home gives to this gateway, or
+    /// that a log here has moved past.
     pub fn watch_entries(&self, watcher: Watcher) {
-        self.groups().trays.iter().for_each(|tray| _ = tray.watcher.set(watcher.clone()));
+        _ = self.groups().trays[0].watcher.set(watcher);
+    }
+
+    pub(super) fn show_entries(&self, mut from: super::frame::Mark, entries: &[u8]) {
+        let Some(watcher) = self.groups().trays[0].watcher.get() else { return };
+        for entry in super::frame::Entry::all_in(entries) {
+            watcher(from.epoch, from.offset, entry.message);
+            from.offset += entry.len() as u64;
+        }
     }
 }
 
@@ -72,16 +81,6 @@ impl Tray {
             contents: Mutex::default(),
             #[cfg(feature = "test-hooks")]
             watcher: Default::default(),
-        }
-    }
-
-    #[cfg(feature = "test-hooks")]
-    fn show(&self, frame: &Frame<'_>) {
-        if let (Some(watcher), &Frame::Entries { mut from, entries, .. }) = (self.watcher.get(), frame) {
-            for entry in super::frame::Entry::all_in(entries) {
-                watcher(from.epoch, from.offset, entry.message);
-                from.offset += entry.len() as u64;
-            }
         }
     }
 
@@ -294,7 +293,9 @@ impl Desk {
         let (cluster, siblings) = (&self.cluster, &self.cluster.groups().siblings);
         let at = Arrival { cluster, ring, way };
         #[cfg(feature = "test-hooks")]
-        self.tray.show(&frame);
+        if let Frame::Entries { from, entries, .. } = frame {
+            cluster.show_entries(from, entries);
+        }
         match frame {
             Frame::Status { term, is_leaving, is_cut_off } => {
                 lock(siblings).on_status(way, term, is_leaving, is_cut_off);

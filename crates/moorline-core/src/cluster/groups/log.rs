@@ -1,6 +1,8 @@
 //! A group's log at its home: the order of its messages, and the replicas that read it.
 
-use super::frame::{Entry, Frame, Latest, Mark, SavedLog, SavedReader};
+mod senders;
+
+use super::frame::{Entry, Frame, Mark, SavedLog, SavedReader};
 use super::replica::ACK_EVERY;
 use super::ring::Ring;
 use super::way::Way;
@@ -8,7 +10,7 @@ use super::{Held, Scope};
 use crate::Endpoint;
 use crate::cluster::Peer;
 use bytes::{Buf, BytesMut};
-use std::collections::BTreeMap;
+use senders::Senders;
 use std::sync::Arc;
 
 /// How far beyond the slowest replica's ack entries are sent. Later ones stay unconfirmed, which slows their publishers.
@@ -28,7 +30,7 @@ const GRACE_VISITS: u8 = 100;
 const HOLD_VISITS: u8 = 10;
 /// How often it is asked for otherwise.
 const CALL_VISITS: u32 = 5;
-/// A sender's number is remembered at least this long after its entry has gone, which is as long as a replica tries.
+/// A sender's number is remembered at least this long after its entry has gone, for the copies of members that move.
 const SENDER_VISITS: u32 = 60 * VISITS_A_SECOND;
 
 /// A replica's attach.
@@ -91,10 +93,7 @@ pub(super) struct Log {
     start: Mark,
     entries: BytesMut,
     readers: Vec<Reader>,
-    /// Each sender's latest number, and that entry's offset.
-    senders: BTreeMap<u64, (u64, u64)>,
-    /// Senders whose latest entry is before the first offset are forgotten. The second comes next.
-    forgotten: [u64; 2],
+    senders: Senders,
     /// What all had acknowledged at each of the last seconds' ends, oldest first. Entries are kept from the first.
     history: [u64; 3],
     window: u64,
@@ -123,8 +122,7 @@ impl Log {
             start,
             entries: entries.into(),
             readers: readers.iter().map(|it| Reader::new(it.gateway, None, it.acked)).collect(),
-            senders: senders.iter().map(|it| (it.sender, (it.number, it.offset))).collect(),
-            forgotten: [forgotten; 2],
+            senders: Senders::load(senders, forgotten, readers.iter().map(|it| it.gateway)),
             history: [start.offset; 3],
             window: WINDOW,
             given: start.offset + entries.len() as u64,
@@ -152,17 +150,19 @@ impl Log {
     }
 
     pub fn save(&self) -> SavedLog<'_> {
+        let missing = self.missing().map(|gateway| SavedReader { gateway, acked: self.head(), attempt: None });
         SavedLog {
             start: self.start,
-            forgotten: self.forgotten[0],
-            senders: self
-                .senders
-                .iter()
-                .map(|(&sender, &(number, offset))| Latest { sender, number, offset })
-                .collect(),
-            readers: self.readers.iter().map(Reader::save).collect(),
+            forgotten: self.senders.forgotten(),
+            senders: self.senders.save(),
+            readers: self.readers.iter().map(Reader::save).chain(missing).collect(),
             entries: &self.entries,
         }
+    }
+
+    /// The gateways that have lost their places, and may still hold messages that they sent here.
+    fn missing(&self) -> impl Iterator<Item = u16> {
+        self.senders.doubted().filter(|&gateway| !self.readers.iter().any(|reader| reader.gateway == gateway))
     }
 
     pub fn epoch(&self) -> u64 {
@@ -182,7 +182,11 @@ impl Log {
     pub fn attach(&mut self, Request { way, attempt, from }: Request) {
         let wanted = from.filter(|from| from.epoch == self.epoch()).map_or(self.head(), |from| from.offset);
         let from = Mark { offset: wanted.clamp(self.start.offset, self.head()), ..self.start };
-        way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.forgotten[0] });
+        way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.senders.forgotten() });
+        if wanted < from.offset {
+            self.senders.doubt(way.gateway, wanted);
+        }
+        self.senders.note_answer(way.gateway, self.head());
         self.given = self.given.max(from.offset);
         // An attach on another way that is up may be the later one.
         self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && it.is_away()));
@@ -192,7 +196,9 @@ impl Log {
     }
 
     pub fn detach(&mut self, way: &Arc<Way>) {
-        self.readers.retain(|reader| !reader.is_on(way));
+        if let Some(index) = self.readers.iter().position(|reader| reader.is_on(way)) {
+            self.senders.release(self.readers.remove(index).gateway);
+        }
         self.send();
     }
 
@@ -210,6 +216,7 @@ impl Log {
 
     pub fn on_absent(&mut self, gateway: u16) {
         self.readers.retain(|reader| !(reader.gateway == gateway && reader.is_away()));
+        self.senders.release(gateway);
         self.send();
     }
 
@@ -217,6 +224,7 @@ impl Log {
         let offset = offset.min(self.head());
         for reader in self.readers.iter_mut().filter(|reader| reader.is_on(way)) {
             (reader.acked, reader.sent) = (reader.acked.max(offset), reader.sent.max(offset));
+            self.senders.on_ack(reader.gateway, offset);
         }
         self.send();
         self.trim(endpoint);
@@ -233,11 +241,11 @@ impl Log {
         let mut count = 0;
         for entry @ Entry { sender, number, .. } in Entry::all_in(entries) {
             let head = self.head();
-            let latest = self.senders.entry(sender).or_default();
-            if number > latest.0 {
-                (*latest, count) = ((number, head), count + 1);
+            if self.senders.admit(sender, number, head) {
+                count += 1;
                 entry.put(&mut self.entries);
             } else {
+                self.senders.note_answer(way.gateway, head);
                 way.send(&Frame::Repeated { name: self.name, sender, number });
             }
         }
@@ -294,6 +302,8 @@ impl Log {
         while let Some(len) = { Entry::all_in(&self.entries).next().map(|entry| entry.len()) }
             && self.start.offset + len as u64 <= needed
         {
+            #[cfg(feature = "test-hooks")]
+            endpoint.cluster().into_iter().for_each(|it| it.show_entries(self.start, &self.entries[..len]));
             self.entries.advance(len);
             self.start.offset += len as u64;
         }
@@ -345,10 +355,22 @@ impl Log {
     /// A reader that is away may be seconds behind on a link, or may have detached from the last home too late.
     fn call_readers(&mut self, scope: Scope<'_>) {
         for reader in self.readers.iter_mut().filter(|reader| reader.way.is_none()) {
+            self.senders.doubt(reader.gateway, reader.acked);
             if !(scope.ring.is_sound && scope.ring.has(reader.gateway)) {
                 reader.visits_away += 1;
             } else if self.visits.is_multiple_of(CALL_VISITS) {
                 scope.way_to(reader.gateway).into_iter().for_each(|way| way.send(&Frame::Call { name: self.name }));
+            }
+        }
+    }
+
+    /// A gateway's next process says that it is absent. One that is off the list has no next.
+    fn call_missing(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
+        for gateway in Vec::from_iter(self.missing()) {
+            if scope.ring.has(gateway) {
+                scope.way_to(gateway).into_iter().for_each(|way| way.send(&Frame::Call { name: self.name }));
+            } else if !endpoint.settings().siblings.contains_key(&gateway) {
+                self.senders.release(gateway);
             }
         }
     }
@@ -360,7 +382,7 @@ impl Log {
             return true;
         }
         self.visits = self.visits.wrapping_add(1);
-        self.visits_unread += u8::from(self.readers.is_empty());
+        self.visits_unread += u8::from(self.readers.is_empty() && self.missing().next().is_none());
         self.call_readers(scope);
         self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
         self.send();
@@ -368,6 +390,7 @@ impl Log {
             self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
         }
         if self.visits.is_multiple_of(VISITS_A_SECOND) {
+            self.call_missing(scope, endpoint);
             let len = self.entries.len();
             self.history = [self.history[1], self.history[2], self.acked()];
             self.trim(endpoint);
@@ -377,9 +400,9 @@ impl Log {
             }
         }
         if self.visits.is_multiple_of(SENDER_VISITS) {
-            self.forgotten = [self.forgotten[1], self.start.offset];
-            self.senders.retain(|_, (_, offset)| *offset >= self.forgotten[0]);
+            self.senders.forget(self.start.offset);
         }
-        !self.entries.is_empty() || self.readers.is_empty() || self.readers.iter().any(|reader| reader.way.is_none())
+        let awaits_reader = self.readers.iter().any(|it| it.way.is_none()) || self.missing().next().is_some();
+        !self.entries.is_empty() || self.readers.is_empty() || awaits_reader
     }
 }
