@@ -351,6 +351,10 @@ impl Desk {
                     way.send(&Frame::Absent { name });
                 }
             }
+            Frame::Credit { .. } | Frame::Others { .. } => {}
+            Frame::Pace { name, members, lead } => {
+                at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_pace(way, members, lead)));
+            }
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_absent(way.gateway)));

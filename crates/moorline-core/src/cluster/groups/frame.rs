@@ -5,6 +5,9 @@ use crate::take_over::put_bytes;
 use crate::wire::Reader;
 use bytes::BufMut;
 
+/// A replica's credit after each attach.
+pub(super) const CREDIT_MAX: u32 = 256 << 10;
+
 /// A part of a frame, or of what is saved.
 pub(super) trait Field<'a>: Sized {
     fn put(&self, out: &mut Vec<u8>);
@@ -162,6 +165,12 @@ frames! {
     21 GoneOver { name: u64, attempt: u64 },
     /// The log is dropped, and no replica was given anything past that mark.
     22 Ended { name: u64, end: Mark },
+    /// The replica may have so many bytes sent that have not come back, until the next of these or the next attach.
+    23 Credit { name: u64, len: u32 },
+    /// How many members the replica has, and the offset of its furthest. With none it is as far as its acks.
+    24 Pace { name: u64, members: u32, lead: Option<u64> },
+    /// Answers a `Pace` with the sum and the furthest of the other replicas'.
+    25 Others { name: u64, members: u32, lead: u64 },
 }
 
 fields! {

@@ -2,7 +2,7 @@
 
 mod senders;
 
-use super::frame::{Entry, Frame, Mark, SavedLog, SavedReader};
+use super::frame::{CREDIT_MAX, Entry, Frame, Mark, SavedLog, SavedReader};
 use super::replica::ACK_EVERY;
 use super::ring::Ring;
 use super::way::Way;
@@ -17,6 +17,8 @@ use std::sync::Arc;
 const WINDOW: u64 = 256 << 10;
 /// The same under memory pressure, and what a reader may have in flight on a congested way. Its ack then brings more.
 const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
+/// A replica's credit while the log is backed up and memory is short.
+const CREDIT_MIN: u32 = 16 << 10;
 /// The most that is kept, behind all acks, for members whose move a fault has hit.
 const HISTORY_LEN_MAX: u64 = 4 << 20;
 /// The same past a quarter of the memory budget, so that histories never put connections under pressure.
@@ -57,11 +59,27 @@ struct Reader {
     is_unheard: bool,
     /// It came with the log. Until its replica has gone over, what its way brings was meant for an earlier log or stay here.
     awaits_replica: bool,
+    /// As it was last told.
+    credit: u32,
+    /// As it last said. One that never says counts as a member that keeps up.
+    members: u32,
+    lead: Option<u64>,
 }
 
 impl Reader {
     fn new(gateway: u16, way: Option<(Arc<Way>, u64)>, offset: u64) -> Self {
-        Self { gateway, way, sent: offset, acked: offset, visits_away: 0, is_unheard: false, awaits_replica: false }
+        Self {
+            gateway,
+            way,
+            sent: offset,
+            acked: offset,
+            visits_away: 0,
+            is_unheard: false,
+            awaits_replica: false,
+            credit: CREDIT_MAX,
+            members: 1,
+            lead: None,
+        }
     }
 
     fn is_on(&self, way: &Arc<Way>) -> bool {
@@ -228,6 +246,24 @@ impl Log {
         }
         self.send();
         self.trim(endpoint);
+        self.give_credit(endpoint);
+    }
+
+    pub fn on_pace(&mut self, way: &Arc<Way>, members: u32, lead: Option<u64>) {
+        let Some(reader) = self.readers.iter_mut().find(|reader| reader.is_on(way)) else { return };
+        (reader.members, reader.lead) = (members, lead);
+        let others = || self.readers.iter().filter(|it| it.gateway != way.gateway && it.members > 0);
+        let members = others().map(|it| it.members).fold(0, u32::saturating_add);
+        let lead = others().map(|it| it.lead.unwrap_or(it.acked)).max().unwrap_or(0);
+        way.send(&Frame::Others { name: self.name, members, lead });
+    }
+
+    fn give_credit(&mut self, endpoint: &Endpoint) {
+        let len = if self.has_no_room(endpoint) { CREDIT_MIN } else { CREDIT_MAX };
+        for reader in self.readers.iter_mut().filter(|reader| reader.credit != len) {
+            reader.credit = len;
+            reader.way.iter().for_each(|(way, _)| way.send(&Frame::Credit { name: self.name, len }));
+        }
     }
 
     /// Returns how many entries were new. Those that are dropped come again after their replica's next attach.
@@ -253,6 +289,7 @@ impl Log {
         if self.is_backed_up() {
             self.window = if endpoint.is_under_pressure() { FLIGHT_MIN } else { WINDOW };
         }
+        self.give_credit(endpoint);
         self.send();
         count
     }
@@ -386,6 +423,7 @@ impl Log {
         self.call_readers(scope);
         self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
         self.send();
+        self.give_credit(endpoint);
         if !self.has_no_room(endpoint) {
             self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
         }
