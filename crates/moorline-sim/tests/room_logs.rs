@@ -76,7 +76,6 @@ fn a_pause_of_half_the_judges_loses_no_log_elsewhere() {
 }
 
 #[test]
-#[should_panic(expected = "the log has stayed")]
 fn an_endpoints_drain_hands_its_logs_over() {
     let (mut scene, room, gateways) = empty_room();
     let _server = attached(&mut scene, gateways[1], room);

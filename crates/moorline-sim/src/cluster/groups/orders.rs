@@ -32,7 +32,7 @@ impl Record {
         parties.flat_map(|(sender, party)| party.accepted.iter().enumerate().map(move |(at, it)| ((sender, at), it)))
     }
 
-    /// No message has two places, no place has two messages, and each confirmed message has its place.
+    /// No message has two places, and no place has two messages.
     pub(super) fn judge_places(&self) -> Verdict {
         let (orders, mut taken) = (self.orders.open(), BTreeMap::new());
         for (id, places) in orders.iter() {
@@ -40,14 +40,15 @@ impl Record {
             let other = taken.insert(places.first(), id);
             demand!(other.is_none(), "two orders", "{id:?} and {other:?} were both given at {places:?}");
         }
-        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !orders.contains_key(id)).map(|(id, _)| id);
-        demand!(lost.is_none(), "confirmed lost", "{lost:?} is in no order");
         Ok(())
     }
 
-    /// Each accepted message is in an order, unless its own gateway was killed. Call it once all has settled.
+    /// Each accepted message is in an order, unless its own gateway was killed before it was confirmed.
     pub fn judge_senders(&self) -> Verdict {
         let orders = self.orders.open();
+        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !orders.contains_key(id)).map(|(id, _)| id);
+        let lost = lost.map(|id| (id, self.parties[id.0].accepted.len(), self.parties[id.0].phone));
+        demand!(lost.is_none(), "confirmed lost", "this message, of so many from that phone, is in no order: {lost:?}");
         let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
         let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id)));
         demand!(lost.is_empty(), "accepted lost", "{} messages are in no order, such as {:?}", lost.len(), lost[0]);
