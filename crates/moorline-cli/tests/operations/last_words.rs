@@ -1,7 +1,10 @@
 //! The gateway relays every room message that it has acknowledged whole.
 
-use crate::site::{Gateway, Site, block_on, open};
-use moorline::{Client, Connection, RecvStream, SendStream};
+use crate::cluster::{await_members, list, start};
+use crate::protocol::read_error;
+use crate::site::{Gateway, Site, assert_echoes, block_on, open};
+use moorline::{Client, Connection, ReadError, RecvStream, SendStream};
+use rustix::process::Signal;
 use tokio::io::AsyncReadExt;
 
 const HEADER: &[u8] = b"R\0\0\0\0\0\0\0\x07";
@@ -30,5 +33,42 @@ fn a_phone_that_stops_listening_before_or_after_it_joins_is_still_heard() {
             assert_eq!(send.delivered().await, Ok(()));
             assert_eq!(listener.2.read_u32().await.unwrap().to_be_bytes(), GOODBYE);
         }
+    });
+}
+
+#[test]
+fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
+    let site = Site::new();
+    let (addresses, client) = (list::<3>(&site), site.client());
+    let [own, one, other] = [0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster"));
+    await_members(&[&own, &one, &other], 3);
+    [&one, &other].into_iter().for_each(|gateway| gateway.signal(Signal::STOP));
+    await_members(&[&own], 0);
+    block_on(async {
+        let (phone, message) = (own.connect(&client).await, [&1000u16.to_be_bytes()[..], &[7; 1000]].concat());
+        let (mut send, mut recv) = open(&phone, &[HEADER]).await;
+        for _ in 0..80 {
+            send.send_all(&message).await.unwrap();
+            // Messages that come together are published as one.
+            assert_echoes(&phone).await;
+        }
+        send.finish().unwrap();
+        assert_eq!((send.delivered().await, read_error(&mut recv).await), (Ok(()), ReadError::Reset(3)));
+
+        // The witness must be in the room before the messages reach it.
+        own.signal(Signal::STOP);
+        [&one, &other].into_iter().for_each(|gateway| gateway.signal(Signal::CONT));
+        await_members(&[&one, &other], 2);
+        let witness = one.connect(&client).await;
+        let (_send, mut heard) = loop {
+            let (send, mut recv) = open(&witness, &[HEADER]).await;
+            if recv.read_u16().await.is_ok() {
+                break (send, recv);
+            }
+        };
+        own.signal(Signal::CONT);
+        let mut all = vec![0; 80 * message.len()];
+        heard.read_exact(&mut all).await.unwrap();
+        assert_eq!(all, message.repeat(80));
     });
 }
