@@ -3,12 +3,15 @@
 use super::frame::{Field, Frame, Mark, fields};
 use super::replica::Replica;
 use super::seat::{Feed, Handle, Seat, SeatIndex, Sent};
+use super::way::Way;
 use crate::cluster::{Cluster, Link, lock};
 use crate::connection::{Connection, Key};
 use crate::endpoint::Seating;
 use crate::wire::Reader;
 use crate::{Endpoint, StreamId};
 use std::collections::BTreeSet;
+use std::ops::Deref;
+use std::sync::Arc;
 
 fields! {
     /// A seat.
@@ -40,7 +43,7 @@ fn marks_in(saved: &[u8]) -> impl Iterator<Item = (u64, u64, Mark)> {
 }
 
 impl Replica {
-    fn save_place(&self, seat: &Seat, owed: Option<&[u8]>, has_handle: bool, out: &mut Vec<u8>) {
+    fn save_place(&self, seat: &Seat, owed: Option<&[u8]>, out: &mut Vec<u8>) -> Option<Mark> {
         let at = self.head.and_then(|head| seat.mark(head));
         let (name, home, stream) = (self.group.name(), self.home(), seat.stream.map_or(0, |(_, stream)| stream.0));
         Place {
@@ -52,44 +55,80 @@ impl Replica {
             owed,
             unconfirmed: &seat.unconfirmed,
             sent: seat.sent,
-            has_handle,
+            has_handle: seat.handle != Handle::Gone,
             is_lost: seat.is_lost,
             has_overrun: seat.has_overrun,
         }
         .put(out);
+        at
+    }
+}
+
+/// A connection's saved places, while it may yet stay. Dropping this undoes [`Cluster::hold_places`].
+pub(crate) struct HeldPlaces<'a> {
+    cluster: &'a Cluster,
+    connection: Key,
+    saved: Vec<u8>,
+}
+
+impl HeldPlaces<'_> {
+    /// They have been sent.
+    pub fn leave(mut self) {
+        self.saved.clear();
+    }
+}
+
+impl Deref for HeldPlaces<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.saved
+    }
+}
+
+impl Drop for HeldPlaces<'_> {
+    fn drop(&mut self) {
+        if !self.saved.is_empty() {
+            self.cluster.for_seats_of(self.connection, |replica, _, index, _| replica.seat(index).stay());
+            self.cluster.release_places(&self.saved);
+        }
     }
 }
 
 impl Cluster {
-    /// The places stay good for as long as the connection has no turn. The seats here go on, and once the connection
-    /// has gone they still deliver what it published.
+    /// Saves the places of a connection that is to leave on that link. They stay good for as long as it has no turn. The
+    /// seats here go on, and once the connection has gone they still deliver what it published.
     ///
-    /// Returns whether they may go to another gateway. Not so with a member whose messages are unsent: the two gateways
-    /// could send them to different logs, or it could begin there amid them.
-    pub(crate) fn save_places(&self, connection: Key, out: &mut Vec<u8>) -> bool {
-        let mut may_move = true;
+    /// `None` with a member whose messages are unsent: the two gateways could send them to different logs, or it could
+    /// begin there amid them. The same with one that is cut off, and whose stream has yet to hear of it.
+    pub(crate) fn hold_places(&self, connection: Key, link: &Link) -> Option<HeldPlaces<'_>> {
+        let way = lock(&self.groups().siblings).way_of(link).cloned();
+        self.hold_places_by(connection, way)
+    }
+
+    /// Another partition reads the log meanwhile, so each seat is saved, kept and marked under one hold of its lock.
+    pub(super) fn hold_places_by(&self, connection: Key, way: Option<Arc<Way>>) -> Option<HeldPlaces<'_>> {
+        let (mut held, mut may_move) = (HeldPlaces { cluster: self, connection, saved: Vec::new() }, true);
         self.for_seats_of(connection, |replica, cx, index, _| {
             replica.send_unsent(cx, index);
             let seat = &replica.seats[index as usize];
             let owed = match &seat.feed {
                 Feed::Owed(owed) => Some(owed.clone()),
-                Feed::Shared(member) => member.owed(),
+                Feed::Shared(member) => {
+                    let owed = member.owed();
+                    may_move &= owed.is_some() || member.has_ended();
+                    owed
+                }
                 Feed::None => None,
             };
             if owed.is_some() || seat.handle != Handle::Gone {
                 may_move &= !seat.has_unsent();
-                replica.save_place(seat, owed.as_deref(), seat.handle != Handle::Gone, out);
+                let (ticket, at) = (seat.sender, replica.save_place(seat, owed.as_deref(), &mut held.saved));
+                at.zip(way.clone()).into_iter().for_each(|(at, way)| replica.keep_place(ticket, at, way));
+                replica.seat(index).is_left_behind = true;
             }
         });
-        may_move
-    }
-
-    /// The places are about to be sent on that link.
-    pub(crate) fn keep_places(&self, link: &Link, saved: &[u8]) {
-        let Some(way) = lock(&self.groups().siblings).way_of(link).cloned() else { return };
-        for (name, ticket, at) in marks_in(saved) {
-            self.with_replica(name, |replica, _| replica.keep_place(ticket, at, way.clone()));
-        }
+        may_move.then_some(held)
     }
 
     /// The connection's places have been sent, so another gateway may have them.
@@ -100,7 +139,7 @@ impl Cluster {
         });
     }
 
-    /// Undoes [`Self::keep_places`] for a connection that has stayed, or come back.
+    /// The home need not keep the places of a connection that has stayed, or come back.
     pub(crate) fn release_places(&self, saved: &[u8]) {
         marks_in(saved).for_each(|(name, ticket, _)| _ = self.with_replica(name, |it, _| it.on_seated(ticket)));
     }

@@ -71,6 +71,8 @@ pub(super) struct Seat {
     pub sent: Sent,
     /// Its member has moved, with a copy of those entries.
     pub is_left_behind: bool,
+    /// Since then their log has ended without them, which only their one holder may act on.
+    pub were_never_ordered: bool,
     /// It had no room for the latest of them.
     pub has_overrun: bool,
     /// The bytes that its stream's handler has left as the start of a message.
@@ -93,6 +95,7 @@ impl Seat {
             unconfirmed: BytesMut::new(),
             sent: Sent::default(),
             is_left_behind: false,
+            were_never_ordered: false,
             has_overrun: false,
             partial_len: 0,
             position: Position::New,
@@ -112,6 +115,14 @@ impl Seat {
         }
     }
 
+    /// Its member has not moved after all.
+    pub fn stay(&mut self) {
+        self.is_left_behind = false;
+        if std::mem::take(&mut self.were_never_ordered) {
+            self.sent.len = 0;
+        }
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.sent.len < self.unconfirmed.len() as u64
     }
@@ -121,7 +132,7 @@ impl Seat {
         if self.sent.len == 0 {
             self.sent = Sent { from: head, ..Sent::default() };
         }
-        self.sent.len = self.unconfirmed.len() as u64;
+        (self.sent.len, self.were_never_ordered) = (self.unconfirmed.len() as u64, false);
     }
 
     /// A publisher with no stream asks instead.

@@ -126,6 +126,12 @@ impl Member {
         self.abandon(|_, _| None);
     }
 
+    /// What a review on another thread has done by the time that it releases the lock.
+    #[cfg(test)]
+    pub(crate) fn cut_off_untold(&self) {
+        lock(&self.group().0.roster).cut_off(self.index, &mut Default::default());
+    }
+
     pub(crate) fn has_ended(&self) -> bool {
         lock(&self.group().0.roster).entry(self.index).place == Place::Ended
     }

@@ -148,8 +148,8 @@ impl Partition {
         let may_fit = connection.streams.bytes_held() <= len_max as u64;
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
             .then_some(())?;
-        let mut places = Vec::new();
-        cluster.save_places(key, &mut places).then_some(())?;
+        let held_places = cluster.hold_places(key, link)?;
+        let places = &held_places[..];
         connection.save(cx, VERSION, None, &mut saved).ok()?;
         let len = Some(application.len() + saved.len() + places.len()).filter(|&len| len <= len_max)?;
         // The peer hears nothing until the whole record has arrived.
@@ -177,7 +177,7 @@ impl Partition {
             names.push(OldName { name, below, left: self.name_lifetime() });
         }
         let allowance = self.connections.stated_allowance(position);
-        let (application, connection, places) = (&application[..], &saved[..], &places[..]);
+        let (application, connection) = (&application[..], &saved[..]);
         let record = Record {
             pass,
             moves: count + 1,
@@ -190,23 +190,21 @@ impl Partition {
             places,
         };
         let reserved = endpoint.directory().register_stand_in(self.cx.rng.next_u64(), self.cx.partition)?;
-        cluster.keep_places(link, places);
         let mut ledger = moves.ledger();
         if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term, reserved)) {
             drop(ledger);
             endpoint.directory().release(reserved);
-            cluster.release_places(places);
             return None;
         }
         ledger.keep_seal(link, seal);
         drop(ledger);
 
-        cluster.leave_places_behind(key, places);
         self.cx.metrics.count(Metric::ClusterMovesSent);
         for mut it in self.connections.give_up(&mut self.cx, position, is_sealed) {
             let datagram = Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn };
             self.cx.metrics.count(cluster.relay(link.gateway(), record.moves, &datagram));
         }
+        held_places.leave();
         Some(())
     }
 

@@ -6,15 +6,14 @@
 
 use super::{Cx, Replica};
 use crate::cluster::groups::frame::Mark;
-use crate::cluster::groups::seat::{Position, Seat, SeatIndex};
+use crate::cluster::groups::seat::{Position, SeatIndex};
 
 impl Replica {
     /// Nobody has had what has not come back, so it is as good as unsent.
     pub fn on_ended(&mut self, end: Mark) {
-        for (_, Seat { sent, position, is_left_behind, .. }) in self.seats.iter_mut().filter(|_| self.head == Some(end))
-        {
-            if sent.from.epoch == end.epoch && *position == Position::Head && !sent.has_skipped && !*is_left_behind {
-                sent.len = 0;
+        for (_, seat) in self.seats.iter_mut().filter(|_| self.head == Some(end)) {
+            if seat.sent.from.epoch == end.epoch && seat.position == Position::Head && !seat.sent.has_skipped {
+                if seat.is_left_behind { seat.were_never_ordered = true } else { seat.sent.len = 0 }
             }
         }
     }
@@ -23,6 +22,7 @@ impl Replica {
     /// moved is counted where it is now.
     pub(super) fn give_up_sent(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
         while self.seat(index).sent.len > 0 {
+            self.seat(index).has_lost_message = true;
             if self.seat(index).is_left_behind { self.drop_oldest(index) } else { self.give_up_oldest(cx, index) }
         }
         self.seats[index as usize].tell_of_loss(&self.group);

@@ -1,6 +1,9 @@
 //! Members between gateways. The source acknowledges nothing past such a member's place until the target says that the
 //! home keeps it, so a move may take any time.
 
+#[cfg(test)]
+mod tests;
+
 use super::{Replica, Tie};
 use crate::cluster::groups::frame::{Frame, Mark};
 use crate::cluster::groups::way::Way;
