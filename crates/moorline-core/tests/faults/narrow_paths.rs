@@ -179,3 +179,23 @@ fn a_client_that_gives_up_every_lost_request_is_not_told_so_while_others_as_larg
     }
     assert_eq!(client.error(), None);
 }
+
+/// The stops go ahead of the repair, so the bytes that were lost first are never sent again.
+#[test]
+fn a_narrow_path_is_given_up_although_stops_fill_every_packet_ahead_of_the_lost_bytes() {
+    let (mut world, raw, client) = World::with_raw_server(
+        |config| config.transport.idle_timeout = Duration::from_secs(15),
+        |setup| setup.parameters.initial_max_streams_bidi = 2000,
+    );
+    let streams = [(); 2000].map(|()| world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap());
+    world.recording = false;
+    world.lose(|datagram| datagram.bytes.len() > 200);
+    world.upload(&client, 800);
+    world.run_for(4 * RTT);
+    world.turn(&client, move |turn| streams.into_iter().for_each(|stream| turn.stop(stream, 1 << 40)));
+    for _ in 0..33 {
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(SECOND);
+    }
+    assert_eq!(client.failure(), Some(Code::NO_VIABLE_PATH));
+}
