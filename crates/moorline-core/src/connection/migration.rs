@@ -167,6 +167,8 @@ impl Connection {
         if let Some(rtt) = new_rtt {
             // The challenge may be from before a move between gateways, which counts as no time.
             let rtt = if self.accounting.has_changed_gateway { rtt.max(self.rtt()) } else { rtt };
+            // Our own stall is no part of the new path either.
+            let rtt = if cx.now - cx.resumed_at < rtt { rtt.min(self.rtt()) } else { rtt };
             self.recovery.carry_over_to_new_path(cx.now, Rtt::guess(rtt));
             self.publish();
             self.adapt_ack_frequency(cx, 0, false);

@@ -151,3 +151,23 @@ fn an_idle_connection_goes_quiet_on_a_round_trip_of_two_seconds() {
     world.run_for(5 * SECOND);
     assert!(world.wire.is_empty(), "it never goes quiet");
 }
+
+/// The response is read just after the pause, as when another worker passes it on, so no socket shows its wait.
+#[test]
+fn a_pause_that_holds_up_a_path_response_is_not_taken_for_the_new_paths_round_trip() {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.treat(usize::MAX, Fate::Hold, |datagram| datagram.has(|frame| matches!(frame, Frame::PathResponse(_))));
+    world[CLIENT].address = world.new_address();
+    world.turn(&client, |turn| turn.ping());
+    world.expect(SECOND, |world| !world.held.is_empty());
+    world.lose(|_| true);
+    world[SERVER].paused = true;
+    world.run_for(2 * SECOND);
+    world[SERVER].paused = false;
+    world.run_for(MS);
+    let response = world.held.remove(0);
+    world.deliver(response);
+    assert_eq!(server.log().paths.len(), 1);
+    let rtt = world.stats(&server).rtt;
+    assert!(rtt.as_micros() < 2 * RTT as u128, "{rtt:?}");
+}

@@ -464,3 +464,22 @@ fn a_dial_waits_for_a_new_port_only_once() {
     let (client, took) = dial(&mut world, &addresses);
     assert!(client.log().established && took < 5 * SECOND, "{took} µs");
 }
+
+#[test]
+fn a_suspend_in_a_dial_does_not_stretch_the_wait_for_a_network_that_answers_only_once() {
+    let mut world = two_networks();
+    world[CLIENT].endpoint.set_networks(&[WIFI, Network::unmetered(CELLULAR.id())]).unwrap();
+    world[SERVER].set_admission(moorline_core::Admission::Retry);
+    let mut passed = 0;
+    set_wifi(&mut world, move |datagram| {
+        passed += usize::from(!is_up(datagram));
+        if passed == 0 || (passed == 1 && !is_up(datagram)) { Fate::Pass } else { Fate::Lose }
+    });
+    let client = world.dial();
+    world.run_for(MS);
+    world[CLIENT].paused = true;
+    world.run_for(4 * SECOND);
+    world[SERVER].set_admission(moorline_core::Admission::Accept);
+    world[CLIENT].paused = false;
+    world.expect(2 * SECOND, |_| client.log().established);
+}

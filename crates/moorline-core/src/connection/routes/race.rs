@@ -144,11 +144,12 @@ impl Connection {
     }
 
     /// The server's Initial or Retry has come by this route.
-    pub(in crate::connection) fn on_dial_answered(&mut self, now: Instant, route: Route) {
-        let start = self.cold.handshake.as_ref().map_or(now, |handshake| handshake.start);
+    pub(in crate::connection) fn on_dial_answered(&mut self, cx: &Context, route: Route) {
+        // Our own stall is no part of the round trip.
+        let start = self.cold.handshake.as_ref().map_or(cx.now, |handshake| handshake.start).max(cx.resumed_at);
         let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
         let Some(race) = race.filter(|race| !race.is_decided) else { return };
-        (race.is_decided, race.tried_at, race.rtt) = (true, now, now - start);
+        (race.is_decided, race.tried_at, race.rtt) = (true, cx.now, cx.now - start);
         if let Some(at) = race.position(route).filter(|&at| at != race.at) {
             race.at = at;
             self.cold.path.route = race.entrants[at].route;

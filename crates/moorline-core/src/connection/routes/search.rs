@@ -100,9 +100,10 @@ impl Connection {
 
     /// A client has opened a packet that came by this route.
     #[inline(never)]
-    pub(in crate::connection) fn on_heard_by(&mut self, now: Instant, route: Route, frames: &[u8]) {
+    pub(in crate::connection) fn on_heard_by(&mut self, cx: &Context, route: Route, frames: &[u8]) {
+        let now = cx.now;
         if !self.established {
-            self.on_dial_answered(now, route);
+            self.on_dial_answered(cx, route);
         }
         if self.routes().is_none_or(|routes| routes.watch.is_none()) {
             return;
