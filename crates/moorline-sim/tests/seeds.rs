@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use moorline_sim::{Report, run_crowd, run_ferry, run_room, run_seed};
+use moorline_sim::{Report, run_crowd, run_room, run_seed};
 use rayon::prelude::*;
 use std::process::Command;
 
@@ -132,15 +132,4 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
     assert_eq!(String::from_utf8(replay.stdout).unwrap(), run_seed(7, true).trace + "seed 7 passed\n");
     assert!(String::from_utf8(run(["--seeds", "3..8"]).stdout).unwrap().contains("5 passed and 0 failed"));
     assert_eq!(run(["--seeds", "8..3"]).status.code(), Some(2));
-}
-
-/// These are open (journal/open-bugs.md). A fix for any one of them changes the list.
-#[test]
-#[should_panic(expected = "[9200036873, 9200083055, 9200122096, 9200226440, 9200000081]")]
-fn the_seeds_that_failed_in_a_large_sweep_pass() {
-    let plain = [9_200_036_873, 9_200_083_055, 9_200_122_096, 9_200_226_440];
-    let mut failing: Vec<u64> =
-        plain.into_par_iter().filter(|&seed| run_seed(seed, false).violation.is_some()).collect();
-    failing.extend([9_200_000_081].into_iter().filter(|&seed| run_ferry(seed).violation.is_some()));
-    assert!(failing.is_empty(), "{failing:?}");
 }

@@ -165,3 +165,17 @@ fn no_post_passes_a_queued_call_on_its_way_into_a_turns_close() {
         assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
     }
 }
+
+#[test]
+fn once_the_largest_message_has_left_the_next_largest_takes_its_place_beside_the_bound() {
+    let closed = |setup: &mut RawSetup| setup.parameters.initial_max_stream_data_uni = 0;
+    let (mut world, raw, server) = World::with_raw_client(|config| config.transport.backlog_max = 20_000, closed);
+    let stream = world.open(&server);
+    let post = move |turn: &mut Turn<'_>, len| turn.post(stream, &vec![0; len]);
+    world.turn(&server, move |turn| [50_000, 1000, 10_000, 9000].map(|len| post(turn, len).unwrap()));
+    world[raw].send(&[Frame::MaxStreamData { stream, limit: 61_000 }]);
+    world.quieten();
+    assert_eq!(world[raw].stream_len(stream), 61_000);
+    let outcomes = world.turn(&server, move |turn| [8000, 8000, 4000, 1].map(|len| post(turn, len)));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(()), Err(SendError::Overflow)]);
+}
