@@ -1,6 +1,7 @@
 //! The promises for seeded sessions, through loss, reordering, key updates, moves and changes of address.
 
 use crate::scene::*;
+use moorline_core::{Handler, Service, Turn};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -81,4 +82,40 @@ fn a_restarted_server_resets_the_session() {
     world.restart_server(with_layer);
     world.upload(&browser, 100);
     world.expect(SECOND, |_| browser.error() == Some(ConnectionError::Reset));
+}
+
+/// Reads nothing, and answers a datagram with what is unread on the page's first stream.
+struct Peeker;
+
+impl Service for Peeker {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Self)
+    }
+}
+
+impl Handler for Peeker {
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, _: &[u8], _: bool) -> usize {
+        0
+    }
+
+    fn on_datagram(&mut self, turn: &mut Turn<'_>, _: &[u8]) {
+        let unread = turn.unread(StreamId(4)).0.to_vec();
+        turn.post(StreamId(4), &unread).unwrap();
+    }
+}
+
+/// Chromium sends the prefix apart from the page's bytes.
+#[test]
+fn a_prefix_that_fills_a_gap_is_never_among_the_unread_bytes() {
+    let mut world = world_with(|setup| {
+        with_layer(setup);
+        setup.server.as_mut().unwrap().1 = Arc::new(Peeker);
+    });
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    open_raw(&mut world, raw);
+    send(&mut world, raw, 4, 3, b"the page's own bytes", false);
+    let prefix = Frame::Stream { stream: StreamId(4), offset: 0, data: b"\x40\x41\0", fin: false };
+    world[raw].send(&[prefix, Frame::Datagram(&[0, 1])]);
+    world.quieten();
+    assert_eq!(received(&world[raw], 4), b"the page's own bytes");
 }
