@@ -8,6 +8,7 @@ mod drain_codes;
 mod drained_members;
 mod dropped_readers;
 mod endings;
+mod evictions;
 mod failover;
 mod groups;
 mod leftovers;
