@@ -4,17 +4,25 @@ use super::{Scene, gateway};
 use crate::harness::*;
 use moorline_core::keys::Identity;
 use moorline_core::{ConnectionRef, Gone, Handler, Poster, Service, Turn};
+use std::cell::Cell;
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Waker};
 
-/// It keeps a handle on its first connection, and every handler passes.
+/// It keeps a handle on each connection, and every handler passes.
 #[derive(Clone, Default)]
-struct Feed(Arc<OnceLock<ConnectionRef>>);
+struct Feed(Arc<Mutex<Vec<ConnectionRef>>>);
+
+impl Feed {
+    fn first(&self) -> ConnectionRef {
+        self.0.lock().unwrap()[0].clone()
+    }
+}
 
 impl Service for Feed {
     fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
-        self.0.get_or_init(|| turn.handle());
+        self.0.lock().unwrap().push(turn.handle());
         Box::new(self.clone())
     }
 
@@ -38,7 +46,7 @@ fn posted_to_in_the_last_moment() -> (Scene, App, Poster) {
     let feed = Feed::default();
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |_| {});
     let phone = scene.guest_for(b"hello", |_| {});
-    let [poster, late] = [(); 2].map(|()| feed.0.get().unwrap().poster(StreamId(0)));
+    let [poster, late] = [(); 2].map(|()| feed.first().poster(StreamId(0)));
     poster.post("early".into()).unwrap();
     scene.after_last_copy = Box::new(move || late.post(" late".into()).unwrap());
     (scene, phone, poster)
@@ -52,6 +60,38 @@ fn posts_in_the_last_moment_of_a_freeze_are_delivered_once_and_in_order() {
     scene.world.run_for(SECOND);
     assert_eq!(phone.error(), None, "the post cost the connection");
     assert_eq!(phone.read(StreamId(0)).data, b"early late sealed");
+}
+
+/// A flow that pays its debt while it waits for a turn has two places in the run queues.
+#[test]
+fn a_busy_worker_passes_each_post_once() {
+    let feed = Feed::default();
+    let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| setup.partitions = 1);
+    scene.world.recording = false;
+    let phones = [(); 60].map(|()| scene.guest_for(b"hello", |_| {}));
+    let (connections, counts) = (feed.0.lock().unwrap().clone(), Rc::new([const { Cell::new(0u32) }; 60]));
+    let host = &mut scene.world[scene.gateway];
+    (host.costs, host.slowdown) = (moorline_sim::world::Costs::GATEWAY, 100);
+    let (counted, mut step) = (counts.clone(), 0);
+    scene.at_each_step = Box::new(move || {
+        step += 1;
+        for (index, (connection, count)) in connections.iter().zip(&*counted).enumerate() {
+            for _ in 0..if (index + step) % 60 == 0 { 100 } else { 1 } {
+                let number = count.replace(count.get() + 1);
+                connection.post(StreamId(0), number.to_be_bytes().to_vec().into()).unwrap();
+            }
+        }
+    });
+    for _ in 0..200 {
+        (scene.at_each_step)();
+        scene.world.run_for(10 * MS);
+    }
+    scene.piece_len = 1 << 20;
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    for (phone, count) in phones.iter().zip(&*counts) {
+        assert!(phone.read(StreamId(0)).data == Vec::from_iter((0..count.get()).flat_map(u32::to_be_bytes)));
+    }
 }
 
 #[test]
@@ -73,7 +113,7 @@ fn late_posts_past_half_of_the_memory_budget_reset_their_stream() {
     let (phone, old) = (scene.guest_for(b"hello", |_| {}), scene.world[scene.gateway].endpoint.clone());
     scene.deploy();
     let (late, message) = (old.late().unwrap(), bytes::Bytes::from(vec![0; 1 << 20]));
-    (0..100).for_each(|_| feed.0.get().unwrap().post(StreamId(0), message.clone()).unwrap());
+    (0..100).for_each(|_| feed.first().post(StreamId(0), message.clone()).unwrap());
     assert_eq!(late.waiting(), 5);
     late.confirm(4);
     let (mut written, context) = (Vec::new(), Context::from_waker(Waker::noop()));

@@ -45,7 +45,9 @@ struct Scene {
     foreign_lag: Option<Micros>,
     /// Changes the records on their way.
     meddle: fn(&mut [u8]),
-    /// What another thread does in a freeze's last moment.
+    /// What other threads do before each step.
+    at_each_step: Box<dyn FnMut()>,
+    /// The same in a freeze's last moment.
     after_last_copy: Box<dyn FnMut()>,
     /// The same once the queues are sealed.
     before_commit: Box<dyn FnMut()>,
@@ -69,6 +71,7 @@ impl Scene {
             keyring: None,
             foreign_lag: None,
             meddle: |_| {},
+            at_each_step: Box::new(|| {}),
             after_last_copy: Box::new(|| {}),
             before_commit: Box::new(|| {}),
             copied_in_freeze: 0,
