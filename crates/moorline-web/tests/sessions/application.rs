@@ -213,3 +213,17 @@ fn a_reset_waits_until_the_browser_has_the_prefix() {
     send(&mut world, raw, 0, CONNECT.len(), &[], true);
     assert_eq!((server.error(), world[SERVER].count(Metric::EndedUndelivered)), (peer_closed(0, ""), 0));
 }
+
+#[test]
+fn what_a_stream_has_taken_is_counted_without_its_prefix() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    send(&mut world, raw, 4, 0, b"\x40\x41\0page", false);
+    let own = [Bidirectional, Unidirectional].map(|it| world.turn(&server, move |turn| turn.open_stream(it).unwrap()));
+    let writer = world.turn(&server, |turn| turn.opener().unwrap()).open(Unidirectional).unwrap();
+    let streams = [own[0], own[1], writer.id(), StreamId(4)];
+    assert_eq!(world.turn(&server, move |turn| streams.map(|it| turn.written(it))), [0; 4]);
+    streams.into_iter().for_each(|stream| server.connection.post(stream, "12345".into()).unwrap());
+    // Idle streams are compacted meanwhile.
+    world.run_for(10 * SECOND);
+    assert_eq!(world.turn(&server, move |turn| streams.map(|it| turn.written(it))), [5; 4]);
+}
