@@ -45,6 +45,8 @@ pub(crate) struct Cold {
     is_pending: bool,
     /// Streams are compacted once this packet is acknowledged. It takes no room here.
     compacts_after: Option<u8>,
+    /// See `queued_close.rs`. It takes no room here.
+    pub(super) close_awaits_queue: bool,
     /// The partition that it should move to. It takes no room here.
     destination: Option<u16>,
     parts: Parts,
@@ -55,7 +57,7 @@ impl Cold {
     pub const HOT_LEN: usize = offset_of!(Self, parts.ids) + ConnectionIds::HOT_LEN;
 
     pub fn new(parts: Parts) -> Self {
-        Self { is_pending: true, compacts_after: None, destination: None, parts }
+        Self { is_pending: true, compacts_after: None, destination: None, close_awaits_queue: false, parts }
     }
 
     /// If not, all its parts are at rest.

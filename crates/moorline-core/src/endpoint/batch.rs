@@ -1,11 +1,12 @@
 //! The operations that a connection's owner has taken from its queue, and has yet to apply.
 //!
 //! A call in a turn goes ahead of those and of the queue. One that ends a stream's posts must not, and nor may a close,
-//! since each was accepted. So it first has them applied.
+//! since each was accepted. So it first has them applied. They may not pass a message or a closure, which may write too, and
+//! cannot be applied inside another call. Behind one of those, the turn's call takes its own place in the queue.
 
 use super::{Key, Operation};
-use crate::StreamId;
 use crate::connection::{Connection, Context};
+use crate::{SendError, StreamId};
 use std::cell::Cell;
 use std::collections::VecDeque;
 
@@ -47,33 +48,67 @@ impl Batch {
 
 impl Connection {
     /// Applies what has been posted to `stream` through the queue so far, unless that could pass its writer's sends.
-    pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) {
+    /// Returns whether some must wait for their turn. It fails if the stream is no longer the handler's behind those.
+    pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) -> Result<bool, SendError> {
         let may_have_any = cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
-        if may_have_any && self.streams.is_fed_by_handler(stream) {
-            self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
+        if !may_have_any || !self.streams.is_fed_by_handler(stream) {
+            return Ok(false);
+        }
+        let some_wait = self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
+        if some_wait && self.has_queued(cx, |operation| operation.takes_from_handler() == Some(stream)) {
+            return Err(SendError::NotOpen);
+        }
+        Ok(some_wait && self.is_open() && self.streams.is_fed_by_handler(stream))
+    }
+
+    /// Closes, and still takes the writes that have been queued so far.
+    pub(super) fn close_behind_writes(&mut self, cx: &mut Context, code: u64, reason: &str) {
+        if self.close_awaits_queue() {
+            return;
+        }
+        let some_wait = self.apply_early(cx, Operation::writes) && self.is_open();
+        self.close(cx, code, reason);
+        if some_wait && cx.endpoint().push(self.key, Operation::Close(code, reason.into())).is_ok() {
+            self.await_queued_close();
         }
     }
 
-    /// Applies all streams' queued writes, up to the first operation that they may not pass.
-    pub(super) fn apply_writes(&mut self, cx: &mut Context) {
-        let is_held_back = Cell::new(false);
-        self.apply_early(cx, |operation| {
-            is_held_back.set(is_held_back.get() || operation.holds_writes_back());
-            operation.writes() && !is_held_back.get()
-        });
+    /// Queues a turn's own call. A queue that refuses it ends the connection.
+    pub(super) fn put_off(&mut self, cx: &mut Context, operation: Operation) {
+        // The operation that makes this call goes ahead of a close, and so does the call.
+        if self.close_awaits_queue()
+            && let Some((_, rest)) = lent(cx).filter(|(key, _)| *key == self.key)
+            && let Some(close) = rest.iter().position(|it| matches!(it, Operation::Close(..)))
+        {
+            return rest.insert(close, operation);
+        }
+        _ = cx.endpoint().push(self.key, operation);
     }
 
-    /// `is_wanted` is asked in order. It may be asked twice about those up to the first that it wants.
-    fn apply_early(&mut self, cx: &mut Context, is_wanted: impl Fn(&Operation) -> bool) {
+    fn has_queued(&self, cx: &mut Context, is_wanted: impl Fn(&Operation) -> bool) -> bool {
+        lent(cx).is_some_and(|(key, rest)| *key == self.key && rest.iter().any(&is_wanted))
+            || cx.endpoint().directory().has_operation(self.key, is_wanted)
+    }
+
+    /// Applies the operations that `is_write`, up to the first that they may not pass. Returns whether any is behind that.
+    fn apply_early(&mut self, cx: &mut Context, is_write: impl Fn(&Operation) -> bool) -> bool {
+        let (is_held_back, some_wait) = (Cell::new(false), Cell::new(false));
+        // It is asked in order, and twice about those up to the first that it wants.
+        let is_wanted = |operation: &Operation| {
+            is_held_back.set(is_held_back.get() || operation.holds_writes_back());
+            some_wait.set(some_wait.get() || is_write(operation) && is_held_back.get());
+            is_write(operation) && !is_held_back.get()
+        };
         let mut wanted = Vec::new();
-        if let Some((_, rest)) = lent(cx).filter(|(key, rest)| *key == self.key && rest.iter().any(&is_wanted)) {
+        if let Some((_, rest)) = lent(cx).filter(|(key, rest)| *key == self.key && rest.iter().any(is_wanted)) {
             let others: Vec<_>;
-            (wanted, others) = std::mem::take(rest).into_iter().partition(&is_wanted);
+            (wanted, others) = std::mem::take(rest).into_iter().partition(is_wanted);
             *rest = others.into();
         }
         if cx.endpoint().directory().is_scheduled(self.key) {
             wanted.extend(cx.endpoint().directory().take_some(self.key, is_wanted));
         }
         wanted.into_iter().for_each(|operation| self.apply(cx, operation));
+        some_wait.get()
     }
 }

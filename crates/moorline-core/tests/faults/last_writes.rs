@@ -2,7 +2,8 @@
 
 use crate::harness::*;
 use bytes::Bytes;
-use moorline_core::{ReadError, SendError};
+use moorline_core::{ReadError, SendError, Turn};
+use std::sync::mpsc;
 
 fn whole(data: &[u8]) -> Reading {
     Reading { data: data.into(), end: Some(Ok(())) }
@@ -63,7 +64,7 @@ fn a_turns_fin_follows_what_was_posted_during_that_turn() {
 fn a_turns_fin_follows_what_was_posted_behind_the_job_that_makes_it() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.open(&server);
-    let post = move |turn: &mut moorline_core::Turn<'_>| turn.handle().post(stream, Bytes::from("two"));
+    let post = move |turn: &mut Turn<'_>| turn.handle().post(stream, Bytes::from("two"));
     server.connection.run(move |turn| post(turn).map(|()| turn.finish(stream)).unwrap().unwrap()).unwrap();
     server.connection.post(stream, Bytes::from("one")).and(server.connection.message(Box::new(7u32))).unwrap();
     world.quieten();
@@ -93,4 +94,81 @@ fn a_large_post_that_waits_in_the_queue_resets_no_other_stream() {
         server.connection.finish(stream).unwrap();
         world.expect_whole(10 * SECOND, &client, stream, len);
     }
+}
+
+/// One thread posts 1 and 3, and between them has a closure post 2. A turn makes `call` while all that is queued: in its
+/// own batch, or in the next.
+fn amid_one_threads_calls<R: Send + 'static>(
+    call: fn(&mut Turn<'_>, StreamId) -> R,
+    check: impl Fn(&mut World, [&App; 2], StreamId, R),
+) {
+    for is_in_batch in [false, true] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let (stream, (give, result)) = (world.open(&server), mpsc::channel());
+        let count = move |to: &moorline_core::ConnectionRef| {
+            to.post(stream, "1".into()).unwrap();
+            to.run(move |turn| _ = turn.post(stream, b"2")).unwrap();
+            to.post(stream, "3".into()).unwrap();
+        };
+        let job = move |turn: &mut Turn<'_>| {
+            (!is_in_batch).then(|| count(&turn.handle()));
+            _ = give.send(call(turn, stream));
+        };
+        server.connection.run(job).unwrap();
+        is_in_batch.then(|| count(&server.connection));
+        world.quieten();
+        check(&mut world, [&client, &server], stream, result.try_recv().unwrap());
+    }
+}
+
+#[test]
+fn a_turns_fin_keeps_one_threads_calls_in_order() {
+    amid_one_threads_calls(
+        |turn, stream| [turn.finish(stream), turn.finish(stream), turn.writer(stream).map(drop)],
+        |_, [client, _], stream, outcomes| {
+            assert_eq!(client.read(stream), whole(b"123"));
+            assert_eq!(outcomes, [Ok(()), Err(SendError::NotOpen), Err(SendError::NotOpen)]);
+        },
+    );
+}
+
+#[test]
+fn a_new_writer_keeps_one_threads_calls_in_order() {
+    amid_one_threads_calls(
+        |turn, stream| turn.writer(stream).and_then(|mut it| it.post("4".into()).and(it.finish())),
+        |_, [client, _], stream, outcome| assert_eq!((client.read(stream), outcome), (whole(b"1234"), Ok(()))),
+    );
+}
+
+#[test]
+fn a_turns_join_keeps_one_threads_calls_in_order() {
+    amid_one_threads_calls(
+        |turn, stream| {
+            let member = turn.join_with(stream, &turn.group(1), b"4").unwrap();
+            member.group().publish(b"5").unwrap();
+            turn.leave(member);
+            turn.close(0, "");
+        },
+        |_, [client, server], stream, ()| {
+            assert_eq!(client.read(stream), whole(b"12345"));
+            assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+        },
+    );
+}
+
+#[test]
+fn a_turns_close_begins_at_once_and_still_takes_all_that_was_queued() {
+    amid_one_threads_calls(
+        |turn, stream| {
+            turn.handle().run(move |turn| turn.finish(stream).map(|()| turn.close(8, "")).unwrap_or(())).unwrap();
+            turn.handle().message(Box::new(0u32)).and(turn.handle().post(stream, "4".into())).unwrap();
+            turn.close(7, "");
+            (turn.is_closing(), turn.send(stream, b"late").is_err())
+        },
+        |_, [client, server], stream, is_refusing| {
+            assert_eq!((client.read(stream), is_refusing), (whole(b"1234"), (true, true)));
+            assert_eq!(client.error(), Some(ConnectionError::PeerClosed { code: 7, reason: "".into() }));
+            assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+        },
+    );
 }

@@ -161,8 +161,8 @@ fn no_post_passes_a_queued_call_on_its_way_into_a_turns_close() {
             server.connection.run(post_two).unwrap();
         }
         world.quieten();
-        assert_eq!(client.read(stream).data, b"one ");
-        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
+        assert_eq!(client.read(stream).data, b"one two three");
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
     }
 }
 
