@@ -1,4 +1,4 @@
-//! Version 3 of the record: all that passes of a connection and of a group. `encoding.rs` says how it is written.
+//! The record: all that passes of a connection and of a group. `encoding.rs` says how it is written.
 //!
 //! The numbers are the format. Names may change, and an integer may widen. A number never changes its meaning and is
 //! never used again. A new field takes the next tag, and its default must describe a connection whose writer lacked it.

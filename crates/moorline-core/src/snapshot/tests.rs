@@ -1,18 +1,16 @@
-//! The stored samples. Those of version 2 were written by 0.1.0 itself. Those of version 3 say the same, line by line.
+//! The stored samples, which 0.2.0 wrote, and the encoding.
 
 use super::encoding::{self, schema};
 use super::schema::{Connection, Few, Group, Time};
 use super::*;
+use crate::Instant;
 use crate::wire::Reader;
 
 /// Each line has a kind, the writer's clock and a record.
-fn samples(text: &str, kind: &str) -> Vec<(Instant, Vec<u8>)> {
-    let lines = text.lines().map(|line| Vec::from_iter(line.split(' '))).filter(|words| words[0].starts_with(kind));
-    lines.map(|words| (Instant(words[1].parse().unwrap()), hex::decode(words[2]).unwrap())).collect()
+fn samples(kind: &str) -> Vec<Vec<u8>> {
+    let lines = include_str!("../../tests/vectors/records-3.txt").lines().map(|line| Vec::from_iter(line.split(' ')));
+    lines.filter(|words| words[0].starts_with(kind)).map(|words| hex::decode(words[2]).unwrap()).collect()
 }
-
-const OLD: &str = include_str!("../../tests/vectors/records-2.txt");
-const NEW: &str = include_str!("../../tests/vectors/records-3.txt");
 
 fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut out = Vec::new();
@@ -20,37 +18,19 @@ fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     out
 }
 
-#[test]
-fn what_0_1_0_wrote_is_converted_back_to_the_same_bytes() {
-    for (now, bytes) in samples(OLD, "connection") {
-        let connection = version_2::read_connection(&bytes, now).unwrap();
-        assert!(written(|out| write_connection(2, &connection, out)) == bytes, "{connection:?}");
-    }
-    for (_, bytes) in samples(OLD, "group") {
-        let group = version_2::read_group(&bytes).unwrap();
-        assert!(written(|out| write_group(2, &group, out)) == bytes, "{group:?}");
-    }
-}
-
 /// If this fails, the format has changed. Stored samples are never written again: a new field gets a new one.
 #[test]
 fn version_3_has_not_changed() {
-    let (connections, groups) = (samples(NEW, "connection"), samples(NEW, "group"));
-    for ((now, old), (_, new)) in samples(OLD, "connection").iter().zip(&connections) {
-        assert_eq!(decode::<Connection<'_>>(new), Some(version_2::read_connection(old, *now).unwrap()));
-    }
-    for ((_, old), (_, new)) in samples(OLD, "group").iter().zip(&groups) {
-        assert_eq!(decode::<Group<'_>>(new), Some(version_2::read_group(old).unwrap()));
-    }
-    assert!(connections.iter().all(|(_, it)| written(|out| decode::<Connection<'_>>(it).unwrap().write(out)) == *it));
-    assert!(groups.iter().all(|(_, it)| written(|out| decode::<Group<'_>>(it).unwrap().write(out)) == *it));
+    let (connections, groups) = (samples("connection"), samples("group"));
+    assert!(connections.iter().all(|it| written(|out| decode::<Connection<'_>>(it).unwrap().write(out)) == *it));
+    assert!(groups.iter().all(|it| written(|out| decode::<Group<'_>>(it).unwrap().write(out)) == *it));
 }
 
 #[test]
-fn the_samples_of_0_1_0_have_every_part_of_a_record() {
-    let (connections, groups) = (samples(OLD, "connection"), samples(OLD, "group"));
-    let connections = Vec::from_iter(connections.iter().map(|(now, it)| version_2::read_connection(it, *now)));
-    let all = format!("{connections:?} {:?}", Vec::from_iter(groups.iter().map(|(_, it)| version_2::read_group(it))));
+fn the_samples_have_every_part_of_a_record() {
+    let (connections, groups) = (samples("connection"), samples("group"));
+    let connections = Vec::from_iter(connections.iter().map(|it| decode::<Connection<'_>>(it)));
+    let all = format!("{connections:?} {:?}", Vec::from_iter(groups.iter().map(|it| decode::<Group<'_>>(it))));
     let parts = [
         "Hello {",
         "AwaitingFinished {",
@@ -83,15 +63,13 @@ fn the_samples_of_0_1_0_have_every_part_of_a_record() {
 
 #[test]
 fn a_damaged_group_causes_no_panic() {
-    for (version, text) in [(2, OLD), (3, NEW)] {
-        for (_, group) in samples(text, "group").into_iter().filter(|(_, it)| it.len() < 2000) {
-            for (at, byte) in (0..group.len()).flat_map(|at| [0, 1, 0x7f, 0xff].map(|byte| (at, byte))) {
-                let (mut damaged, writer) = (group.clone(), Writer::local(version));
-                damaged[at] = byte;
-                if let Some(form) = writer.read_group(&damaged) {
-                    let bytes = written(|out| form.write(out));
-                    assert!(decode::<Group<'_>>(&bytes).is_some());
-                }
+    for group in samples("group").into_iter().filter(|it| it.len() < 2000) {
+        for (at, byte) in (0..group.len()).flat_map(|at| [0, 1, 0x7f, 0xff].map(|byte| (at, byte))) {
+            let mut damaged = group.clone();
+            damaged[at] = byte;
+            if let Some(form) = decode::<Group<'_>>(&damaged) {
+                let bytes = written(|out| form.write(out));
+                assert!(decode::<Group<'_>>(&bytes).is_some());
             }
         }
     }

@@ -19,8 +19,15 @@ pub use record::{put_bytes, take_bytes};
 pub use sorter::Sorter;
 pub use terms::Terms;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use thiserror::Error;
+
+/// The newest version of a take-over's records and messages.
+pub const VERSION: u32 = 4;
+
+/// All that this release reads and writes. Version 3 is that of 0.2.0, which skips the fields that it does not know.
+pub const VERSIONS: RangeInclusive<u32> = 3..=VERSION;
 
 /// A freeze is abandoned if one of its steps takes this long, as when the successor or the application hangs.
 pub const STEP_MAX: Duration = Duration::from_millis(100);

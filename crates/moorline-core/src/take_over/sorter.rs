@@ -28,9 +28,8 @@ pub struct Sorter {
 
 impl Sorter {
     /// For an endpoint that has a [`Heritage`](super::Heritage).
-    pub fn new(endpoint: Endpoint, version: u32) -> Self {
-        debug_assert!(crate::snapshot::VERSIONS.contains(&version));
-        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new(), writer: Writer::local(version) }
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new(), writer: Writer::local() }
     }
 
     /// What the workers need to read their records.

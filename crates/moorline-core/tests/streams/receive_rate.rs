@@ -2,7 +2,6 @@
 
 use crate::harness::*;
 use crate::snapshots::reload;
-use moorline_core::snapshot::VERSION;
 
 const RATE: usize = 10_000;
 
@@ -80,7 +79,7 @@ fn datagrams_beyond_the_rate_are_dropped_and_leave_streams_their_turn() {
 }
 
 #[test]
-fn the_limit_stays_through_a_move_and_a_record_and_0_1_0_reads_on_without_it() {
+fn the_limit_stays_through_a_move_and_a_record() {
     let (mut world, client, server) = limited();
     let stream = world.upload(&client, 400_000);
     world.run_for(SECOND);
@@ -88,13 +87,11 @@ fn the_limit_stays_through_a_move_and_a_record_and_0_1_0_reads_on_without_it() {
     world.run_for(SECOND);
     assert_eq!(world[SERVER].count(Metric::PartitionMoves), 1);
     expect_about(server.read_len(stream), 3);
-    assert_eq!(reload(&mut world, VERSION).len(), 1);
+    assert_eq!(reload(&mut world).len(), 1);
     world.run_for(2 * SECOND);
     let before = server.read_len(stream);
     world.run_for(3 * SECOND);
     expect_about(server.read_len(stream) - before, 3);
-    assert_eq!(reload(&mut world, VERSION - 1).len(), 1);
-    world.expect_whole(SECOND, &server, stream, 400_000);
 }
 
 #[test]

@@ -3,21 +3,21 @@
 use crate::harness::*;
 use crate::properties;
 use moorline_core::driver::rewrite_record;
-use moorline_core::snapshot::{Clock, VERSION, VERSIONS, Writer};
+use moorline_core::snapshot::{Clock, Writer};
 
 const LEN: usize = 300_000;
 
-pub fn reload(world: &mut World, version: u32) -> Vec<(Instant, Vec<u8>)> {
+pub fn reload(world: &mut World) -> Vec<(Instant, Vec<u8>)> {
     let (now, mut records) = (world.now, Vec::new());
     world[SERVER].configure_workers(now, |mut worker| {
-        records.extend(worker.partition_mut().reload_all_in(version, now).into_iter().map(|record| (now, record)));
+        records.extend(worker.partition_mut().reload_all(now).into_iter().map(|record| (now, record)));
         worker
     });
     records
 }
 
 /// Plays a handshake, an upload and a download, with the server reloaded every millisecond. Returns its records.
-fn play(fate: Fate, version: u32) -> Vec<(Instant, Vec<u8>)> {
+fn play(fate: Fate) -> Vec<(Instant, Vec<u8>)> {
     let mut world = World::pair(|_| {});
     // The ClientHello's second datagram is late.
     let count = std::cell::Cell::new(0);
@@ -30,7 +30,7 @@ fn play(fate: Fate, version: u32) -> Vec<(Instant, Vec<u8>)> {
         while !is_done() {
             assert!(world.now < deadline, "it stalled");
             world.run_for(MS);
-            records.extend(reload(world, version));
+            records.extend(reload(world));
         }
     };
     reload_until(&mut world, &|| client.log().confirmed);
@@ -48,9 +48,8 @@ fn play(fate: Fate, version: u32) -> Vec<(Instant, Vec<u8>)> {
 }
 
 /// The stored connections that refer to no chunks, each with its writer's clock.
-fn samples(version: u32) -> Vec<(Instant, Vec<u8>)> {
-    let text =
-        [include_str!("../vectors/records-2.txt"), include_str!("../vectors/records-3.txt")][version as usize - 2];
+fn samples() -> Vec<(Instant, Vec<u8>)> {
+    let text = include_str!("../vectors/records-3.txt");
     let lines = text.lines().filter_map(|line| line.strip_prefix("connection ")?.split_once(' '));
     let samples = Vec::from_iter(lines.map(|(now, hex)| (Instant(now.parse().unwrap()), hex::decode(hex).unwrap())));
     assert!(samples.len() > 20);
@@ -59,31 +58,26 @@ fn samples(version: u32) -> Vec<(Instant, Vec<u8>)> {
 
 #[test]
 fn the_stored_records_lose_nothing_in_the_structs() {
-    for ((now, old), (_, new)) in samples(2).into_iter().zip(samples(3)) {
-        for (version, record) in [(2, &old), (3, &new)] {
-            assert!(rewrite_record(&Writer::local(version), record, now, 2).unwrap() == old, "at {now:?}");
-            assert!(rewrite_record(&Writer::local(version), record, now, 3).unwrap() == new, "at {now:?}");
-        }
+    for (now, record) in samples() {
+        assert!(rewrite_record(&Writer::local(), &record, now).unwrap() == record, "at {now:?}");
     }
 }
 
 #[test]
 fn a_connection_that_keeps_passing_through_its_record_loses_and_repeats_nothing() {
-    for version in VERSIONS {
-        for fate in [Fate::Pass, Fate::Lose, Fate::Duplicate, Fate::Delay(30 * MS)] {
-            for (now, record) in play(fate, version) {
-                assert!(rewrite_record(&Writer::local(version), &record, now, version).unwrap() == record);
-            }
+    for fate in [Fate::Pass, Fate::Lose, Fate::Duplicate, Fate::Delay(30 * MS)] {
+        for (now, record) in play(fate) {
+            assert!(rewrite_record(&Writer::local(), &record, now).unwrap() == record);
         }
     }
 }
 
 #[test]
 fn a_record_comes_back_unchanged_from_another_clock_and_loads_on_one_that_has_just_begun() {
-    let mut foreign = Writer::local(VERSION);
+    let mut foreign = Writer::local();
     foreign.clock = Clock::Foreign;
-    let on_clock = |record: &[u8], now| rewrite_record(&foreign, record, now, VERSION).unwrap();
-    for (now, record) in samples(VERSION) {
+    let on_clock = |record: &[u8], now| rewrite_record(&foreign, record, now).unwrap();
+    for (now, record) in samples() {
         // At the second, the 32 bits of a time in milliseconds wrap.
         for there in [now + 1, Instant((1 << 32) * MS) + now.0, Instant(1 << 60)] {
             let moved = on_clock(&record, there);
@@ -94,22 +88,17 @@ fn a_record_comes_back_unchanged_from_another_clock_and_loads_on_one_that_has_ju
             assert!(on_clock(&on_clock(&moved, now), there) == moved);
         }
     }
-    let ((now, old), mut foreign) = (&samples(2)[0], Writer::local(2));
-    foreign.clock = Clock::Foreign;
-    assert!(rewrite_record(&foreign, old, *now, VERSION).is_err(), "version 2 does not say when it was written");
 }
 
 #[test]
 fn a_record_that_is_cut_short_is_refused_and_a_damaged_one_causes_no_panic() {
-    for version in VERSIONS {
-        for (now, record) in samples(version) {
-            for at in 0..record.len() {
-                assert!(rewrite_record(&Writer::local(version), &record[..at], now, version).is_err());
-                for byte in [0, 1, 0x7f, 0xff] {
-                    let mut damaged = record.clone();
-                    damaged[at] = byte;
-                    properties::snapshots(&damaged);
-                }
+    for (now, record) in samples() {
+        for at in 0..record.len() {
+            assert!(rewrite_record(&Writer::local(), &record[..at], now).is_err());
+            for byte in [0, 1, 0x7f, 0xff] {
+                let mut damaged = record.clone();
+                damaged[at] = byte;
+                properties::snapshots(&damaged);
             }
         }
     }

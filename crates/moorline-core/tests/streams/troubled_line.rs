@@ -2,8 +2,7 @@
 
 use crate::harness::*;
 use crate::snapshots::reload;
-use moorline_core::snapshot::VERSIONS;
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
 
 /// Returns how many streams were cut short, and how many others were still under way when the trouble ended.
@@ -27,7 +26,7 @@ fn play(seed: u64) -> (usize, usize) {
             }
             2..5 => world.turn(&server, move |turn| turn.set_priority(stream, number as i8 - 1)),
             5..7 => world.turn(&server, move |turn| turn.move_to(number)),
-            7..10 => _ = reload(&mut world, VERSIONS.choose(&mut rng).unwrap()),
+            7..10 => _ = reload(&mut world),
             10 if number == 0 => _ = world.rebind_client(),
             _ => world.run_for(rng.random_range(0..8 * MS)),
         }
@@ -64,7 +63,7 @@ fn every_outranked_stream_moves_although_its_connection_keeps_changing_process()
     world.run_for(SECOND);
     let before = others.map(|stream| client.read_len(stream));
     for _ in 0..40 {
-        reload(&mut world, *VERSIONS.end());
+        reload(&mut world);
         world.run_for(2 * RTT);
     }
     let after = others.map(|stream| client.read_len(stream));

@@ -2,8 +2,7 @@
 
 use crate::faults::{churn, spoil_link};
 use crate::scene::*;
-use moorline_core::snapshot::VERSION;
-use moorline_core::take_over::{Sorter, Terms};
+use moorline_core::take_over::{Sorter, Terms, VERSION, VERSIONS};
 use moorline_core::{Handler, Service, Turn};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -59,7 +58,7 @@ fn deploy_in(version: u32, world: &mut World, old: HostId, configure: fn(&mut En
         configure(setup);
         heritage.pass_to(setup, None).unwrap();
     });
-    let (mut sorter, mut records) = (Sorter::new(world[new].endpoint.clone(), version), Vec::new());
+    let (mut sorter, mut records) = (Sorter::new(world[new].endpoint.clone()), Vec::new());
     let (terms, frozen_at) = (Terms::new(world[new].endpoint.steering(), version), world.now);
     for index in 0..2 {
         world.on_worker(new, index, |worker, _, clock| worker.await_commit(clock.now(), sorter.writer()));
@@ -147,7 +146,6 @@ fn a_successor_without_the_layer_closes_the_session() {
     assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR));
 }
 
-/// Version 2 is that of 0.1.0, which has no layers.
 #[test]
 fn a_successor_without_the_layer_never_serves_a_session_or_its_handshake() {
     struct Nobody;
@@ -156,7 +154,7 @@ fn a_successor_without_the_layer_never_serves_a_session_or_its_handshake() {
             panic!("the service was given HTTP/3")
         }
     }
-    for (version, age) in moorline_core::snapshot::VERSIONS.flat_map(|it| [(it, RTT), (it, 5 * RTT)]) {
+    for (version, age) in VERSIONS.flat_map(|it| [(it, RTT), (it, 5 * RTT)]) {
         let mut world = world_with(echoing);
         let browser = dial(&mut world, URL);
         world.run_for(age);

@@ -6,7 +6,7 @@
 use super::dials::Dials;
 use super::messages::{AMENDMENT, LATE};
 use super::predecessor::Predecessor;
-use super::{late, patiently, unparker, versions};
+use super::{late, patiently, unparker};
 use crate::server::Hooks;
 use crate::succession::Succession;
 use crate::{HandedOver, Service};
@@ -27,8 +27,8 @@ pub(super) struct Departure {
     service: Arc<dyn Service>,
     succession: Arc<Succession>,
     pid: Option<u32>,
-    /// The name of the line's listener, unless the successor is 0.1.0, which takes nothing late.
-    listener: Option<Vec<u8>>,
+    /// The name of the line's listener.
+    listener: Vec<u8>,
     dials: Dials,
     last_calls: Receiver<()>,
     /// How many late publications and posts the successor has confirmed.
@@ -37,19 +37,16 @@ pub(super) struct Departure {
 
 impl Departure {
     /// On the thread that will run it. `dismiss` has the workers make their last calls, and hangs up once they have.
-    pub fn begin(old: &Predecessor, line: &Line, version: u32, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
+    pub fn begin(old: &Predecessor, line: &Line, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
         old.succession.set_departing(true);
-        let listener = (!versions::is_0_1_0(version)).then(|| line.name().to_vec());
-        let (late, dials) = (old.endpoint.keep_late(unparker()), Dials::at_commit());
-        if listener.is_none() {
-            late.close();
-        }
+        old.endpoint.keep_late(unparker());
+        let dials = Dials::at_commit();
         Self {
             endpoint: old.endpoint.clone(),
             service: old.service.clone(),
             succession: old.succession.clone(),
             pid: Some(line.peer_pid()).filter(|&pid| pid != 0),
-            listener,
+            listener: line.name().to_vec(),
             dials,
             last_calls: dismiss(),
             confirmed: 0,
@@ -141,8 +138,7 @@ impl Departure {
     }
 
     fn send(&self, kind: u8, items: &[u8]) -> io::Result<usize> {
-        let listener = self.listener.as_ref().ok_or_else(|| io::Error::other("the successor is Moorline 0.1.0"))?;
-        late::send(listener, &self.endpoint, kind, items)
+        late::send(&self.listener, &self.endpoint, kind, items)
     }
 
     fn late(&self) -> &Late {

@@ -1,6 +1,6 @@
 //! The new workers' part: import the records, and serve from the commit.
 
-use super::messages::{self, ATTACHMENT, COMMIT, Declined, END_OF_ROUND, RECORDS, unfit};
+use super::messages::{self, COMMIT, Declined, END_OF_ROUND, RECORDS, unfit};
 use super::patiently;
 use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
@@ -32,8 +32,8 @@ pub(super) struct Import {
 
 impl Import {
     /// The workers must have taken no step yet.
-    pub fn new(server: &Server, version: u32) -> Self {
-        let (workers, sorter) = (Workers::of(server), Sorter::new(server.endpoint().clone(), version));
+    pub fn new(server: &Server) -> Self {
+        let (workers, sorter) = (Workers::of(server), Sorter::new(server.endpoint().clone()));
         let writer = sorter.writer();
         workers.tell_all(|worker, _| worker.await_commit(now(), writer));
         let pieces = Pieces::default();
@@ -55,7 +55,6 @@ impl Import {
                     sorted.map_err(unfit)?;
                     self.give(SHARES_AHEAD * self.workers.len())?;
                 }
-                ATTACHMENT => {}
                 END_OF_ROUND => {
                     let is_last = message.body.first() == Some(&1);
                     self.end_round(is_last)?;

@@ -5,7 +5,7 @@ use crate::cluster::{Cluster, Link, Term};
 use crate::connection::{Connection, Context, Key, Loaded};
 use crate::endpoint::Mail;
 use crate::partition::schedule::Standing;
-use crate::snapshot::{Clock, VERSIONS, Writer};
+use crate::snapshot::{Clock, VERSION, Writer};
 use crate::{Code, Metric, Partition};
 use rand::{Rng, RngCore};
 use std::ops::RangeBounds;
@@ -69,7 +69,7 @@ impl Partition {
         clock: Clock,
         is_fit: fn(&Self, &Connection) -> bool,
     ) -> Option<Box<Connection>> {
-        let writer = Writer { clock, ..Writer::local(Some(record.version).filter(|it| VERSIONS.contains(it))?) };
+        let writer = (record.version == VERSION).then(|| Writer { clock, ..Writer::local() })?;
         let (mut connection, is_understood) =
             match Connection::load(&mut self.cx, key, self.tls.as_ref()?, &writer, record.connection).ok()? {
                 Loaded::Whole(connection) => (connection, true),

@@ -5,16 +5,10 @@ use crate::{Instant, Partition};
 impl Partition {
     /// Replaces each connection that can pass with what its record loads as, and returns those records.
     pub fn reload_all(&mut self, now: Instant) -> Vec<Vec<u8>> {
-        self.reload_all_in(crate::snapshot::VERSION, now)
-    }
-
-    /// The same, through that version of the record.
-    pub fn reload_all_in(&mut self, version: u32, now: Instant) -> Vec<Vec<u8>> {
         self.observe(now);
         let (Some(tls), mut records) = (&self.tls, Vec::new()) else { return Vec::new() };
         for slot in self.connections.slots() {
-            self.connections
-                .with(&mut self.cx, slot, |connection, cx| records.extend(connection.reload(cx, tls, version)));
+            self.connections.with(&mut self.cx, slot, |connection, cx| records.extend(connection.reload(cx, tls)));
         }
         records
     }

@@ -41,18 +41,6 @@ fn a_discard_frees_what_was_unread_and_the_stream_at_its_end_and_passes_through_
     assert_eq!((world.stats(&server).open_streams, server.read_len(stream)), (0, 0));
 }
 
-/// 0.1.0 has no `discard`.
-#[test]
-fn a_discarded_stream_that_passes_through_version_2_is_stopped() {
-    let (mut world, client, server) = World::connected(|_| {});
-    let stream = shared_stream(&mut world, &client);
-    world.turn(&server, move |turn| turn.discard(stream));
-    let (now, partition) = (world.now, server.connection.partition().unwrap());
-    assert_eq!(world[SERVER].partition(partition).reload_all_in(2, now).len(), 1);
-    post_rest(&client, stream, 200_000);
-    world.expect(SECOND, |_| client.send_end(stream) == Some(Err(SendError::Stopped(0))));
-}
-
 #[test]
 fn a_discarded_stream_can_still_be_stopped_but_not_by_a_dropped_reader() {
     for is_other_stack in [false, true] {

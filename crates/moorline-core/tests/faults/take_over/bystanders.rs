@@ -3,7 +3,7 @@
 use super::{Scene, gateway};
 use crate::harness::*;
 use moorline_core::keys::Identity;
-use moorline_core::{ConnectionRef, Gone, Handler, Poster, Service, Turn};
+use moorline_core::{ConnectionRef, Handler, Poster, Service, Turn};
 use std::cell::Cell;
 use std::collections::HashMap;
 use std::rc::Rc;
@@ -92,16 +92,6 @@ fn a_busy_worker_passes_each_post_once() {
     for (phone, count) in phones.iter().zip(&*counts) {
         assert!(phone.read(StreamId(0)).data == Vec::from_iter((0..count.get()).flat_map(u32::to_be_bytes)));
     }
-}
-
-#[test]
-fn a_roll_back_refuses_such_posts_or_closes_their_connection() {
-    let (mut scene, phone, poster) = posted_to_in_the_last_moment();
-    scene.before_commit = Box::new(move || assert_eq!(poster.post(" sealed".into()), Err(Gone)));
-    scene.version = 2;
-    scene.deploy();
-    scene.world.run_for(SECOND);
-    assert!(phone.error().is_some());
 }
 
 #[test]

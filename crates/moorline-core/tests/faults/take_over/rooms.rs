@@ -3,7 +3,7 @@
 use super::Scene;
 use crate::harness::*;
 use moorline_core::driver::EndpointSetup;
-use moorline_core::snapshot::VERSION;
+use moorline_core::take_over::VERSION;
 use moorline_core::{ConnectionRef, Handler, Member, ReadError, Service, Turn};
 use moorline_sim::world::Bottleneck;
 use std::sync::{Arc, Mutex};
@@ -99,7 +99,7 @@ fn unfair_turns(relay: Relay, version: u32, stopped: usize, deploys: bool) -> Op
 fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_replaced() {
     let mut unfair = Vec::new();
     for case @ (version, waits_as_task, stopped) in
-        [(2, false, 4), (VERSION, false, 0), (VERSION, true, 0), (VERSION, false, 4)]
+        [(3, false, 4), (VERSION, false, 0), (VERSION, true, 0), (VERSION, false, 4)]
     {
         let relay = Relay { waits_as_task, ..Relay::default() };
         unfair.extend(unfair_turns(relay, version, stopped, true).map(|counts| (case, counts)));
@@ -138,7 +138,7 @@ fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
 
 #[test]
 fn a_member_on_a_slow_path_is_reset_although_its_server_is_replaced_every_second() {
-    let cases = [(VERSION, 40), (VERSION, 20), (VERSION, 10), (2, 20)];
+    let cases = [(VERSION, 40), (VERSION, 20), (VERSION, 10), (3, 20)];
     assert_eq!(cases.map(|(version, beats)| is_slow_member_reset(version, beats)), [true; 4]);
 }
 
