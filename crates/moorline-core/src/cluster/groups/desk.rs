@@ -7,7 +7,7 @@ use super::log::Request;
 use super::replica::{Cx, Replica};
 use super::ring::Ring;
 use super::way::Way;
-use super::{Held, PURPOSE, SHARDS_PER_PARTITION, SeatIndex, VISIT_EVERY};
+use super::{Held, PURPOSE, SHARDS_PER_PARTITION, VISIT_EVERY};
 use crate::cluster::{Cluster, ClusterUser, Event, Link, Purpose, lock};
 use crate::connection::Context;
 use crate::driver::Clock;
@@ -59,8 +59,8 @@ impl Cluster {
 struct Contents {
     unread: Vec<Arc<Way>>,
     unsent: Vec<Arc<Way>>,
-    /// The seats with entries to send, after their groups' names.
-    published: Vec<(u64, SeatIndex)>,
+    /// The groups with entries to send.
+    published: Vec<u64>,
     /// The ring may have changed.
     has_news: bool,
     wants_visit: bool,
@@ -108,9 +108,9 @@ impl Tray {
         });
     }
 
-    pub fn note_published(&self, name: u64, seat: SeatIndex) {
+    pub fn note_published(&self, name: u64) {
         self.leave(|contents| {
-            contents.published.push((name, seat));
+            contents.published.push(name);
             contents.to_flush() == 1
         });
     }
@@ -166,7 +166,7 @@ pub(in crate::cluster) struct Desk {
     tray: Arc<Tray>,
     /// Both are empty between steps, and kept for their capacity.
     reading: Vec<Arc<Way>>,
-    sending: Vec<(u64, SeatIndex)>,
+    sending: Vec<u64>,
     /// Between steps, those whose links are full.
     flushing: Vec<Arc<Way>>,
     held: Held,
@@ -254,9 +254,9 @@ impl Desk {
             return;
         }
         let ring = self.ring(clock.now());
-        for (name, seat) in self.sending.drain(..) {
+        for name in self.sending.drain(..) {
             self.cluster.with_shard(self.cluster.shard_of(name), Some(&ring), |replicas, _, scope| {
-                replicas.with(scope, name, |replica, cx| replica.send_unsent(cx, seat))
+                replicas.with(scope, name, |replica, cx| replica.send_unsent(cx))
             });
         }
     }
@@ -351,7 +351,8 @@ impl Desk {
                     way.send(&Frame::Absent { name });
                 }
             }
-            Frame::Credit { .. } | Frame::Others { .. } => {}
+            Frame::Credit { name, len } => at.replica(name, |it, cx| it.on_credit(cx, len)),
+            Frame::Others { .. } => {}
             Frame::Pace { name, members, lead } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_pace(way, members, lead)));
             }

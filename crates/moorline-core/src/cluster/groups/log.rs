@@ -268,9 +268,8 @@ impl Log {
 
     /// Returns how many entries were new. Those that are dropped come again after their replica's next attach.
     pub fn on_publish(&mut self, endpoint: &Endpoint, way: &Arc<Way>, entries: &[u8]) -> u64 {
-        let has_no_room = self.has_no_room(endpoint);
         let Some(reader) = self.readers.iter_mut().find(|it| it.is_on(way) && !it.awaits_replica) else { return 0 };
-        reader.is_unheard |= has_no_room || self.sent_by.is_some();
+        reader.is_unheard |= self.sent_by.is_some();
         if reader.is_unheard {
             return 0;
         }
@@ -424,9 +423,7 @@ impl Log {
         self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
         self.send();
         self.give_credit(endpoint);
-        if !self.has_no_room(endpoint) {
-            self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
-        }
+        self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
         if self.visits.is_multiple_of(VISITS_A_SECOND) {
             self.call_missing(scope, endpoint);
             let len = self.entries.len();

@@ -80,7 +80,7 @@ impl Cluster {
                 let index = seat.unwrap_or_else(|| replica.publisher(cx));
                 let has_room = replica.has_room(index);
                 if !(has_room || Group::admits_last_call(message.len())) {
-                    replica.await_room(index, task);
+                    replica.await_room(index, message.len(), task);
                     return Err(Full);
                 }
                 replica.seat(index).has_overrun = !has_room;
@@ -92,23 +92,14 @@ impl Cluster {
     }
 
     pub(crate) fn poll_confirmed(&self, name: u64, index: SeatIndex, task: &Waker) -> Poll<Result<(), SendError>> {
-        let outcome = self.with_replica(name, |replica, _| replica.poll_confirmed(index, task));
+        let outcome = self.with_replica(name, |replica, cx| replica.poll_confirmed(cx, index, task));
         outcome.unwrap_or(Poll::Ready(Err(SendError::GroupLost)))
     }
 
-    /// The stream's FIN waits for an empty entry to come back, and so confirms all before it.
     pub(crate) fn finish(&self, name: u64, index: SeatIndex) -> Option<(Key, StreamId)> {
         self.with_replica(name, |replica, cx| {
-            let seat = replica.seat(index);
-            let stream = seat.stream;
-            seat.handle = Handle::Gone;
-            if let Feed::Shared(member) = &seat.feed {
-                member.end_later();
-            }
-            if seat.is_fed() {
-                replica.publish(cx, index, &[]);
-            }
-            replica.free_if_unused(cx, index);
+            let stream = replica.seat(index).stream;
+            replica.end_with_fin(cx, index);
             stream
         })?
     }
@@ -158,20 +149,14 @@ impl Cluster {
         has
     }
 
-    /// The connection's streams that are owed something, and that no local group feeds yet.
-    pub(crate) fn unseated_streams(&self, connection: Key) -> Vec<StreamId> {
+    /// The connection begins to close, so its members get what has been published here, and no more. Returns the streams
+    /// that are owed something, and that no local group feeds yet.
+    pub(crate) fn end_feeds(&self, connection: Key) -> Vec<StreamId> {
         let mut streams = Vec::new();
         self.for_seats_of(connection, |replica, _, index, stream| {
+            replica.end_behind_queue(index);
             streams.extend(matches!(replica.seat(index).feed, Feed::Owed(_)).then_some(stream));
         });
         streams
-    }
-}
-
-impl Replica {
-    pub(super) fn abandon(&mut self, cx: &mut Cx<'_>, index: SeatIndex, code: u64) {
-        let seat = &mut self.seats[index as usize];
-        seat.abandon(&self.group, code);
-        self.free_if_unused(cx, index);
     }
 }

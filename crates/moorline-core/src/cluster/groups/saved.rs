@@ -2,7 +2,7 @@
 
 use super::frame::{Field, Frame, Mark, fields};
 use super::replica::Replica;
-use super::seat::{Feed, Handle, Seat, SeatIndex, Sent};
+use super::seat::{End, Feed, Handle, Seat, SeatIndex, Sent};
 use super::way::Way;
 use crate::cluster::{Cluster, Link, lock};
 use crate::connection::{Connection, Key};
@@ -100,7 +100,8 @@ impl Cluster {
     /// seats here go on, and once the connection has gone they still deliver what it published.
     ///
     /// `None` with a member whose messages are unsent: the two gateways could send them to different logs, or it could
-    /// begin there amid them. The same with one that is cut off, and whose stream has yet to hear of it.
+    /// begin there amid them. The same with one whose feed begins or ends behind a neighbour's unconfirmed message, and
+    /// with one that is cut off while its stream has yet to hear of it.
     pub(crate) fn hold_places(&self, connection: Key, link: &Link) -> Option<HeldPlaces<'_>> {
         let way = lock(&self.groups().siblings).way_of(link).cloned();
         self.hold_places_by(connection, way)
@@ -110,9 +111,10 @@ impl Cluster {
     pub(super) fn hold_places_by(&self, connection: Key, way: Option<Arc<Way>>) -> Option<HeldPlaces<'_>> {
         let (mut held, mut may_move) = (HeldPlaces { cluster: self, connection, saved: Vec::new() }, true);
         self.for_seats_of(connection, |replica, cx, index, _| {
-            replica.send_unsent(cx, index);
+            replica.send_all_of(cx, index);
             let seat = &replica.seats[index as usize];
             let owed = match &seat.feed {
+                _ if seat.is_abandoned() => None,
                 Feed::Owed(owed) => Some(owed.clone()),
                 Feed::Shared(member) => {
                     let owed = member.owed();
@@ -123,6 +125,7 @@ impl Cluster {
             };
             if owed.is_some() || seat.handle != Handle::Gone {
                 may_move &= !seat.has_unsent();
+                may_move &= owed.is_none() || !replica.is_bound_to_queue(index);
                 let (ticket, at) = (seat.sender, replica.save_place(seat, owed.as_deref(), &mut held.saved));
                 at.zip(way.clone()).into_iter().for_each(|(at, way)| replica.keep_place(ticket, at, way));
                 replica.seat(index).is_left_behind = true;
@@ -165,6 +168,7 @@ impl Cluster {
                 let new = Seat::new(scope.unique(), Some((connection, StreamId(stream))), feed);
                 let mut seat = Seat { unconfirmed: unconfirmed.into(), sent, handle, is_lost, has_overrun, ..new };
                 if seat.handle == Handle::Gone && seat.is_fed() {
+                    seat.end = End::Fin(None);
                     seat.tell(&group, |stream| Seating::Joined { by_writer: false }.of(stream));
                     if unconfirmed.is_empty() {
                         return seat.finish(&group);

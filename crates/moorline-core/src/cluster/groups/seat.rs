@@ -1,10 +1,12 @@
 //! One publisher's place in a replica, and its stream's if it is a member.
 
 use super::frame::{Entry, Mark, fields};
+use super::replica::Serial;
 use crate::connection::Key;
 use crate::endpoint::{Operation, Seating};
 use crate::{Group, Member, StreamId};
 use bytes::BytesMut;
+use std::collections::VecDeque;
 
 /// A seat's place in its replica.
 pub(crate) type SeatIndex = u32;
@@ -27,6 +29,17 @@ pub(super) enum Feed {
     /// Through this member of the replica's local group.
     Shared(Member),
     None,
+}
+
+/// Where the feed ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Open,
+    /// At the seat's own empty entry, with a FIN. That follows this message of another seat's.
+    Fin(Option<Serial>),
+    /// Behind that message of another seat's.
+    After(Serial),
+    AtHead,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,7 +81,13 @@ pub(super) struct Seat {
     pub number: u64,
     /// Its entries that have not come back.
     pub unconfirmed: BytesMut,
+    /// Their numbers in the replica's queue.
+    pub serials: VecDeque<Serial>,
     pub sent: Sent,
+    /// In bytes.
+    pub sent_since_attach: usize,
+    /// It was woken, and has yet to use its turn.
+    pub is_let_in: bool,
     /// Its member has moved, with a copy of those entries.
     pub is_left_behind: bool,
     /// Since then their log has ended without them, which only their one holder may act on.
@@ -79,6 +98,9 @@ pub(super) struct Seat {
     pub partial_len: usize,
     pub position: Position,
     pub feed: Feed,
+    /// The feed begins behind that message, which was published here before it joined.
+    pub begins_after: Option<Serial>,
+    pub end: End,
     pub handle: Handle,
     /// What it publishes is dropped, since it could follow a gap.
     pub is_lost: bool,
@@ -93,13 +115,18 @@ impl Seat {
             sender,
             number: 0,
             unconfirmed: BytesMut::new(),
+            serials: VecDeque::new(),
             sent: Sent::default(),
+            sent_since_attach: 0,
+            is_let_in: false,
             is_left_behind: false,
             were_never_ordered: false,
             has_overrun: false,
             partial_len: 0,
             position: Position::New,
             feed,
+            begins_after: None,
+            end: End::Open,
             handle: Handle::Held,
             is_lost: false,
             has_lost_message: false,
@@ -127,12 +154,14 @@ impl Seat {
         self.sent.len < self.unconfirmed.len() as u64
     }
 
-    /// All its entries have gone to the log of `head`.
-    pub fn note_sent(&mut self, head: Mark) {
+    /// Its next entries, which go to the log of `head`.
+    pub fn take_to_send(&mut self, head: Mark, len: usize) -> &[u8] {
         if self.sent.len == 0 {
             self.sent = Sent { from: head, ..Sent::default() };
         }
-        (self.sent.len, self.were_never_ordered) = (self.unconfirmed.len() as u64, false);
+        self.sent_since_attach += len;
+        (self.sent.len, self.were_never_ordered) = (self.sent.len.max(self.sent_since_attach as u64), false);
+        &self.unconfirmed[self.sent_since_attach - len..self.sent_since_attach]
     }
 
     /// A publisher with no stream asks instead.
@@ -144,6 +173,10 @@ impl Seat {
 
     pub fn is_fed(&self) -> bool {
         !matches!(self.feed, Feed::None)
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.handle == Handle::Gone && !matches!(self.end, End::Fin(_))
     }
 
     pub fn is_unused(&self) -> bool {
@@ -164,11 +197,21 @@ impl Seat {
         }
     }
 
-    /// From now on the local group feeds it, after what it is owed.
+    /// From now on the local group feeds it, after what it is owed, unless its feed has yet to begin.
     pub fn reach_head(&mut self, group: &Group) {
         self.position = Position::Head;
-        if let (Feed::Owed(owed), Some((connection, stream))) = (&mut self.feed, self.stream) {
-            self.feed = Feed::Shared(group.seat(connection, stream, std::mem::take(owed), self.handle == Handle::Gone));
+        if let (Feed::Owed(owed), Some((connection, stream)), None) = (&mut self.feed, self.stream, self.begins_after) {
+            self.feed = Feed::Shared(group.seat(connection, stream, std::mem::take(owed), self.end != End::Open));
+        }
+        if self.end == End::AtHead {
+            self.end_feed(group, false);
+        }
+    }
+
+    pub fn end_later(&mut self, end: End) {
+        self.end = end;
+        if let Feed::Shared(member) = &self.feed {
+            member.end_later();
         }
     }
 
@@ -183,8 +226,11 @@ impl Seat {
     pub fn abandon(&mut self, group: &Group, code: u64) {
         self.handle = Handle::Gone;
         self.tell(group, |stream| Operation::ResetStream(stream, code));
-        // A closing connection ignores the reset, and waits for what the stream is owed.
-        self.end_feed(group, false);
+        match (self.end, &self.feed) {
+            (End::Open, _) => self.end_feed(group, false),
+            (_, Feed::Shared(member)) => member.disown(),
+            (_, Feed::Owed(_) | Feed::None) => {}
+        }
     }
 
     pub fn lose_feed(&mut self, group: &Group) {

@@ -82,9 +82,9 @@ impl Group {
     }
 
     /// Gives the stream `owed`, and then all that is delivered from now on.
-    pub(crate) fn seat(&self, connection: Key, stream: StreamId, owed: Vec<u8>, has_finished: bool) -> Member {
+    pub(crate) fn seat(&self, connection: Key, stream: StreamId, owed: Vec<u8>, ends_later: bool) -> Member {
         let (member, subscription) = Member::join(self, connection, stream);
-        if has_finished {
+        if ends_later {
             member.end_later();
         }
         self.tell(connection, Operation::Seating(stream, Box::new(Seating::Seated(owed, subscription))));
@@ -109,7 +109,7 @@ impl Group {
 
 /// For the local member that stands for a member of the cluster's group.
 impl Member {
-    /// The application has finished, so a close waits for [`Self::end_now`].
+    /// It has more to come, so a close waits for [`Self::end_now`] or [`Self::forget`].
     pub(crate) fn end_later(&self) {
         self.group().change(|roster, _| roster.set_awaits_end(self.index, true));
     }
@@ -119,6 +119,11 @@ impl Member {
             roster.set_awaits_end(self.index, false);
             roster.end_at_head(self.index, true, effects);
         });
+    }
+
+    /// It no longer counts as a member.
+    pub(crate) fn disown(&self) {
+        self.group().change(|roster, _| roster.disown(self.index));
     }
 
     /// Leaves with no word to the stream.

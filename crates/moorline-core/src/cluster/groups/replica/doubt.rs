@@ -23,18 +23,20 @@ impl Replica {
     pub(super) fn give_up_sent(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
         while self.seat(index).sent.len > 0 {
             self.seat(index).has_lost_message = true;
-            if self.seat(index).is_left_behind { self.drop_oldest(index) } else { self.give_up_oldest(cx, index) }
+            if self.seat(index).is_left_behind { self.drop_oldest(cx, index) } else { self.give_up_oldest(cx, index) }
         }
         self.seats[index as usize].tell_of_loss(&self.group);
     }
 
-    /// The home would not know a repeat of an entry before that mark.
-    pub(super) fn give_up_before(&mut self, cx: &mut Cx<'_>, forgotten: Mark) {
+    /// The home would not know a repeat of an entry before that mark, or in another log.
+    pub(super) fn give_up_doubted(&mut self, cx: &mut Cx<'_>, forgotten: Mark) {
         for index in self.awaiting_seats() {
             if self.seat(index).sent.may_be_before(forgotten) {
                 self.give_up_all(cx, index);
-                self.free_if_unused(cx, index);
+            } else if self.seat(index).sent.is_outside(forgotten.epoch) && cx.scope.ring.view.is_some() {
+                self.give_up_sent(cx, index);
             }
+            self.free_if_unused(cx, index);
         }
     }
 
@@ -52,6 +54,6 @@ impl Replica {
         let seat = self.seat(index);
         cx.outcomes.messages_lost += u64::from(seat.oldest().is_some_and(|entry| !entry.message.is_empty()));
         seat.has_lost_message = true;
-        self.drop_oldest(index);
+        self.drop_oldest(cx, index);
     }
 }

@@ -2,19 +2,25 @@
 //! publish until that has come back.
 
 mod attaching;
+mod bounds;
 mod doubt;
+mod line;
 mod movers;
 mod publishing;
+mod queue;
 mod reading;
 mod shard;
 
+pub(super) use queue::Serial;
 pub(super) use shard::Replicas;
 
-use super::frame::Mark;
-use super::seat::{Feed, Handle, Position, Seat, SeatIndex};
+use super::frame::{Entry, Mark};
+use super::seat::{End, Feed, Handle, Position, Seat, SeatIndex};
 use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
+use line::Line;
+use queue::Queue;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,13 +47,6 @@ enum Tie {
     Attached(Arc<Way>, u64),
 }
 
-/// Who is to hear that a seat has room.
-#[derive(Default)]
-struct Waiters {
-    has_unread_stream: bool,
-    tasks: Vec<Waker>,
-}
-
 /// What all of a shard's replicas add to.
 #[derive(Default)]
 pub(super) struct Outcomes {
@@ -67,14 +66,18 @@ pub(super) struct Replica {
     pub seats: Slab<Seat>,
     /// Each seat with unconfirmed entries, after the sender of its oldest.
     awaiting: BTreeSet<(u64, SeatIndex)>,
-    unconfirmed: usize,
+    queue: Queue,
+    /// The seats whose feeds begin or end once the queue has passed that entry.
+    bounds: BTreeSet<(Serial, SeatIndex)>,
     /// The seats that are in no log yet.
     newcomers: BTreeSet<SeatIndex>,
     /// Those that are in the log, and not at the head.
     unseated: BTreeSet<SeatIndex>,
     /// Those whose streams have yet to take the rest and the FIN.
     finishing: Vec<SeatIndex>,
-    waiting: BTreeMap<SeatIndex, Waiters>,
+    line: Line,
+    /// The tasks that wait until a seat has nothing unconfirmed.
+    confirming: BTreeMap<SeatIndex, Waker>,
     /// The seat of [`Group::publish`], and the visits since its last message.
     publisher: Option<(SeatIndex, u8)>,
     /// Since it was last attached, or while it is, since its last ack.
@@ -97,11 +100,13 @@ impl Replica {
             acked: 0,
             seats: Slab::with_capacity(1),
             awaiting: BTreeSet::new(),
-            unconfirmed: 0,
+            queue: Queue::default(),
+            bounds: BTreeSet::new(),
             newcomers: BTreeSet::new(),
             unseated: BTreeSet::new(),
             finishing: Vec::new(),
-            waiting: BTreeMap::new(),
+            line: Line::default(),
+            confirming: BTreeMap::new(),
             publisher: None,
             visits: 0,
             hops: 0,
@@ -149,8 +154,11 @@ impl Replica {
         let index = self.seats.vacant_key() as SeatIndex;
         seat.stream.iter().for_each(|&(key, _)| cx.scope.cluster.note_seat(key, self.group.name(), index));
         self.awaiting.extend(seat.oldest().map(|entry| (entry.sender, index)));
-        self.unconfirmed += seat.unconfirmed.len();
+        seat.serials = Entry::all_in(&seat.unconfirmed).map(|it| self.queue.push(index, seat.sender, &it)).collect();
         self.seats.insert(seat);
+        if at.is_none() {
+            self.begin_behind_queue(index);
+        }
         if at.is_some() { &mut self.unseated } else { &mut self.newcomers }.insert(index);
         if at.zip(needed).is_some_and(|(at, needed)| at.epoch != needed.epoch) {
             self.skip_to_head(cx, index);
@@ -164,7 +172,7 @@ impl Replica {
             Tie::Attached(way, _) if self.needed() != needed || is_of_other_log => {
                 self.attach_by(cx.scope, way.clone())
             }
-            Tie::Attached(..) => self.send_unconfirmed(cx, index, 0),
+            Tie::Attached(..) => self.send_unsent(cx),
             Tie::Asked(way, _) if self.needed().is_some_and(|needed| needed.offset < self.acked) => {
                 self.attach_by(cx.scope, way.clone());
             }
@@ -194,9 +202,9 @@ impl Replica {
     fn lose(&mut self, cx: &mut Cx<'_>, index: SeatIndex, forget: bool) {
         let seat = &mut self.seats[index as usize];
         // One whose last entry has come back has its whole run.
-        if seat.is_fed() && !(seat.handle == Handle::Gone && seat.unconfirmed.is_empty()) {
+        if seat.is_fed() && !(matches!(seat.end, End::Fin(_)) && seat.unconfirmed.is_empty()) {
             seat.lose_feed(&self.group);
-            cx.outcomes.members_lost += 1;
+            cx.outcomes.members_lost += u64::from(!seat.is_abandoned());
         }
         if forget {
             self.give_up_all(cx, index);
@@ -251,23 +259,26 @@ impl Replica {
             Tie::Asked(..) | Tie::Attached(..) => {}
         }
         self.free_idle_seats(cx);
+        self.line.lapse_promises();
         self.wake_those_with_room(cx);
         let owed = self.unseated.iter().map(|&index| match &self.seats[index as usize].feed {
             Feed::Owed(owed) => owed.len(),
             Feed::Shared(_) | Feed::None => 0,
         });
-        self.held.set(self.unconfirmed + owed.sum::<usize>());
+        self.held.set(self.queue.len() + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
-        let has_waiters = !(self.waiting.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
+        let has_waiters = !(self.line.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
         let is_busy = !is_in
             || !is_settled
-            || self.unconfirmed > 0
+            || self.queue.len() > 0
             || self.publisher.is_some()
             || has_waiters
             || self.keeps_places();
         if !is_busy {
             // Each keeps a node when it is empty.
-            (self.awaiting, self.newcomers, self.unseated, self.waiting) = Default::default();
+            (self.awaiting, self.newcomers, self.unseated, self.bounds) = Default::default();
+            (self.line, self.confirming) = Default::default();
+            self.queue.shrink();
             self.movers = None;
         }
         is_busy

@@ -1,16 +1,13 @@
-//! Seats' own entries, from their publication until they have come back, and the publishers that wait for room.
+//! Seats' own entries, from their publication until they have come back.
 
+use super::queue::Serial;
 use super::{Cx, Replica, Tie};
 use crate::SendError;
 use crate::cluster::groups::frame::{Entry, Frame};
 use crate::cluster::groups::seat::{Feed, Seat, SeatIndex};
-use crate::endpoint::Operation;
-use bytes::{Buf, BytesMut};
+use bytes::Buf;
 use smallvec::SmallVec;
 use std::task::{Poll, Waker};
-
-/// A publisher with so much unconfirmed must wait.
-const UNCONFIRMED_MAX: usize = 64 << 10;
 
 impl Replica {
     /// The seat of the group's own publisher, who is about to use it.
@@ -20,81 +17,56 @@ impl Replica {
         self.publisher.insert((index, 0)).0
     }
 
-    /// The task is woken for each change.
-    pub fn poll_confirmed(&mut self, index: SeatIndex, task: &Waker) -> Poll<Result<(), SendError>> {
+    pub fn poll_confirmed(&mut self, cx: &mut Cx<'_>, index: SeatIndex, task: &Waker) -> Poll<Result<(), SendError>> {
         if !self.seat(index).unconfirmed.is_empty() {
-            self.await_room(index, Some(task));
+            // Dropping a waker may run the application's code, which must not have the lock.
+            cx.outcomes.wakers.extend(self.confirming.insert(index, task.clone()).filter(|it| !it.will_wake(task)));
             return Poll::Pending;
         }
         let has_lost = std::mem::take(&mut self.seat(index).has_lost_message);
         Poll::Ready(if has_lost { Err(SendError::GroupLost) } else { Ok(()) })
     }
 
-    pub fn has_room(&self, index: SeatIndex) -> bool {
-        let seat = &self.seats[index as usize];
-        seat.is_lost || seat.unconfirmed.len() < UNCONFIRMED_MAX && !self.group.is_too_much(self.unconfirmed as u64)
-    }
-
-    pub fn await_room(&mut self, index: SeatIndex, task: Option<&Waker>) {
-        let waiters = self.waiting.entry(index).or_default();
-        waiters.has_unread_stream |= task.is_none();
-        if let Some(task) = task.filter(|task| !waiters.tasks.iter().any(|known| known.will_wake(task))) {
-            waiters.tasks.push(task.clone());
-        }
-    }
-
-    pub(super) fn wake(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        let Some(mut waiters) = self.waiting.remove(&index) else { return };
-        cx.outcomes.wakers.append(&mut waiters.tasks);
-        if waiters.has_unread_stream {
-            self.seats[index as usize].tell(&self.group, Operation::ResumeReading);
-        }
-    }
-
-    pub fn wake_those_with_room(&mut self, cx: &mut Cx<'_>) {
-        if !self.waiting.is_empty() {
-            let with_room = Vec::from_iter(self.waiting.keys().copied().filter(|&index| self.has_room(index)));
-            with_room.into_iter().for_each(|index| self.wake(cx, index));
-        }
-    }
-
     pub fn publish(&mut self, cx: &mut Cx<'_>, index: SeatIndex, message: &[u8]) {
+        self.use_room(index, message.len());
         let seat = &mut self.seats[index as usize];
         if seat.is_lost {
             return cx.outcomes.messages_lost += u64::from(!message.is_empty());
         }
-        if let (Tie::Attached(way, _), false) = (&self.tie, seat.has_unsent()) {
-            way.tray.note_published(self.group.name(), index);
+        if let (Tie::Attached(way, _), false) = (&self.tie, self.queue.has_unsent()) {
+            way.tray.note_published(self.group.name());
         }
         seat.number += 1;
-        let (entry, earlier) = (Entry { sender: seat.sender, number: seat.number, message }, seat.unconfirmed.len());
-        entry.put(&mut seat.unconfirmed);
-        if earlier == 0 {
+        let entry = Entry { sender: seat.sender, number: seat.number, message };
+        if seat.unconfirmed.is_empty() {
             self.awaiting.insert((entry.sender, index));
         }
-        self.unconfirmed += entry.len();
-        self.held.set(self.unconfirmed);
+        entry.put(&mut seat.unconfirmed);
+        seat.serials.push_back(self.queue.push(index, seat.sender, &entry));
+        self.held.set(self.queue.len());
     }
 
-    /// The seat may have gone since it published.
-    pub fn send_unsent(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        if let Some(seat) = self.seats.get(index as usize).filter(|seat| seat.has_unsent()) {
-            self.send_unconfirmed(cx, index, seat.sent.len as usize);
-        }
+    pub fn on_credit(&mut self, cx: &mut Cx<'_>, len: u32) {
+        self.queue.credit = len;
+        self.send_unsent(cx);
+    }
+
+    pub fn send_unsent(&mut self, cx: &mut Cx<'_>) {
+        self.send_through(cx, None);
+    }
+
+    /// For a member that is to move, which in a room that uses all its credit would always have some unsent.
+    pub fn send_all_of(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        self.send_through(cx, self.seats[index as usize].serials.back().copied());
     }
 
     /// A gateway that is out sends nothing. Another log may have begun without its knowledge, whose members are owed it.
-    pub(super) fn send_unconfirmed(&mut self, cx: &mut Cx<'_>, index: SeatIndex, mut from: usize) {
-        let may_send = matches!(self.tie, Tie::Attached(..)) && cx.scope.ring.view.is_some();
-        let Some(head) = self.head.filter(|_| may_send) else { return };
-        if self.seat(index).sent.is_outside(head.epoch) {
-            self.give_up_sent(cx, index);
-            from = 0;
-        }
-        let seat = &mut self.seats[index as usize];
-        if let (Tie::Attached(way, _), entries @ [_, ..]) = (&self.tie, &seat.unconfirmed[from..]) {
+    fn send_through(&mut self, cx: &mut Cx<'_>, due: Option<Serial>) {
+        let (Tie::Attached(way, _), Some(head)) = (&self.tie, self.head) else { return };
+        let may_send = cx.scope.ring.view.is_some();
+        while may_send && let Some((index, len)) = self.queue.take_unsent(due) {
+            let entries = self.seats[index as usize].take_to_send(head, len);
             way.send(&Frame::Publish { name: self.group.name(), entries });
-            seat.note_sent(head);
         }
     }
 
@@ -103,22 +75,31 @@ impl Replica {
     }
 
     pub(super) fn send_all_again(&mut self, cx: &mut Cx<'_>) {
-        for index in self.awaiting_seats() {
-            self.send_unconfirmed(cx, index, 0);
-            self.free_if_unused(cx, index);
-        }
+        self.awaiting.iter().for_each(|&(_, index)| self.seats[index as usize].sent_since_attach = 0);
+        self.queue.rewind();
+        self.follow_queue(cx);
+    }
+
+    /// Some entries have left the queue, or it has been rewound.
+    pub(super) fn follow_queue(&mut self, cx: &mut Cx<'_>) {
+        self.pass_bounds(cx);
+        self.held.set(self.queue.len());
+        self.send_unsent(cx);
+        self.wake_those_with_room(cx);
     }
 
     /// The seat's oldest entry is in the log, or is given up.
-    pub(super) fn drop_oldest(&mut self, index: SeatIndex) {
+    pub(super) fn drop_oldest(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
         let seat = &mut self.seats[index as usize];
         let Some((sender, len)) = seat.oldest().map(|entry| (entry.sender, entry.len())) else { return };
         seat.unconfirmed.advance(len);
         seat.sent.len = seat.sent.len.saturating_sub(len as u64);
-        self.unconfirmed -= len;
+        seat.sent_since_attach = seat.sent_since_attach.saturating_sub(len);
+        seat.serials.pop_front().into_iter().for_each(|serial| self.queue.remove(serial));
         let next = seat.oldest().map(|entry| entry.sender);
         if next.is_none() {
-            seat.unconfirmed = BytesMut::new();
+            (seat.unconfirmed, seat.serials) = Default::default();
+            cx.outcomes.wakers.extend(self.confirming.remove(&index));
         }
         if next != Some(sender) {
             self.awaiting.remove(&(sender, index));
@@ -132,14 +113,14 @@ impl Replica {
         seats.filter(|&index| self.seats[index as usize].awaits(sender, number)).collect()
     }
 
-    /// A seat with a stream to feed waits for the entry itself, so that it knows it for its own.
+    /// A seat that has missed nothing waits for the entry itself, since feeds begin and end by its place.
     pub fn on_repeated(&mut self, cx: &mut Cx<'_>, sender: u64, number: u64) {
         for index in self.awaiting(sender, number) {
-            if !self.seat(index).is_fed() {
-                self.drop_oldest(index);
+            if self.seat(index).sent.has_skipped {
+                self.drop_oldest(cx, index);
                 self.free_if_unused(cx, index);
             }
         }
-        self.wake_those_with_room(cx);
+        self.follow_queue(cx);
     }
 }

@@ -18,15 +18,14 @@ impl Replica {
         if at.offset.saturating_sub(self.acked) >= ACK_EVERY {
             self.acknowledge();
         }
-        self.held.set(self.unconfirmed);
-        self.wake_those_with_room(cx);
+        self.follow_queue(cx);
     }
 
     pub(super) fn on_entry(&mut self, cx: &mut Cx<'_>, at: Mark, next: Mark, entry: &Entry<'_>) {
         let is_head = self.head == Some(at);
         let takes_it = |seat: &Seat| seat.position == if is_head { Position::Head } else { Position::At(at.offset) };
         let mut senders = SmallVec::new();
-        if self.unconfirmed > 0 {
+        if self.queue.len() > 0 {
             senders = self.awaiting(entry.sender, entry.number);
             senders.retain(|index| takes_it(&self.seats[*index as usize]));
         }
@@ -39,7 +38,7 @@ impl Replica {
             self.head = Some(next);
         }
         for &index in &senders {
-            self.drop_oldest(index);
+            self.drop_oldest(cx, index);
             self.seat(index).sent.from = next;
             if entry.message.is_empty() {
                 self.finish(index);
@@ -49,6 +48,7 @@ impl Replica {
             self.advance_unseated(at, next, entry, &senders);
         }
         senders.into_iter().for_each(|index| self.free_if_unused(cx, index));
+        self.pass_bounds(cx);
     }
 
     pub fn finish(&mut self, index: SeatIndex) {
@@ -70,6 +70,7 @@ impl Replica {
             }
             if self.head.is_some_and(|head| seat.position == Position::At(head.offset)) {
                 seat.reach_head(&self.group);
+                self.finishing.extend(seat.is_unused().then_some(index));
             }
             seat.position != Position::Head
         });

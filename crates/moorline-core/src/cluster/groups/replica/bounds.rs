@@ -1,0 +1,71 @@
+//! Where a member's feed begins and ends among what its own gateway has published.
+//!
+//! A message is in a local group as soon as it is accepted, but here only once it has come back. So a join, a close and a
+//! reset each wait until the queue has passed the messages that it held at the call.
+
+use super::queue::Serial;
+use super::{Cx, Replica};
+use crate::cluster::groups::seat::{End, Handle, Position, SeatIndex};
+
+impl Replica {
+    /// `None` if the seat need not wait.
+    fn await_earlier_messages(&mut self, index: SeatIndex) -> Option<Serial> {
+        let seat = &self.seats[index as usize];
+        let serial = self.queue.latest_for(seat.sender).filter(|_| seat.is_fed())?;
+        self.bounds.insert((serial, index));
+        Some(serial)
+    }
+
+    pub(super) fn begin_behind_queue(&mut self, index: SeatIndex) {
+        self.seat(index).begins_after = self.await_earlier_messages(index);
+    }
+
+    /// Its stream gets what has been published here so far, and no FIN.
+    pub fn end_behind_queue(&mut self, index: SeatIndex) {
+        if self.seat(index).end == End::Open
+            && let Some(serial) = self.await_earlier_messages(index)
+        {
+            self.seat(index).end_later(End::After(serial));
+        }
+    }
+
+    /// The stream's FIN waits for an empty entry to come back, and so confirms all before it.
+    pub fn end_with_fin(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        let seat = &mut self.seats[index as usize];
+        seat.handle = Handle::Gone;
+        if seat.is_fed() && seat.end == End::Open {
+            seat.end_later(End::Fin(self.queue.latest_for(seat.sender)));
+            self.publish(cx, index, &[]);
+        }
+        self.free_if_unused(cx, index);
+    }
+
+    /// A closing connection ignores the reset, and waits for what the stream is owed.
+    pub fn abandon(&mut self, cx: &mut Cx<'_>, index: SeatIndex, code: u64) {
+        self.end_behind_queue(index);
+        self.seats[index as usize].abandon(&self.group, code);
+        self.free_if_unused(cx, index);
+    }
+
+    /// Whether its feed begins or ends behind a message that only this gateway knows of.
+    pub fn is_bound_to_queue(&self, index: SeatIndex) -> bool {
+        let seat = &self.seats[index as usize];
+        seat.begins_after.is_some() || matches!(seat.end, End::Fin(Some(serial)) if !self.queue.has_passed(serial))
+    }
+
+    /// Call it between any two entries.
+    pub(super) fn pass_bounds(&mut self, cx: &mut Cx<'_>) {
+        while let Some(&(serial, index)) = self.bounds.first().filter(|&&(serial, _)| self.queue.has_passed(serial)) {
+            self.bounds.pop_first();
+            let Some(seat) = self.seats.get_mut(index as usize) else { continue };
+            seat.begins_after.take_if(|own| *own == serial);
+            if seat.end == End::After(serial) {
+                seat.end = End::AtHead;
+            }
+            if seat.position == Position::Head {
+                seat.reach_head(&self.group);
+            }
+            self.free_if_unused(cx, index);
+        }
+    }
+}
