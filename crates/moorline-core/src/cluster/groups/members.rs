@@ -72,6 +72,11 @@ impl Cluster {
         task: Option<&Waker>,
     ) -> Result<(), Full> {
         assert!(message.len() <= MESSAGE_LEN_MAX, "a message to a cluster's group must not be over 256 MiB");
+        // A task can be told only by `confirmed`, and must not wait for ever.
+        let after_shutdown = if task.is_some() { Ok(()) } else { Err(Full) };
+        if group.endpoint().is_shut_down() {
+            return after_shutdown;
+        }
         self.with_shard_of(group.name(), |replicas, _, scope| {
             if seat.is_none() {
                 replicas.open(group);
@@ -84,10 +89,10 @@ impl Cluster {
                     return Err(Full);
                 }
                 replica.seat(index).has_overrun = !has_room;
-                replica.publish(cx, index, message);
+                replica.publish(index, message);
                 Ok(())
             });
-            published.unwrap_or(Ok(()))
+            published.unwrap_or(after_shutdown)
         })
     }
 

@@ -27,6 +27,7 @@ fields! {
         unconfirmed: &'a [u8],
         sent: Sent,
         has_handle: bool,
+        /// 0.2.0 drops all that such a member publishes.
         is_lost: bool,
         has_overrun: bool,
     }
@@ -56,7 +57,7 @@ impl Replica {
             unconfirmed: &seat.unconfirmed,
             sent: seat.sent,
             has_handle: seat.handle != Handle::Gone,
-            is_lost: seat.is_lost,
+            is_lost: false,
             has_overrun: seat.has_overrun,
         }
         .put(out);
@@ -160,13 +161,13 @@ impl Cluster {
     pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
-            let Place { name, stream, home, at, owed, unconfirmed, sent, has_handle, is_lost, has_overrun, .. } =
+            let Place { name, stream, home, at, owed, unconfirmed, sent, has_handle, has_overrun, .. } =
                 Field::take(from)?;
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {
                 let new = Seat::new(scope.unique(), Some((connection, StreamId(stream))), feed);
-                let mut seat = Seat { unconfirmed: unconfirmed.into(), sent, handle, is_lost, has_overrun, ..new };
+                let mut seat = Seat { unconfirmed: unconfirmed.into(), sent, handle, has_overrun, ..new };
                 if seat.handle == Handle::Gone && seat.is_fed() {
                     seat.end = End::Fin(None);
                     seat.tell(&group, |stream| Seating::Joined { by_writer: false }.of(stream));

@@ -102,8 +102,6 @@ pub(super) struct Seat {
     pub begins_after: Option<Serial>,
     pub end: End,
     pub handle: Handle,
-    /// What it publishes is dropped, since it could follow a gap.
-    pub is_lost: bool,
     /// A message was given up, and its publisher has not been told.
     pub has_lost_message: bool,
 }
@@ -128,7 +126,6 @@ impl Seat {
             begins_after: None,
             end: End::Open,
             handle: Handle::Held,
-            is_lost: false,
             has_lost_message: false,
         }
     }

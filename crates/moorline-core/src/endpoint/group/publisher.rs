@@ -41,9 +41,11 @@ impl Publisher {
     /// Waits until the home has ordered all of this publisher's messages. Every member then gets them, or an error. A local
     /// group never waits. Cancel-safe.
     ///
-    /// It gives [`SendError::GroupLost`] if any was given up since the last answer: it was sent to a home that was lost, or none
-    /// could be reached for a minute. Some members may have had it, and the publisher can go on.
-    /// It gives the same after a shutdown.
+    /// It gives [`SendError::GroupLost`] if any was given up since the last answer: it was sent to a log that was lost.
+    /// Some members may have had it, and the publisher can go on. While no home can be reached it waits, however long.
+    ///
+    /// It gives the same error after a shutdown. Nothing is published then: [`Self::publish`] gives [`Full`], and
+    /// [`Self::publish_waiting`] returns at once.
     pub async fn confirmed(&mut self) -> Result<(), SendError> {
         poll_fn(|context| self.poll_confirmed(context)).await
     }

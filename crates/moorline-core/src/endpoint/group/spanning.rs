@@ -23,7 +23,7 @@ pub(crate) enum Seating {
         fin: bool,
     },
     Lost,
-    /// What it publishes is dropped from now on, so its peer's bytes must not be confirmed.
+    /// A message of its own was lost, which its peer learns from a stop.
     Muted,
 }
 

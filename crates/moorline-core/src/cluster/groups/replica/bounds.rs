@@ -35,7 +35,7 @@ impl Replica {
         seat.handle = Handle::Gone;
         if seat.is_fed() && seat.end == End::Open {
             seat.end_later(End::Fin(self.queue.latest_for(seat.sender)));
-            self.publish(cx, index, &[]);
+            self.publish(index, &[]);
         }
         self.free_if_unused(cx, index);
     }

@@ -31,23 +31,23 @@ impl Replica {
     /// The home would not know a repeat of an entry before that mark, or in another log.
     pub(super) fn give_up_doubted(&mut self, cx: &mut Cx<'_>, forgotten: Mark) {
         for index in self.awaiting_seats() {
-            if self.seat(index).sent.may_be_before(forgotten) {
-                self.give_up_all(cx, index);
-            } else if self.seat(index).sent.is_outside(forgotten.epoch) && cx.scope.ring.view.is_some() {
+            let sent = self.seat(index).sent;
+            if sent.may_be_before(forgotten) || sent.is_outside(forgotten.epoch) && cx.scope.ring.view.is_some() {
                 self.give_up_sent(cx, index);
+                self.free_if_unused(cx, index);
             }
-            self.free_if_unused(cx, index);
         }
     }
 
-    /// If a member has any, its later ones are dropped too.
-    pub(super) fn give_up_all(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        while !self.seat(index).unconfirmed.is_empty() {
-            self.give_up_oldest(cx, index);
-        }
-        let seat = &mut self.seats[index as usize];
-        seat.is_lost |= seat.has_lost_message && seat.stream.is_some();
-        seat.tell_of_loss(&self.group);
+    /// Its endpoint is being dropped.
+    pub(super) fn give_up_all(&mut self, cx: &mut Cx<'_>) {
+        self.for_each_seat(cx, |this, cx, index| {
+            this.lose(cx, index);
+            while !this.seat(index).unconfirmed.is_empty() {
+                this.give_up_oldest(cx, index);
+            }
+        });
+        self.wake_all(cx);
     }
 
     fn give_up_oldest(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {

@@ -49,7 +49,7 @@ impl Replica {
 
     pub fn has_room(&self, index: SeatIndex) -> bool {
         let seat = &self.seats[index as usize];
-        seat.is_lost || is_within_share(seat) && (seat.is_let_in || !self.is_full())
+        is_within_share(seat) && (seat.is_let_in || !self.is_full())
     }
 
     /// The seat publishes a message.
@@ -83,6 +83,12 @@ impl Replica {
         if waiters.has_unread_stream {
             self.seats[index as usize].tell(&self.group, Operation::ResumeReading);
         }
+    }
+
+    /// Nothing that they wait for will come.
+    pub(super) fn wake_all(&mut self, cx: &mut Cx<'_>) {
+        Vec::from_iter(self.line.waiters.keys().copied()).into_iter().for_each(|index| self.wake(cx, index));
+        cx.outcomes.wakers.extend(std::mem::take(&mut self.confirming).into_values());
     }
 
     /// One that waits for its own messages keeps its place, and holds up nobody.

@@ -33,8 +33,6 @@ const ACK_VISITS: u16 = 5;
 const MEMBER_VISITS: u16 = 30;
 /// The same on a gateway that has never been in, whose siblings may still be starting.
 const FIRST_MEMBER_VISITS: u16 = 60;
-/// Unconfirmed messages wait this long.
-const MESSAGE_VISITS: u16 = 600;
 /// The group's own publisher keeps the replica attached this long after its last message.
 const PUBLISHER_VISITS: u8 = 30;
 
@@ -198,25 +196,19 @@ impl Replica {
         }
     }
 
-    /// Resets the seat's stream. With `forget`, its unconfirmed entries are given up too.
-    fn lose(&mut self, cx: &mut Cx<'_>, index: SeatIndex, forget: bool) {
+    /// Resets the seat's stream. Its messages wait for a home however long that takes.
+    fn lose(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
         let seat = &mut self.seats[index as usize];
         // One whose last entry has come back has its whole run.
         if seat.is_fed() && !(matches!(seat.end, End::Fin(_)) && seat.unconfirmed.is_empty()) {
             seat.lose_feed(&self.group);
             cx.outcomes.members_lost += u64::from(!seat.is_abandoned());
         }
-        if forget {
-            self.give_up_all(cx, index);
-            if self.seat(index).position != Position::New {
-                self.reach_head(index);
-            }
-        }
     }
 
     /// For a seat that cannot get the entry that it is at.
     fn skip_to_head(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
-        self.lose(cx, index, false);
+        self.lose(cx, index);
         self.seat(index).sent.has_skipped = true;
         self.reach_head(index);
     }
@@ -238,10 +230,10 @@ impl Replica {
             Tie::Asked(..) if is_in && !has_hopped => self.is_blocked,
             Tie::Asked(..) | Tie::Loose(_) => has_met_fault || !cx.scope.ring.is_sound,
         };
-        if counts {
-            self.visits = self.visits % MESSAGE_VISITS + 1;
-        }
         let patience = if cx.scope.ring.has_been_in() { MEMBER_VISITS } else { FIRST_MEMBER_VISITS };
+        if counts {
+            self.visits = self.visits % patience + 1;
+        }
         match self.tie {
             // A gateway that is out would not hear that the home is.
             Tie::Attached(..) if is_in => {
@@ -251,14 +243,17 @@ impl Replica {
                     self.acknowledge();
                 }
             }
-            _ if counts && self.visits.is_multiple_of(patience) => {
-                self.for_each_seat(cx, |this, cx, index| this.lose(cx, index, this.visits == MESSAGE_VISITS));
+            _ if counts && self.visits == patience => {
+                self.for_each_seat(cx, Self::lose);
                 self.relieve_sources();
             }
             Tie::Loose(_) => self.attach(cx.scope, None),
             Tie::Asked(..) | Tie::Attached(..) => {}
         }
         self.free_idle_seats(cx);
+        if self.group.endpoint().is_shut_down() {
+            self.wake_all(cx);
+        }
         self.line.lapse_promises();
         self.wake_those_with_room(cx);
         let owed = self.unseated.iter().map(|&index| match &self.seats[index as usize].feed {

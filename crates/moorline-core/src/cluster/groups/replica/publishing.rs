@@ -18,6 +18,9 @@ impl Replica {
     }
 
     pub fn poll_confirmed(&mut self, cx: &mut Cx<'_>, index: SeatIndex, task: &Waker) -> Poll<Result<(), SendError>> {
+        if self.group.endpoint().is_shut_down() {
+            return Poll::Ready(Err(SendError::GroupLost));
+        }
         if !self.seat(index).unconfirmed.is_empty() {
             // Dropping a waker may run the application's code, which must not have the lock.
             cx.outcomes.wakers.extend(self.confirming.insert(index, task.clone()).filter(|it| !it.will_wake(task)));
@@ -27,12 +30,9 @@ impl Replica {
         Poll::Ready(if has_lost { Err(SendError::GroupLost) } else { Ok(()) })
     }
 
-    pub fn publish(&mut self, cx: &mut Cx<'_>, index: SeatIndex, message: &[u8]) {
+    pub fn publish(&mut self, index: SeatIndex, message: &[u8]) {
         self.use_room(index, message.len());
         let seat = &mut self.seats[index as usize];
-        if seat.is_lost {
-            return cx.outcomes.messages_lost += u64::from(!message.is_empty());
-        }
         if let (Tie::Attached(way, _), false) = (&self.tie, self.queue.has_unsent()) {
             way.tray.note_published(self.group.name());
         }

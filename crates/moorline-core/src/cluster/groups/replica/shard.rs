@@ -109,11 +109,6 @@ impl Replicas {
     pub fn stop(&mut self, scope: Scope<'_>) {
         (self.is_stopped, self.due) = (true, Vec::new());
         let cx = &mut Cx { scope, outcomes: &mut self.outcomes };
-        for (_, mut replica) in self.all.drain() {
-            replica.for_each_seat(cx, |replica, cx, index| {
-                replica.lose(cx, index, true);
-                replica.wake(cx, index);
-            });
-        }
+        self.all.drain().for_each(|(_, mut replica)| replica.give_up_all(cx));
     }
 }

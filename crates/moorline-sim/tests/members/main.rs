@@ -1,0 +1,6 @@
+//! Members and publishers of a cluster's group, in scripted scenes.
+
+mod kept_messages;
+mod moved_members;
+mod one_queue;
+mod stage;

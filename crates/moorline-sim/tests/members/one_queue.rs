@@ -1,0 +1,163 @@
+//! A gateway's publications go in one order, and a FIN or a close follows all that came before it.
+
+use crate::stage::{STREAM, Stage};
+use moorline_core::{ConnectionError, Metric, Publisher};
+use moorline_sim::world::{MS, SECOND};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Wake, Waker};
+
+#[test]
+fn one_tasks_messages_keep_their_order_whoever_publishes_them_and_its_fin_follows_all() {
+    let mut stage = Stage::new();
+    let (winner, listener) = (stage.member(1), stage.member(2));
+    for (own, result) in [(b"0", b"1"), (b"2", b"3")] {
+        assert!(winner.say(own));
+        stage.group(1).publish(result).unwrap();
+    }
+    winner.finish();
+    stage.run(SECOND);
+    assert_eq!((&*listener.heard(), &*winner.heard(), winner.ending()), ("0123", "13", Some(Ok(()))));
+}
+
+#[test]
+fn a_fin_follows_what_a_neighbour_said_before_it_although_both_are_sent_again() {
+    let mut stage = Stage::new();
+    let (leaver, talker) = (stage.member(1), stage.member(1));
+    stage.cut(1);
+    assert!(talker.say(b"hello"));
+    stage.run(2 * SECOND);
+    leaver.finish();
+    stage.run(1200 * MS);
+    stage.heal();
+    stage.run(3 * SECOND);
+    assert_eq!((&*leaver.heard(), leaver.ending()), ("hello", Some(Ok(()))));
+}
+
+#[test]
+fn a_fin_follows_what_a_neighbour_said_before_it_although_its_member_moves_to_a_quicker_link() {
+    let mut stage = Stage::new();
+    let (leaver, talker) = (stage.member(1), stage.member(1));
+    stage.cut(1);
+    assert!(talker.say(b"hello"));
+    leaver.finish();
+    leaver.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(SECOND);
+    stage.heal();
+    stage.run(3 * SECOND);
+    assert_eq!((&*leaver.heard(), leaver.ending()), ("hello", Some(Ok(()))));
+}
+
+#[test]
+fn a_close_delivers_what_was_published_just_before_it() {
+    for has_just_joined in [false, true] {
+        let mut stage = Stage::new();
+        let (player, group) = (if has_just_joined { stage.connect(1) } else { stage.member(1) }, stage.group(1));
+        player.cue(move |turn, ends| {
+            ends.member.get_or_insert_with(|| turn.join(STREAM, &group).unwrap());
+            group.publish(b"result").unwrap();
+            turn.close(0, "");
+            group.publish(b"later").unwrap();
+        });
+        stage.run(SECOND);
+        assert_eq!(player.heard(), "result");
+        assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: true }));
+    }
+}
+
+#[test]
+fn a_close_says_so_if_what_was_published_before_it_never_came_back() {
+    let mut stage = Stage::new();
+    let player = stage.member(1);
+    stage.isolate(1);
+    stage.group(1).publish(b"result").unwrap();
+    player.cue(|turn, _| turn.close(0, ""));
+    stage.run(15 * SECOND);
+    assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: false }));
+}
+
+#[test]
+fn a_member_gets_nothing_that_its_gateway_published_before_it_joined() {
+    for is_attached in [false, true] {
+        let mut stage = Stage::new();
+        let _neighbour = is_attached.then(|| stage.member(1));
+        let (player, group) = (stage.connect(1), stage.group(1));
+        player.cue(move |turn, ends| {
+            group.publish(b"before ").unwrap();
+            ends.member = Some(turn.join_with(STREAM, &group, b"greeting ").unwrap());
+            group.publish(b"after").unwrap();
+        });
+        stage.run(SECOND);
+        assert_eq!(player.heard(), "greeting after");
+    }
+}
+
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// A task that publishes for as long as it is let.
+struct Loud {
+    publisher: Publisher,
+    woken: Arc<Woken>,
+    count: usize,
+}
+
+impl Loud {
+    fn new(stage: &Stage) -> Self {
+        Self { publisher: stage.group(1).publisher(), woken: Arc::new(Woken(true.into())), count: 0 }
+    }
+
+    fn poll(&mut self) {
+        let waker = Waker::from(self.woken.clone());
+        if self.woken.0.swap(false, Relaxed) {
+            while self.publisher.poll_publish(&mut Context::from_waker(&waker), &[b'.'; 8000]).is_ready() {
+                self.count += 1;
+            }
+        }
+    }
+}
+
+/// The fewest and the most messages that any of them gets in, once all have filled the room that they had at first.
+fn shares(stage: &mut Stage, count: usize) -> (usize, usize) {
+    stage.site.wires.borrow_mut().backlog = 20 * MS;
+    let mut tasks = Vec::from_iter((0..count).map(|_| Loud::new(stage)));
+    for step in 0..600 {
+        tasks.iter_mut().filter(|_| step == 200).for_each(|task| task.count = 0);
+        tasks.iter_mut().for_each(Loud::poll);
+        stage.run(5 * MS);
+    }
+    tasks.iter().fold((usize::MAX, 0), |(least, most), task| (least.min(task.count), most.max(task.count)))
+}
+
+#[test]
+fn publishers_that_wait_for_a_full_replica_get_in_one_after_another() {
+    let mut stage = Stage::new();
+    stage.occupy(1, 55);
+    let (least, most) = shares(&mut stage, 30);
+    assert!(least > 0 && most <= 2 * least, "from {least} to {most}");
+}
+
+#[test]
+fn a_home_that_is_short_of_memory_hears_every_publisher() {
+    let mut stage = Stage::new();
+    stage.occupy(0, 85);
+    let (least, most) = shares(&mut stage, 4);
+    assert!(least > 10 && most <= 2 * least, "from {least} to {most}");
+}
+
+#[test]
+fn a_backlog_crosses_the_link_once_although_its_home_is_short_of_memory() {
+    const BACKLOG: usize = 100 * 60_000;
+    let mut stage = Stage::new();
+    stage.occupy(0, 85);
+    (0..100).for_each(|_| stage.group(1).publisher().publish(&[0; BACKLOG / 100]).unwrap());
+    stage.run(3 * SECOND);
+    assert!(stage.site.cluster(stage.gateways[1]).has_confirmed_all());
+    let sent = stage.site.world[stage.gateways[1]].count(Metric::ClusterLinkBytesSent);
+    assert!(sent < BACKLOG as u64 * 5 / 4, "{sent}");
+}
