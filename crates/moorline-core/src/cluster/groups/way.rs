@@ -5,6 +5,7 @@ use super::desk::Tray;
 use super::frame::{Field, Frame};
 use crate::cluster::{Link, LinkError, Peer, lock};
 use crate::wire::Reader;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -18,13 +19,48 @@ pub(super) struct Way {
     pub link: Option<Link>,
     /// That of the partition which has the link.
     pub tray: Arc<Tray>,
-    outgoing: Mutex<Vec<u8>>,
+    outgoing: Mutex<Outgoing>,
     incoming: Mutex<Vec<u8>>,
     is_down: AtomicBool,
     /// In its sibling's last status.
     pub is_cut_off: AtomicBool,
     /// The same in this gateway's last.
     pub has_told_of_cut: AtomicBool,
+}
+
+/// Frames in buffers of their own, so that a flush moves none of those that stay.
+#[derive(Default)]
+struct Outgoing {
+    buffers: VecDeque<Vec<u8>>,
+    /// What the link has taken of the first.
+    taken: usize,
+    len: usize,
+}
+
+impl Outgoing {
+    fn put(&mut self, frame: &Frame<'_>) {
+        let mut last = self.buffers.pop_back_if(|last| last.len() < PIECE_LEN).unwrap_or_default();
+        let earlier = last.len();
+        frame.put(&mut last);
+        self.len += last.len() - earlier;
+        self.buffers.push_back(last);
+    }
+
+    fn offer(&mut self, is_taken: impl Fn(&[u8]) -> bool) {
+        while self.len > 0 {
+            let rest = &self.buffers[0][self.taken..];
+            let piece = &rest[..rest.len().min(PIECE_LEN)];
+            if !is_taken(piece) {
+                return;
+            }
+            (self.len, self.taken) = (self.len - piece.len(), self.taken + piece.len());
+            if self.len == 0 {
+                consume(&mut self.buffers[0], std::mem::take(&mut self.taken));
+            } else if self.buffers.pop_front_if(|first| first.len() == self.taken).is_some() {
+                self.taken = 0;
+            }
+        }
+    }
 }
 
 fn consume(buffer: &mut Vec<u8>, len: usize) {
@@ -56,8 +92,8 @@ impl Way {
     /// It always takes the frame: the windows of publishers and logs bound what waits.
     pub fn send(self: &Arc<Self>, frame: &Frame<'_>) {
         let mut outgoing = lock(&self.outgoing);
-        let was_empty = outgoing.is_empty();
-        frame.put(&mut outgoing);
+        let was_empty = outgoing.len == 0;
+        outgoing.put(frame);
         drop(outgoing);
         if was_empty {
             self.tray.note_unsent(self);
@@ -65,7 +101,7 @@ impl Way {
     }
 
     pub fn unsent(&self) -> usize {
-        lock(&self.outgoing).len()
+        lock(&self.outgoing).len
     }
 
     pub fn is_congested(&self) -> bool {
@@ -75,16 +111,14 @@ impl Way {
     /// Gives the link what it takes. Returns whether any is left.
     pub fn flush(self: &Arc<Self>) -> bool {
         let mut outgoing = lock(&self.outgoing);
-        let is_taken = |piece: &&[u8]| match &self.link {
+        outgoing.offer(|piece| match &self.link {
             Some(link) => link.send(PURPOSE, piece) != Err(LinkError::Full),
             None => {
                 self.receive(piece);
                 true
             }
-        };
-        let taken = outgoing.chunks(PIECE_LEN).take_while(is_taken).map(<[u8]>::len).sum();
-        consume(&mut outgoing, taken);
-        !outgoing.is_empty()
+        });
+        outgoing.len > 0
     }
 
     pub fn receive(self: &Arc<Self>, piece: &[u8]) {
