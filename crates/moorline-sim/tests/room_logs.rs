@@ -94,7 +94,6 @@ fn seeds_with_one_fault_lose_no_message_and_no_member_elsewhere() {
 
 /// The home has the message, and its answer is lost. The room goes on meanwhile, so the entry is long gone.
 #[test]
-#[should_panic(expected = "the message was given up")]
 fn a_message_whose_answer_was_cut_off_for_minutes_is_confirmed_and_ordered_once() {
     let (mut scene, room, gateways) = empty_room();
     let [mut behind_cut, mut other] = [3, 0].map(|it| attached(&mut scene, gateways[it], room));
@@ -111,7 +110,6 @@ fn a_message_whose_answer_was_cut_off_for_minutes_is_confirmed_and_ordered_once(
 }
 
 #[test]
-#[should_panic(expected = "call order")]
 fn a_gateway_sends_its_messages_again_in_the_order_of_its_calls() {
     let (mut scene, room, gateways) = empty_room();
     scene.record().plan = Plan { rooms: vec![room], streams: 4, ..Plan::default() };
