@@ -1,6 +1,6 @@
 //! Members' places, which pass with their connection to another gateway.
 
-use super::frame::{Field, Frame, Mark, fields};
+use super::frame::{Entry, Field, Frame, Mark, fields};
 use super::replica::Replica;
 use super::seat::{End, Feed, Handle, Seat, SeatIndex, Sent};
 use super::way::Way;
@@ -30,6 +30,17 @@ fields! {
         /// 0.2.0 drops all that such a member publishes.
         is_lost: bool,
         has_overrun: bool,
+    }
+}
+
+impl Place<'_> {
+    /// Whether it has whole entries, and a whole number of them was sent.
+    fn is_sound(&self) -> bool {
+        let is_boundary = |offset| {
+            let mut lens = Entry::all_in(self.unconfirmed).map(|entry| entry.len() as u64);
+            std::iter::successors(Some(0), |end| Some(end + lens.next()?)).any(|end| end == offset)
+        };
+        is_boundary(self.sent.len) && is_boundary(self.unconfirmed.len() as u64)
     }
 }
 
@@ -162,7 +173,7 @@ impl Cluster {
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
             let Place { name, stream, home, at, owed, unconfirmed, sent, has_handle, has_overrun, .. } =
-                Field::take(from)?;
+                Place::take(from).filter(Place::is_sound)?;
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {

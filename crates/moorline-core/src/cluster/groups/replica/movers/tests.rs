@@ -1,8 +1,9 @@
 //! What other threads can do to a member between the steps of its departure.
 
 use crate::cluster::ClusterSetup;
-use crate::cluster::groups::frame::{Entry, Mark};
-use crate::cluster::groups::seat::{Feed, Seat};
+use crate::cluster::groups::frame::{Entry, Field, Mark};
+use crate::cluster::groups::saved::Place;
+use crate::cluster::groups::seat::{Feed, Seat, Sent};
 use crate::connection::Key;
 use crate::driver::EndpointSetup;
 use crate::keys::Identity;
@@ -57,4 +58,17 @@ fn a_member_that_is_cut_off_does_not_move_before_its_stream_is_reset() {
         Feed::Owed(_) | Feed::None => unreachable!("it is at the head"),
     });
     assert!(cluster.hold_places_by(key, None).is_none());
+}
+
+#[test]
+fn a_place_is_refused_unless_its_entries_and_what_was_sent_of_them_are_whole() {
+    let (endpoint, key, _partitions) = gateway();
+    for (unconfirmed, sent, is_sound) in [(20, 20, true), (20, 21, false), (20, 19, false), (21, 20, false)] {
+        let (sent, mut saved) = (Sent { len: sent, ..Sent::default() }, Vec::new());
+        let (name, at, unconfirmed) = (ROOM, Some(START), &[0; 21][..unconfirmed]);
+        let (stream, ticket, home, owed, has_handle, is_lost, has_overrun) = Default::default();
+        Place { name, stream, ticket, home, at, owed, unconfirmed, sent, has_handle, is_lost, has_overrun }
+            .put(&mut saved);
+        assert_eq!(endpoint.cluster().unwrap().restore_places(&endpoint, key, &saved).is_some(), is_sound);
+    }
 }
