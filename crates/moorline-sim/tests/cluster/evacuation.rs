@@ -219,3 +219,24 @@ fn a_gateway_refuses_a_record_that_its_memory_budget_has_no_room_for() {
     run(&mut scene, 3 * SECOND);
     phones.into_iter().for_each(|phone| assert_served(&mut scene, phone, last));
 }
+
+#[test]
+fn a_bystander_does_not_send_a_phones_packets_to_where_its_connection_once_was() {
+    let mut scene = Scene::new(1, 5, 2);
+    let [issuer, first, second, bystander, _] = scene.gateways[..] else { unreachable!() };
+    scene.balancer.borrow_mut().pool = vec![issuer];
+    run(&mut scene, 3 * SECOND);
+    let phone = scene.dial();
+    run(&mut scene, SECOND);
+    enter_tunnel(&mut scene, phone);
+    [bystander, first, second].into_iter().for_each(|next| ask_for(&mut scene, next));
+    scene.restart(first, |_| {});
+    run(&mut scene, 2500 * MS);
+    let id = scene.record().phone(phone).ids.first().unwrap().clone();
+    scene.site.world.run_for(20 * MS);
+    let before = scene.site.world[second].count(Metric::DroppedUndecryptable);
+    let datagram = Datagram::new((HostId(250).ip(0, 1), 999).into(), FLEET, [&[0x40], &id[..], &[0; 32]].concat());
+    scene.site.world.inject(0, Datagram { via: Some(bystander), ..datagram });
+    scene.site.world.run_for(20 * MS);
+    assert_eq!(scene.site.world[second].count(Metric::DroppedUndecryptable), before + 1);
+}

@@ -155,8 +155,8 @@ fn a_connection_stays_until_its_bytes_are_read() {
 
 #[test]
 fn the_source_is_offered_the_unread_bytes_of_a_move_that_has_no_answer() {
-    for ending in ["restart", "silence", "shutdown"] {
-        let (mut scene, [source, target, _], phone) = scene();
+    for ending in ["restart", "removal", "shutdown"] {
+        let (mut scene, [source, target, other], phone) = scene();
         scene.record().plan = Plan { unread: 1.0, moves_unread: true, ..Plan::default() };
         run(&mut scene, 300 * MS);
         scene.record().plan.is_quiet = true;
@@ -165,7 +165,10 @@ fn the_source_is_offered_the_unread_bytes_of_a_move_that_has_no_answer() {
         scene.site.kill(target);
         match ending {
             "restart" => scene.restart(target, |_| {}),
-            "silence" => run(&mut scene, IDLE_TIMEOUT + 5 * SECOND),
+            "removal" => {
+                run(&mut scene, IDLE_TIMEOUT + 5 * SECOND);
+                [source, other].into_iter().for_each(|host| scene.site.set_list(host, &[source, other]));
+            }
             _ => scene.site.world[source].endpoint.shut_down(),
         }
         run(&mut scene, 4 * SECOND);
@@ -177,31 +180,26 @@ fn the_source_is_offered_the_unread_bytes_of_a_move_that_has_no_answer() {
 }
 
 #[test]
-fn a_phone_whose_connection_is_lost_in_a_move_is_reset_once_the_target_is_out() {
-    for fault in ["kill", "restart", "pause"] {
+fn a_phone_whose_connection_is_lost_in_a_move_is_reset_once_the_target_is_replaced() {
+    for downtime in [0, 1500 * MS] {
         let (mut scene, [source, target, _], phone) = scene();
         send_to(&mut scene, source, target);
-        match fault {
-            "kill" => scene.site.kill(target),
-            "restart" => scene.restart(target, |_| {}),
-            _ => scene.site.world[target].paused = true,
-        }
-        run(&mut scene, 3 * SECOND);
-        assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "after a {fault}");
-        assert!(scene.record().phone(phone).given_back.is_some(), "after a {fault}");
-        scene.site.world[target].paused = false;
-        run(&mut scene, 3 * SECOND);
-        assert_eq!(scene.holder(phone), None, "after a {fault}");
+        scene.site.kill(target);
+        run(&mut scene, downtime);
+        scene.restart(target, |_| {});
+        run(&mut scene, 3 * SECOND + 2 * downtime);
+        assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "after {downtime} µs");
+        assert!(scene.record().phone(phone).given_back.is_some(), "after {downtime} µs");
     }
 }
 
 #[test]
-fn a_move_that_was_answered_is_left_to_its_paused_target_while_a_lost_one_is_reset() {
+fn no_move_to_a_paused_target_is_reset_whether_it_was_answered_or_not() {
     let (mut scene, [source, target, _], answered) = scene();
     enter_tunnel(&mut scene, answered);
     ask_for(&mut scene, target);
     scene.record().plan.targets.clear();
-    let lost = scene.dial();
+    let unanswered = scene.dial();
     run(&mut scene, 300 * MS);
     scene.record().plan.targets = vec![target.0.into()];
     assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) == 2));
@@ -209,8 +207,8 @@ fn a_move_that_was_answered_is_left_to_its_paused_target_while_a_lost_one_is_res
     scene.site.world[target].paused = true;
     scene.balancer.borrow_mut().tunnels.clear();
     run(&mut scene, 5 * SECOND);
-    let ends = [answered, lost].map(|phone| scene.record().phone(phone).end.clone());
-    assert_eq!((ends, scene.count(Metric::ClusterMovesLost)), ([None, Some(ConnectionError::Reset)], 1));
+    let ends = [answered, unanswered].map(|phone| scene.record().phone(phone).end.clone());
+    assert_eq!((ends, scene.count(Metric::ClusterMovesLost)), ([None, None], 0));
 }
 
 #[test]
@@ -234,7 +232,7 @@ fn a_connection_that_its_target_passed_on_before_it_died_is_not_reset() {
 }
 
 #[test]
-fn a_drain_waits_for_a_targets_answer_but_not_past_its_deadline() {
+fn a_drain_waits_for_a_targets_answer() {
     let (mut scene, [source, target, _], _) = scene();
     send_to(&mut scene, source, target);
     scene.site.world[target].paused = true;
@@ -243,6 +241,9 @@ fn a_drain_waits_for_a_targets_answer_but_not_past_its_deadline() {
     assert!(scene.site.world[source].partitions().all(|partition| !partition.is_finished()));
     run(&mut scene, 150 * MS);
     assert!(scene.site.world[source].partitions().all(|partition| partition.is_finished()));
+    assert!(!scene.site.world[source].endpoint.may_exit());
+    scene.site.world[target].paused = false;
+    run(&mut scene, 50 * MS);
     assert_eq!(scene.site.world[source].endpoint.connections(), 0);
 }
 

@@ -33,8 +33,13 @@ fn a_target_that_wakes_after_its_record_was_given_back_repeats_no_message() {
         }
         scene.site.wires.borrow_mut().faults.clear();
         scene.record().plan.bursts = 0.0;
+        // As its operator would, who takes the target for dead.
+        let gateways = scene.gateways.clone();
+        let others = Vec::from_iter(gateways.iter().copied().filter(|&it| it != target));
+        others.iter().for_each(|&host| scene.site.set_list(host, &others));
         scene.run_for(3 * SECOND).unwrap();
         assert_eq!(scene.count(Metric::ClusterMovesLost), 1, "{case:?}");
+        others.iter().for_each(|&host| scene.site.set_list(host, &gateways));
         scene.site.world[target].paused = false;
         scene.run_for(5 * SECOND).unwrap();
         assert_eq!(scene.settle(), Ok(()), "{case:?}");

@@ -26,6 +26,14 @@ fn send_record(scene: &mut Scene, gateways: [HostId; 4]) {
     scene.record().plan.is_quiet = true;
 }
 
+/// A source gives up on a target that lives only as it shuts down.
+fn give_record_back(scene: &mut Scene, gateways: [HostId; 4]) {
+    scene.run_for(20 * SECOND).unwrap();
+    assert_eq!(scene.count(Metric::ClusterMovesLost), 0);
+    scene.site.world[gateways[3]].endpoint.shut_down();
+    scene.run_for(10 * MS).unwrap();
+}
+
 fn lose_the_target(mut scene: Scene, gateways: [HostId; 4]) {
     send_record(&mut scene, gateways);
     scene.restart(gateways[1]);
@@ -61,7 +69,7 @@ fn a_relay_repeats_no_message_when_only_the_answer_to_its_move_is_lost() {
     assert!((0..20_000).any(|_| scene.run_for(50).is_ok() && is_adopted(&scene)));
     scene.sever(gateways[1], gateways[3]);
     scene.set_pool(vec![gateways[1]]);
-    scene.run_for(20 * SECOND).unwrap();
+    give_record_back(&mut scene, gateways);
     assert_eq!([Metric::ClusterMovesLost, Metric::ClusterMessagesLost].map(|it| scene.count(it)), [1, 0]);
     scene.settle().unwrap();
     assert_eq!(endings(&scene, phones[3]), [None]);
@@ -81,7 +89,7 @@ fn messages_that_a_relay_holds_back_are_published_once_although_its_move_is_unan
     assert!(scene.run_until(SECOND, has_moved).unwrap());
     scene.sever(gateways[1], gateways[3]);
     scene.set_pool(vec![gateways[1]]);
-    scene.run_for(20 * SECOND).unwrap();
+    give_record_back(&mut scene, gateways);
     scene.settle().unwrap();
     assert_eq!((scene.count(Metric::ClusterMovesLost), endings(&scene, phones[3])), (1, vec![None]));
 }

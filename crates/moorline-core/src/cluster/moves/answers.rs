@@ -20,8 +20,6 @@ pub(crate) struct Departure {
     pub(super) seal: Option<Box<dyn Send>>,
     /// The link on which its answer was last asked for.
     pub(super) link: Link,
-    /// When the record's own link ended.
-    pub(super) cut_off_at: Option<Instant>,
 }
 
 impl Departure {

@@ -1,7 +1,7 @@
 //! A process that starts asks which of its number's IDs are alive elsewhere. So does a `search`.
 
 use super::names::remembered_for;
-use super::{Channel, Message, PURPOSE, channel_of};
+use super::{Channel, Message, Name, PURPOSE, channel_of};
 use crate::cluster::{Cluster, Event, Link, Peer, View};
 use crate::{Instant, Micros};
 use std::collections::BTreeSet;
@@ -19,11 +19,15 @@ pub(super) struct Inquiry {
     owing: Vec<(Peer, Option<Link>)>,
     /// The gateways that events have concerned. Only they are looked at, since a large cluster's inquiries last for seconds.
     unreviewed: BTreeSet<u16>,
+    /// The names that a search looks for, less those that a sibling has.
+    pub unfound: BTreeSet<Name>,
+    /// A sibling has answered that does not say what it has.
+    pub is_blind: bool,
 }
 
 impl Inquiry {
-    pub fn numbered(number: u32) -> Self {
-        Self { base: u64::from(number) << 32, ..Self::default() }
+    pub fn for_names(number: u32, unfound: BTreeSet<Name>) -> Self {
+        Self { base: u64::from(number) << 32, unfound, ..Self::default() }
     }
 
     /// Returns whether it is over.
@@ -54,7 +58,7 @@ impl Inquiry {
                 return true;
             };
             if std::mem::replace(asked, link.clone()) != link {
-                channel.tell(&Message::Ask(self.base + self.round));
+                channel.tell(&Message::Ask(self.base + self.round, self.unfound.iter().copied().collect()));
             }
             channel.link.0.served.contains(&PURPOSE)
         });
@@ -72,7 +76,9 @@ impl Inquiry {
         }
     }
 
-    pub fn on_told(&mut self, link: &Link, round: u64) {
+    pub fn on_told(&mut self, link: &Link, round: u64, in_use: Option<&[Name]>) {
+        self.is_blind |= in_use.is_none();
+        in_use.into_iter().flatten().for_each(|name| _ = self.unfound.remove(name));
         self.owing.retain(|(peer, _)| round != self.base + self.round || !link.reaches(peer.term));
     }
 }

@@ -1,4 +1,5 @@
-//! What gateways say to each other about moves. A reader ignores kinds that it does not know.
+//! What gateways say to each other about moves. A reader ignores kinds that it does not know, and bytes behind
+//! the fields that it knows.
 
 use super::names::{Claim, Name, OldName};
 use crate::connection::Key;
@@ -43,10 +44,12 @@ pub(crate) enum Message<'a> {
     /// The sender gets that connection's packets, and would take it. Its worker is that busy, in thousandths.
     Invitation(Key, u16),
     Claims(Vec<Claim>),
-    /// Asks for all that is known of the sender's names, in that round of its inquiry.
-    Ask(u64),
-    /// Follows those claims.
-    Told(u64),
+    /// Asks for all that is known of the sender's names, in that round of its inquiry, and which of these are in use.
+    Ask(u64, Vec<Name>),
+    /// Follows those claims, with the names that a connection or an unanswered record has there. 0.2.0 does not say.
+    Told(u64, Option<Vec<Name>>),
+    /// To a name's issuer: a packet was relayed to the sender, which has no such connection.
+    Missing(Name),
     /// Asks for a [`Self::Synced`], which follows every record that was sent before this was read.
     Sync,
     /// It says how busy the worker is that reads this link.
@@ -87,13 +90,14 @@ const RECALL: u8 = 9;
 const INVITATION: u8 = 10;
 const PIECE: u8 = 11;
 const PADDING: u8 = 12;
+const MISSING: u8 = 13;
 
 impl Record<'_> {
     pub(super) fn encode(&self, number: u64, oldest_awaited: u64) -> Vec<u8> {
         let mut out = vec![RECORD];
         [number, oldest_awaited, self.pass, self.moves].into_iter().for_each(|it| out.put_u64(it));
         out.put_u32(self.names.len() as u32);
-        self.names.iter().for_each(|old| put_name(&mut out, old));
+        self.names.iter().for_each(|old| put_old_name(&mut out, old));
         out.put_u8(self.is_placed.into());
         out.put_u16(self.allowance);
         out.put_u32(self.version);
@@ -129,7 +133,7 @@ impl<'a> Message<'a> {
             Self::Claims(ref claims) => {
                 let mut out = numbered(CLAIMS, claims.len() as u64);
                 for claim in claims {
-                    put_name(&mut out, &claim.old);
+                    put_old_name(&mut out, &claim.old);
                     out.put_u16(claim.gateway);
                     out.put_u64(claim.moves);
                 }
@@ -138,8 +142,14 @@ impl<'a> Message<'a> {
             Self::Invitation(Key { slot, tag }, load) => {
                 [&numbered(INVITATION, tag)[..], &slot.to_be_bytes(), &load.to_be_bytes()].concat()
             }
-            Self::Ask(round) => numbered(ASK, round),
-            Self::Told(round) => numbered(TOLD, round),
+            Self::Ask(round, ref names) => with_names(numbered(ASK, round), names),
+            Self::Told(round, None) => numbered(TOLD, round),
+            Self::Told(round, Some(ref names)) => with_names(numbered(TOLD, round), names),
+            Self::Missing(name) => {
+                let mut out = vec![MISSING];
+                put_name(&mut out, name);
+                out
+            }
             Self::Padding(len) => vec![PADDING; 1 + len],
             Self::Sync => vec![SYNC],
             Self::Synced(load) => [&[SYNCED][..], &load.to_be_bytes()].concat(),
@@ -158,7 +168,7 @@ impl<'a> Message<'a> {
                 record: Record {
                     pass: from.u64()?,
                     moves: from.u64()?,
-                    names: (0..from.u32()?).map(|_| take_name(from)).collect::<Option<_>>()?,
+                    names: (0..from.u32()?).map(|_| take_old_name(from)).collect::<Option<_>>()?,
                     is_placed: from.u8()? != 0,
                     allowance: from.u16()?,
                     version: from.u32()?,
@@ -179,12 +189,13 @@ impl<'a> Message<'a> {
             }
             CLAIMS => {
                 let count = from.u64()?;
-                let claim = |_| Some(Claim { old: take_name(from)?, gateway: from.u16()?, moves: from.u64()? });
+                let claim = |_| Some(Claim { old: take_old_name(from)?, gateway: from.u16()?, moves: from.u64()? });
                 Self::Claims((0..count).map(claim).collect::<Option<_>>()?)
             }
             INVITATION => Self::Invitation(Key { tag: from.u64()?, slot: from.u32()? }, from.u16()?),
-            ASK => Self::Ask(from.u64()?),
-            TOLD => Self::Told(from.u64()?),
+            ASK => Self::Ask(from.u64()?, take_names(from).unwrap_or_default()),
+            TOLD => Self::Told(from.u64()?, take_names(from)),
+            MISSING => Self::Missing(take_name(from)?),
             PADDING => Self::Padding(from.rest().len()),
             SYNC => Self::Sync,
             SYNCED => Self::Synced(from.u16()?),
@@ -193,15 +204,33 @@ impl<'a> Message<'a> {
     }
 }
 
-fn put_name(out: &mut Vec<u8>, old: &OldName) {
-    out.put_u16(old.name.gateway);
-    out.put_u32(old.name.slot);
-    [old.name.tag, old.below, old.left].into_iter().for_each(|number| out.put_u64(number));
+fn put_name(out: &mut Vec<u8>, name: Name) {
+    out.put_u16(name.gateway);
+    out.put_u32(name.slot);
+    out.put_u64(name.tag);
 }
 
-fn take_name(from: &mut Reader<'_>) -> Option<OldName> {
-    let name = Name { gateway: from.u16()?, slot: from.u32()?, tag: from.u64()? };
-    Some(OldName { name, below: from.u64()?, left: from.u64()? })
+fn take_name(from: &mut Reader<'_>) -> Option<Name> {
+    Some(Name { gateway: from.u16()?, slot: from.u32()?, tag: from.u64()? })
+}
+
+fn with_names(mut out: Vec<u8>, names: &[Name]) -> Vec<u8> {
+    out.put_u32(names.len() as u32);
+    names.iter().for_each(|&name| put_name(&mut out, name));
+    out
+}
+
+fn take_names(from: &mut Reader<'_>) -> Option<Vec<Name>> {
+    (0..from.u32()?).map(|_| take_name(from)).collect()
+}
+
+fn put_old_name(out: &mut Vec<u8>, old: &OldName) {
+    put_name(out, old.name);
+    [old.below, old.left].into_iter().for_each(|number| out.put_u64(number));
+}
+
+fn take_old_name(from: &mut Reader<'_>) -> Option<OldName> {
+    Some(OldName { name: take_name(from)?, below: from.u64()?, left: from.u64()? })
 }
 
 fn take_bytes<'a>(from: &mut Reader<'a>) -> Option<&'a [u8]> {

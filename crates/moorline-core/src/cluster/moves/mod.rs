@@ -3,7 +3,8 @@
 //! 1. A record is written to one link, once. Its source sends with its keys again only after that target's refusal.
 //! 2. An operation is in the record, or is refused to its caller.
 //! 3. No ID is answered with a reset while a live connection may use it.
-//! 4. A source keeps a record until it is answered, on any link. If it never is, the source's application gets it back.
+//! 4. A source keeps a record until it is answered, on any link. Only if either process ends first does the source's
+//!    application get it back.
 //!
 //! For the third, every gateway that a connection has been on remembers where its `names` went. A process that starts
 //! sends no reset before its `inquiry` has heard that from all that are in. A gateway keeps a connection whose old IDs
@@ -294,29 +295,40 @@ impl Ledger {
         }
     }
 
-    /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has
-    /// gone out or been replaced, or has been out of reach for half of a name's `lifetime`.
-    pub fn recall(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) -> Vec<Departure> {
-        let mut unanswered = self.search(cluster, now, lifetime);
+    /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has been
+    /// replaced, or is out and off the list. One that is only paused or cut off remembers its answer, and may be serving.
+    pub fn recall(
+        &mut self,
+        cluster: &Cluster,
+        now: Instant,
+        lifetime: Micros,
+        is_listed: impl Fn(u16) -> bool,
+    ) -> Vec<Departure> {
+        let view = cluster.view(now);
         let is_hopeless = |&(gateway, number): &(u16, u64), departure: &mut Departure| {
             if self.channels.iter().any(|it| it.link == departure.link) {
                 return false;
             }
-            let (link, cut_off_at) = (cluster.link(gateway), *departure.cut_off_at.get_or_insert(now));
-            let Some(channel) = self.channels.iter_mut().find(|it| Ok(&it.link) == link.as_ref()) else {
-                return now - cut_off_at >= lifetime / 2;
+            let Ok(link) = cluster.link(gateway) else {
+                let is_target = |it: &Peer| it.gateway == gateway && departure.link.reaches(it.term);
+                let is_gone = |view: &View| !view.members().iter().any(is_target);
+                return view.as_ref().is_some_and(|view| is_gone(view) && (view.has(gateway) || !is_listed(gateway)));
             };
-            let is_replaced = channel.link.0.incarnation != departure.link.0.incarnation;
-            if is_replaced {
-                self.search.doubted.insert(departure.target);
-            } else {
+            let is_replaced = !link.reaches(departure.target.term);
+            if let Some(channel) = channel_of(&mut self.channels, &link).filter(|_| !is_replaced) {
                 channel.tell(&Message::Recall(number));
-                departure.link = channel.link.clone();
+                departure.link = link;
             }
             is_replaced
         };
-        unanswered.extend(self.departures.awaited.extract_if(.., is_hopeless).map(|(_, departure)| departure));
+        let unanswered = Vec::from_iter(self.departures.awaited.extract_if(.., is_hopeless).map(|(_, it)| it));
+        unanswered.iter().for_each(|departure| self.doubt_record(&departure.record()));
+        self.search(cluster, now, lifetime);
         unanswered
+    }
+
+    pub fn take_answered(&mut self, link: &Link, number: u64) -> Option<Departure> {
+        self.departures.awaited.remove(&(link.gateway(), number))
     }
 
     fn inquiries(&mut self) -> impl Iterator<Item = &mut Inquiry> {
@@ -372,16 +384,18 @@ impl Ledger {
             Message::Claims(claims) => {
                 claims.into_iter().for_each(|claim| self.places.note_claim(claim, self.gateway, now))
             }
-            Message::Ask(round) => {
+            Message::Ask(round, names) => {
+                let in_use = self.in_use(names);
                 // Every sibling asks in a cold start, so only those that have a record to send are told.
                 self.pass += 1;
                 let claims = self.places.claims_on(link.gateway(), self.gateway, now);
                 if let Some(channel) = self.channel(link) {
                     channel.claim(&claims);
-                    channel.tell(&Message::Told(round));
+                    channel.tell(&Message::Told(round, Some(in_use)));
                 }
             }
-            Message::Told(round) => self.inquiries().for_each(|inquiry| inquiry.on_told(link, round)),
+            Message::Told(round, in_use) => self.inquiries().for_each(|it| it.on_told(link, round, in_use.as_deref())),
+            Message::Missing(name) => self.doubt(name),
             Message::Sync => {
                 self.repeat_pass(link);
                 self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced(load)));
@@ -451,14 +465,12 @@ impl Ledger {
         if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
             return false;
         }
-        let departure =
-            Departure { message, at, term, target, reserved, seal: None, link: link.clone(), cut_off_at: None };
+        let departure = Departure { message, at, term, target, reserved, seal: None, link: link.clone() };
         self.departures.awaited.insert((gateway, number), departure);
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
         for old in &record.names {
             self.places.note(old, Place::At(gateway), record.moves, at);
-            self.places.set_target(old.name, (old.name.gateway == self.gateway).then_some(target));
         }
         true
     }
@@ -521,6 +533,10 @@ impl Cluster {
 
     pub(crate) fn invite(&self, name: Name, load: u16) {
         _ = self.link(name.gateway).and_then(|it| it.send(PURPOSE, &Message::Invitation(name.key(), load).encode()));
+    }
+
+    pub(crate) fn report_missing(&self, name: Name) {
+        _ = self.link(name.gateway).and_then(|it| it.send(PURPOSE, &Message::Missing(name).encode()));
     }
 
     /// Sends a packet after its connection, which got to that gateway with its move of that number.

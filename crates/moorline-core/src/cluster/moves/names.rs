@@ -1,6 +1,5 @@
 //! Where the connections are that have had other IDs.
 
-use crate::cluster::Peer;
 use crate::connection::Key;
 use crate::keys::IdContents;
 use crate::{Instant, Micros, SECOND};
@@ -57,8 +56,8 @@ pub(crate) enum Place {
 struct Entry {
     place: Place,
     moves: u64,
-    /// Whom this gateway sent it to, if the name is this gateway's and neither an answer nor later news has come.
-    target: Option<Peer>,
+    /// A search could not tell whether it is in use, and no other would.
+    is_undecidable: bool,
     /// When its connection must have given it up.
     due: Instant,
     forgotten_at: Instant,
@@ -87,8 +86,13 @@ impl Places {
     }
 
     pub(super) fn note(&mut self, old: &OldName, place: Place, moves: u64, now: Instant) {
-        let mut entry =
-            Entry { place, moves, target: None, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
+        let mut entry = Entry {
+            place,
+            moves,
+            is_undecidable: false,
+            due: now + old.left,
+            forgotten_at: now + remembered_for(old.left),
+        };
         if let Some(known) = self.entries.get(&old.name) {
             if known.moves >= moves {
                 return;
@@ -100,14 +104,17 @@ impl Places {
         self.entries.insert(old.name, entry);
     }
 
-    pub(super) fn set_target(&mut self, name: Name, target: Option<Peer>) {
-        self.entries.entry(name).and_modify(|entry| entry.target = target);
+    /// After how many moves its connection got to where it should be, if that is not here and a search may tell.
+    pub(super) fn searchable(&self, name: Name) -> Option<u64> {
+        self.entries.get(&name).filter(|it| matches!(it.place, Place::At(_)) && !it.is_undecidable).map(|it| it.moves)
     }
 
-    pub(super) fn forget_sent_to(&mut self, gone: &BTreeSet<Peer>) {
-        for (name, entry) in self.entries.extract_if(.., |_, it| it.target.is_some_and(|it| gone.contains(&it))) {
-            self.by_expiry.remove(&(entry.forgotten_at, name));
-        }
+    pub(super) fn set_undecidable(&mut self, name: Name) {
+        self.entries.entry(name).and_modify(|entry| entry.is_undecidable = true);
+    }
+
+    pub(super) fn forget(&mut self, name: Name) {
+        self.entries.remove(&name).inspect(|entry| _ = self.by_expiry.remove(&(entry.forgotten_at, name)));
     }
 
     /// A claim that the connection came here is kept too: an earlier process may have passed it on.

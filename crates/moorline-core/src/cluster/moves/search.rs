@@ -1,21 +1,27 @@
-//! How a source learns that a connection has ended with the gateway that never answered its record, and may be reset.
+//! How an issuer learns that a connection has ended with another gateway's process, so that its IDs may be reset.
 //!
-//! That target's term is over, so it keeps no connection with our IDs, but it may have passed one on. A process that
-//! starts has the same doubt about all of its names, and the same `inquiry` ends it. journal/lost-moves.md has the argument.
+//! That gateway may have passed the connection on. A process that starts has the same doubt about all of its names, and
+//! the same `inquiry` ends it. journal/unanswered-moves.md has the argument.
 
 use super::inquiry::Inquiry;
-use super::{Departure, Ledger};
-use crate::cluster::{Cluster, Link, Peer};
+use super::{CLAIMS_IN_A_MESSAGE, Ledger, Name, Place, Record};
+use crate::cluster::Cluster;
 use crate::{Instant, Micros};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Search {
-    /// Targets that will never answer a record.
-    pub doubted: BTreeSet<Peer>,
-    /// With those of them whose terms were over when it began.
-    pub inquiry: Option<(Inquiry, BTreeSet<Peer>)>,
+    doubted: BTreeMap<Name, Doubt>,
+    /// With the doubts that it is to end.
+    pub inquiry: Option<(Inquiry, BTreeMap<Name, Doubt>)>,
     begun: u32,
+}
+
+pub(super) struct Doubt {
+    /// News of a later move ends the doubt.
+    moves: u64,
+    /// This gateway made that move, so no other has a record that a refusal could restore.
+    is_own_move: bool,
 }
 
 impl Ledger {
@@ -23,30 +29,53 @@ impl Ledger {
         self.search.inquiry.is_some() || self.term.is_some() && !self.search.doubted.is_empty()
     }
 
-    /// The target has the connection, or it is about to be restored here. So no search may forget its names.
-    pub fn take_answered(&mut self, link: &Link, number: u64) -> Option<Departure> {
-        let departure = self.departures.awaited.remove(&(link.gateway(), number))?;
-        departure.record().names.iter().for_each(|old| self.places.set_target(old.name, None));
-        Some(departure)
+    /// Its connection is not where it should be.
+    pub fn doubt(&mut self, name: Name) {
+        if let Some(moves) = self.places.searchable(name).filter(|_| name.gateway == self.gateway) {
+            self.search.doubted.entry(name).or_insert(Doubt { moves, is_own_move: false });
+        }
     }
 
-    /// Returns the departures whose names it has forgotten. No refusal may restore them now.
-    pub(super) fn search(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) -> Vec<Departure> {
-        let Some(view) = cluster.view(now) else { return Vec::new() };
+    /// Its target has ended without an answer.
+    pub(super) fn doubt_record(&mut self, record: &Record<'_>) {
+        let own = record.names.iter().filter(|old| old.name.gateway == self.gateway);
+        self.search.doubted.extend(own.map(|old| (old.name, Doubt { moves: record.moves, is_own_move: true })));
+    }
+
+    /// It was refused, and cannot go on here either.
+    pub fn forget_record(&mut self, record: &Record<'_>) {
+        record.names.iter().for_each(|old| self.places.forget(old.name));
+    }
+
+    /// Those of the names that a connection here has, or a record that a refusal may yet restore.
+    pub(super) fn in_use(&self, names: impl IntoIterator<Item = Name>) -> Vec<Name> {
+        let records = self.departures.awaited.values().map(|it| it.record());
+        let awaited = BTreeSet::from_iter(records.flat_map(|it| it.names).map(|old| old.name));
+        let is_here = |name| matches!(self.places.find(name), Some((Place::Here(_), _)));
+        names.into_iter().filter(|&name| is_here(name) || awaited.contains(&name)).collect()
+    }
+
+    pub(super) fn search(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) {
+        let Some(view) = cluster.view(now) else { return };
         let Search { doubted, inquiry, begun } = &mut self.search;
+        let has_no_news =
+            |&name: &Name, doubt: &mut Doubt| self.places.find(name).is_some_and(|it| it.1 == doubt.moves);
         if inquiry.is_none() {
-            doubted.extend(self.departures.awaited.values().map(|it| it.target).filter(|it| !view.has_peer(it)));
-            let gone = BTreeSet::from_iter(doubted.extract_if(.., |target| !view.has_peer(target)));
-            if !gone.is_empty() {
+            doubted.retain(has_no_news);
+            let doubts = BTreeMap::from_iter(std::iter::from_fn(|| doubted.pop_first()).take(CLAIMS_IN_A_MESSAGE));
+            if !doubts.is_empty() {
                 *begun += 1;
-                *inquiry = Some((Inquiry::numbered(*begun), gone));
+                *inquiry = Some((Inquiry::for_names(*begun, doubts.keys().copied().collect()), doubts));
             }
         }
         let is_over = |it: &mut (Inquiry, _)| it.0.go_on(cluster, Some(&view), &mut self.channels, now, lifetime);
-        let Some((_, gone)) = inquiry.take_if(is_over) else { return Vec::new() };
+        let Some((Inquiry { mut unfound, is_blind, .. }, mut doubts)) = inquiry.take_if(is_over) else { return };
         // This gateway's own answer: a record that is on its way back here is refused.
         self.pass += 1;
-        self.places.forget_sent_to(&gone);
-        self.departures.awaited.extract_if(.., |_, it| gone.contains(&it.target)).map(|(_, it)| it).collect()
+        self.in_use(unfound.clone()).iter().for_each(|name| _ = unfound.remove(name));
+        doubts.retain(|name, doubt| unfound.contains(name) && has_no_news(name, doubt));
+        for (name, doubt) in doubts {
+            if doubt.is_own_move || !is_blind { self.places.forget(name) } else { self.places.set_undecidable(name) }
+        }
     }
 }

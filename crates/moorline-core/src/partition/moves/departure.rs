@@ -5,7 +5,7 @@ use crate::cluster::{Cluster, Link};
 use crate::connection::{Consent, Key};
 use crate::endpoint::{LastCall, Mail};
 use crate::snapshot::{Clock, VERSION};
-use crate::{ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND, micros};
+use crate::{Code, ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -218,7 +218,11 @@ impl Partition {
         record.moves += 1;
         record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
         let loaded = self.load_arrival(self.claim_slot(&departure), &record, Clock::Shared);
-        let Some(connection) = loaded else { return self.give_back(&departure) };
+        let Some(connection) = loaded else {
+            moves.ledger().forget_record(&record);
+            let error = Code::INTERNAL_ERROR.because("the connection could not be restored after a refused move");
+            return self.make_last_calls(&departure, ConnectionError::Failed(error));
+        };
         cluster.release_places(record.places);
         moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));
         self.lodge(connection, record.allowance);
@@ -233,6 +237,10 @@ impl Partition {
     /// The record may be the only copy of what was acknowledged, so its handler is restored for its last calls. The target
     /// may have used its keys, so nothing is sent.
     pub(super) fn give_back(&mut self, departure: &Departure) {
+        self.make_last_calls(departure, ConnectionError::MoveUnanswered);
+    }
+
+    fn make_last_calls(&mut self, departure: &Departure, error: ConnectionError) {
         self.cx.metrics.count(Metric::ClusterMovesLost);
         self.endpoint.cluster().into_iter().for_each(|cluster| cluster.release_places(departure.record().places));
         let key = self.claim_slot(departure);
@@ -242,9 +250,7 @@ impl Partition {
                 self.endpoint.cluster().into_iter().for_each(|cluster| cluster.leave_places_behind(key, places));
                 let cx = &mut self.cx;
                 connection.leave_tables(cx);
-                _ = catch_unwind(AssertUnwindSafe(move || {
-                    connection.tell_only_handler(cx, ConnectionError::MoveUnanswered)
-                }));
+                _ = catch_unwind(AssertUnwindSafe(move || connection.tell_only_handler(cx, error)));
                 self.cx.stated_allowance = None;
             }
             None => tracing::warn!("a move has failed, and the service did not restore what its handler had saved"),
@@ -253,7 +259,7 @@ impl Partition {
         self.endpoint.wake_all();
     }
 
-    /// A partition that has stopped may never hear the answers, and the endpoint must still become idle.
+    /// A gateway that has shut down will never hear the answers, and the endpoint must still become idle.
     pub(in crate::partition) fn give_back_departures(&mut self) {
         let departures = self.moves().map(|moves| moves.ledger().take_departures());
         departures.into_iter().flatten().for_each(|departure| self.give_back(&departure));

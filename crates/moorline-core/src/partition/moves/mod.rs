@@ -99,7 +99,8 @@ impl Partition {
     fn review_moves(&mut self, cluster: &Cluster, moves: &Moves) {
         let now = self.cx.now;
         moves.ledger().review(cluster, now, self.name_lifetime());
-        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime());
+        let is_listed = |gateway| self.cx.siblings.contains_key(&gateway);
+        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime(), is_listed);
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         self.review_arrivals(cluster, moves, ..);
         self.review_wishes(cluster, moves);
@@ -165,14 +166,29 @@ impl Partition {
     /// Takes a packet with an old ID of a connection that has moved. It is passed on only by news of at least
     /// `moves_min` moves, so it cannot loop.
     pub(super) fn follow_connection(&mut self, id: IdContents, datagram: &mut Incoming<'_>, moves_min: u64) -> bool {
-        match self.moves().and_then(|moves| moves.ledger().places.find(id.into())).zip(self.endpoint.cluster()) {
-            Some(((Place::Here(key), _), _)) => self.deliver(key, datagram, Some(id)),
-            Some(((Place::At(gateway), moves), cluster)) if moves >= moves_min => {
+        let (Some(shared), Some(cluster)) = (self.moves(), self.endpoint.cluster()) else { return false };
+        let (name, own, is_relayed) = (Name::from(id), self.cx.keys.gateway(), moves_min > 0);
+        // Only the issuer hears of every move.
+        let issuer_knows_better = || {
+            name.gateway != own
+                && cluster.view(self.cx.now).is_some_and(|it| it.gateways().any(|it| it == name.gateway))
+        };
+        let place = shared.ledger().places.find(name);
+        match place {
+            Some((Place::Here(key), _)) => return self.deliver(key, datagram, Some(id)),
+            Some(_) if !is_relayed && issuer_knows_better() => {}
+            Some((Place::At(gateway), moves)) if moves >= moves_min && gateway != own => {
                 self.cx.metrics.count(cluster.relay(gateway, moves, datagram));
-                true
+                return true;
             }
-            _ => false,
+            None if !is_relayed => {}
+            _ if name.gateway != own => cluster.report_missing(name),
+            _ => {
+                shared.ledger().doubt(name);
+                self.review_soon();
+            }
         }
+        false
     }
 
     /// Whether this process has yet to learn which of its number's IDs are in use elsewhere.

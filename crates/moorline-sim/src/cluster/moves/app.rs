@@ -121,7 +121,15 @@ impl Service for Gateway {
     }
 
     fn admit(&self, _: SocketAddr, _: bool) -> Admission {
-        if self.journal.open().plan.retries { Admission::Retry } else { Admission::Accept }
+        match &self.journal.open().plan {
+            plan if plan.closed.contains(&self.host) => Admission::Refuse,
+            plan if plan.retries => Admission::Retry,
+            _ => Admission::Accept,
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.journal.open().plan.overloaded.contains(&self.host)
     }
 
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {

@@ -16,6 +16,10 @@ pub struct Plan {
     pub targets: Vec<u16>,
     /// The share of other gateways' connections that a service does not restore.
     pub refusals: f64,
+    /// The services of these machines say that they are overloaded.
+    pub overloaded: Vec<HostId>,
+    /// Those of these admit nobody.
+    pub closed: Vec<HostId>,
     /// The share of saves that return false.
     pub not_yet: f64,
     /// The share of offers of which a handler takes nothing until its next timer.
@@ -38,7 +42,8 @@ pub struct Plan {
 pub struct Holder {
     /// The machine.
     pub host: HostId,
-    pub(super) connection: ConnectionRef,
+    /// The connection there.
+    pub connection: ConnectionRef,
 }
 
 /// What is known of a phone's one connection.

@@ -1,0 +1,72 @@
+//! A source keeps a record until its answer, or until the target's process has ended.
+
+use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
+use moorline_core::ConnectionError;
+use moorline_sim::cluster::moves::IDLE_TIMEOUT;
+use moorline_sim::world::{MS, SECOND};
+use std::time::Duration;
+
+#[test]
+fn nothing_is_given_back_that_a_target_serves_behind_a_cut() {
+    for cut_from in [1, 2] {
+        let (mut scene, [source, target, other], phone) = scene();
+        scene.site.wires.borrow_mut().faults.insert((source, target), Some(5 * MS));
+        send_to(&mut scene, source, target);
+        scene.site.wires.borrow_mut().cut_one_way(&[target], &[source, other][..cut_from]);
+        scene.balancer.borrow_mut().pool = vec![target];
+        run(&mut scene, 3 * IDLE_TIMEOUT);
+        scene.site.wires.borrow_mut().faults.clear();
+        assert_served(&mut scene, phone, target);
+        assert_eq!(scene.record().phone(phone).given_back, None, "cut from {cut_from}");
+        assert!(scene.site.world[source].endpoint.owed().is_nothing());
+    }
+}
+
+#[test]
+fn a_connection_outlasts_a_pause_that_puts_its_target_out() {
+    let (mut scene, [source, target, _], phone) = scene();
+    send_to(&mut scene, source, target);
+    scene.site.world[target].paused = true;
+    run(&mut scene, 3 * SECOND);
+    scene.site.world[target].paused = false;
+    run(&mut scene, 2 * SECOND);
+    assert_served(&mut scene, phone, source);
+}
+
+#[test]
+fn a_source_that_leaves_owes_an_unanswered_record_past_its_deadline() {
+    let (mut scene, [source, target, other], phone) = scene();
+    send_to(&mut scene, source, target);
+    scene.site.world[target].paused = true;
+    scene.site.wires.borrow_mut().cut(&[target], &[source, other]);
+    let endpoint = scene.site.world[source].endpoint.clone();
+    endpoint.evacuate(100, Duration::from_millis(300), 0);
+    run(&mut scene, 5 * SECOND);
+    assert_eq!((endpoint.may_exit(), endpoint.owed().moves), (false, 1));
+    scene.site.world[target].paused = false;
+    scene.site.wires.borrow_mut().faults.clear();
+    run(&mut scene, 5 * SECOND);
+    assert!(endpoint.may_exit());
+    let mut record = scene.record();
+    assert_eq!((record.phone(phone).sent_by, record.phone(phone).given_back), (None, None));
+}
+
+#[test]
+fn an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced() {
+    for path in [&[1][..], &[1, 2], &[1, 0]] {
+        let (mut scene, gateways, phone) = scene();
+        enter_tunnel(&mut scene, phone);
+        path.iter().for_each(|&next| ask_for(&mut scene, gateways[next]));
+        let holder = scene.holder(phone).unwrap();
+        assert_eq!(holder, gateways[path[path.len() - 1]]);
+        scene.restart(holder, |_| {});
+        scene.balancer.borrow_mut().tunnels.clear();
+        run(&mut scene, 8 * SECOND);
+        assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "by way of {path:?}");
+    }
+}
+
+#[test]
+fn the_ferry_seed_whose_phone_had_moved_to_a_gateway_that_restarted_passes() {
+    assert_eq!(moorline_sim::run_ferry(9_200_000_081).violation, None);
+}
