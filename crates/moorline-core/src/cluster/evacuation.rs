@@ -35,7 +35,7 @@ impl Evacuation {
     }
 
     /// Any partition's step. Returns [`Self::has_served_out`].
-    pub fn review(&self, endpoint: &Endpoint, now: Instant, has_wishes: bool) -> bool {
+    pub fn review(&self, endpoint: &Endpoint, now: Instant, has_had_place: bool) -> bool {
         let mut guard = lock(&self.progress);
         let progress = guard.get_or_insert(Progress { began: now, wished_at: now, brought: (0, now), is_over: false });
         let signs = [Metric::Forwarded, Metric::HandshakesCompleted, Metric::RefusedDraining];
@@ -44,7 +44,7 @@ impl Evacuation {
             progress.brought = (brought, now);
         }
         let moves = endpoint.cluster().and_then(|it| it.moves());
-        if has_wishes || endpoint.is_idle() || moves.is_some_and(|it| it.ledger().awaits_answers()) {
+        if has_had_place || endpoint.is_idle() || moves.is_some_and(|it| it.ledger().awaits_answers()) {
             progress.wished_at = now;
         }
         let (left, is_unneeded) =

@@ -48,6 +48,8 @@ pub struct ClusterSetup {
     pub shared_addresses: Vec<IpAddr>,
     /// The port that phones dial at those addresses. Connections move only between gateways that have the same.
     pub shared_port: u16,
+    /// Whether this machine can send from a shared address just now. Workers ask it. By default it can.
+    pub is_local: fn(IpAddr) -> bool,
     /// Only `default` names this function, so a program that is only a client links no cluster and no TLS server.
     start: Start,
 }
@@ -56,7 +58,13 @@ type Start = fn(&Endpoint, ClusterSetup, Vec<Waker>, &mut StdRng) -> Result<Vec<
 
 impl Default for ClusterSetup {
     fn default() -> Self {
-        Self { users: Vec::new(), shared_addresses: Vec::new(), shared_port: 0, start: Share::for_all }
+        Self {
+            users: Vec::new(),
+            shared_addresses: Vec::new(),
+            shared_port: 0,
+            is_local: |_| true,
+            start: Share::for_all,
+        }
     }
 }
 
@@ -141,7 +149,7 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
 impl Share {
     fn for_all(
         endpoint: &Endpoint,
-        ClusterSetup { mut users, shared_addresses, shared_port, .. }: ClusterSetup,
+        ClusterSetup { mut users, shared_addresses, shared_port, is_local, .. }: ClusterSetup,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
@@ -167,7 +175,7 @@ impl Share {
             users: users.iter().map(Arc::downgrade).collect(),
             view: Mutex::default(),
             inbox: Mutex::default(),
-            moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses, shared_port)),
+            moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses, shared_port, is_local)),
             evacuation: OnceLock::new(),
             keys: Mutex::new(settings.keys),
             links: Mutex::default(),

@@ -15,7 +15,7 @@ const RATE_MIN: u32 = 200;
 /// Bytes that wait are offered no more often than this.
 const INTERVAL: Micros = 10 * MILLISECOND;
 
-/// A token bucket that holds a second's worth, and can owe as much.
+/// A token bucket that holds a second's worth, and can owe as much, or all that was offered ahead of a move.
 #[derive(Clone, Copy)]
 pub(crate) struct ReceiveRate {
     bytes_per_second: u32,
@@ -33,9 +33,14 @@ impl ReceiveRate {
         (SECOND.saturating_sub(self.full_at - now) * u64::from(self.bytes_per_second)).div_ceil(SECOND)
     }
 
-    fn spend(&mut self, now: Instant, bytes: u64) {
+    pub fn is_overdrawn(&self, now: Instant) -> bool {
+        self.full_at > now + 2 * SECOND
+    }
+
+    fn spend(&mut self, now: Instant, bytes: u64, is_lifted: bool) {
         let (owed, rate) = (bytes * SECOND + u64::from(self.remainder), u64::from(self.bytes_per_second));
-        self.full_at = (self.full_at.max(now) + owed / rate).min(now + 2 * SECOND);
+        let latest = if is_lifted { Instant::NEVER } else { self.full_at.max(now + 2 * SECOND) };
+        self.full_at = (self.full_at.max(now) + owed / rate).min(latest);
         self.remainder = (owed % rate) as u32;
     }
 }
@@ -78,7 +83,7 @@ impl Connection {
     #[inline]
     pub(super) fn count_offered(&mut self, now: Instant, bytes: u64) {
         if self.cold.is_pending() {
-            self.cold.receive_rate.iter_mut().for_each(|rate| rate.spend(now, bytes));
+            self.cold.receive_rate.iter_mut().for_each(|rate| rate.spend(now, bytes, !self.streams.offers_pieces));
         }
     }
 

@@ -87,6 +87,14 @@ impl ServerTls {
         self.expiry
     }
 
+    /// Whether it would have let in a client that another server has. The application's verifier may block, and a
+    /// connection keeps only the leaf that it has passed, so that one is asked only whether it needs a certificate.
+    pub(crate) fn would_admit(&self, peer: &super::PeerInfo) -> bool {
+        let chain = peer.certificates.as_deref().unwrap_or_default();
+        peer.alpn.as_deref().is_none_or(|agreed| self.config.alpn_protocols.iter().any(|it| it == agreed))
+            && (self.has_slow_verifier && !chain.is_empty() || self.checks.verify_resumed(chain).is_ok())
+    }
+
     /// The same settings with further application protocols, which are the least preferred.
     pub(crate) fn with_protocols(mut self, names: impl Iterator<Item = &'static [u8]>) -> Self {
         for name in names {

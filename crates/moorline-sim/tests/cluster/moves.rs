@@ -94,7 +94,9 @@ fn a_target_that_is_stopped_or_lacks_the_address_refuses() {
         ask_for(&mut scene, target);
         scene.record().plan.targets.clear();
         assert_served(&mut scene, phone, source);
-        assert!(scene.count(Metric::ClusterMovesRefused) > 0);
+        // One that is stopped grants no place.
+        assert_eq!(scene.count(Metric::ClusterMovesSent) == 0, is_stopped);
+        assert_eq!(scene.count(Metric::ClusterMovesRefused), scene.count(Metric::ClusterMovesSent));
         assert_eq!(scene.site.world[source].endpoint.connections(), 1);
     }
 }
@@ -111,10 +113,12 @@ fn nothing_is_sent_to_a_target_that_has_just_paused() {
 
     // If it pauses again as soon as it has been heard, no more than 64 records await it.
     scene.site.world[target].paused = false;
-    send_to(&mut scene, source, target);
+    // Each of the two partitions has asked for one place at first.
+    assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) > 2));
+    scene.record().plan.targets.clear();
     scene.site.world[target].paused = true;
     run(&mut scene, 200 * MS);
-    assert_eq!(scene.count(Metric::ClusterMovesSent), 64);
+    assert_eq!([Metric::ClusterMovesAdopted, Metric::ClusterMovesSent].map(|it| scene.count(it)), [2, 2 + 64]);
     scene.site.world[target].paused = false;
     run(&mut scene, 100 * MS);
     assert_eq!(scene.site.world[target].endpoint.connections(), 81);

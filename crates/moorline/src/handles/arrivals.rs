@@ -29,6 +29,8 @@ pub(super) struct Arrivals {
     pub saved: Option<Bytes>,
     pub failures: VecDeque<HandshakeFailure>,
     pub is_stopped: bool,
+    /// The application has asked for a connection. A game server that only publishes never does.
+    pub is_attended: bool,
     pub moves_unread: bool,
     /// How many [`Away`]s there are.
     away: usize,
@@ -36,6 +38,7 @@ pub(super) struct Arrivals {
 
 impl Arrivals {
     pub fn next_connection(&mut self) -> Option<Result<Connection, Stopped>> {
+        self.is_attended = true;
         pop(&mut self.restored)
             .or_else(|| self.quiet.pop_first().map(|(_, it)| it).inspect(|_| self.given += 1))
             .or_else(|| pop(&mut self.connections))

@@ -2,6 +2,7 @@
 
 mod builder;
 mod exit;
+mod local_addresses;
 mod start;
 
 pub(crate) use builder::Hooks;

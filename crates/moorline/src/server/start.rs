@@ -127,6 +127,7 @@ impl ServerBuilder {
             let cluster = setup.cluster.insert(Default::default());
             cluster.users.clone_from(users);
             cluster.shared_addresses.clone_from(&self.shared_addresses);
+            cluster.is_local = super::local_addresses::check_for(address);
             cluster.shared_port = self.shared_port.unwrap_or(address.port());
         }
         setup.hints = hints.as_ref().map(Hints::recorder);

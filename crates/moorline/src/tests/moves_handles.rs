@@ -19,11 +19,15 @@ struct Scene {
     phone: Connection,
     /// Where the balancer sends.
     port: Arc<AtomicU16>,
-    _client: Client,
+    client: Client,
 }
 
 fn carrying(_: u16) -> ListenerOptions {
     ListenerOptions::default().carry_over(())
+}
+
+fn refusing(id: u16) -> ListenerOptions {
+    carrying(id).admit(move |_, _| if id == 0 { Admission::Accept } else { Admission::Refuse })
 }
 
 impl Scene {
@@ -42,7 +46,12 @@ impl Scene {
         let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
         let phone = patiently(client.connect(balance(&list, port.clone()), "localhost")).await.unwrap();
         let connection = patiently(listeners[0].accept()).await.unwrap();
-        (Self { listeners, phone, port, _client: client }, connection)
+        (Self { listeners, phone, port, client }, connection)
+    }
+
+    /// Lets connections move there.
+    fn attend(&self, gateway: usize) {
+        assert_eq!(self.listeners[gateway].try_accept(), Ok(None));
     }
 
     async fn accept(&self, gateway: usize) -> Connection {
@@ -59,6 +68,11 @@ impl Scene {
 
     /// Asks for a move, and sees that several tries leave the connection here.
     async fn expect_stay(&self, connection: &Connection) {
+        self.attend(1);
+        self.expect_no_move(connection).await;
+    }
+
+    async fn expect_no_move(&self, connection: &Connection) {
         connection.move_to_gateway(1);
         sleep(Duration::from_millis(300)).await;
         assert_eq!(self.listeners[0].endpoint().total(Metric::ClusterMovesSent), 0);
@@ -99,8 +113,9 @@ async fn a_connection_moves_once_it_is_parked_and_read_and_has_no_poster() {
 
 #[tokio::test]
 async fn one_that_is_refused_is_accepted_again_with_its_unread_bytes_although_the_listener_has_stopped() {
-    let options = |id| if id == 1 { ListenerOptions::default() } else { carrying(id).moves_unread(true) };
+    let options = |id| refusing(id).moves_unread(true);
     let (scene, connection) = Scene::new(options).await;
+    scene.attend(1);
     let [(mut upload, _answer), halves] = scene.stream(&connection).await;
     let _parked = halves.park("");
     connection.move_to_gateway(1);
@@ -220,4 +235,22 @@ async fn one_that_arrives_just_as_accept_ends_is_refused() {
     until(async || count(0, Metric::ClusterMovesRefused) + count(1, Metric::ClusterMovesAdopted) > 0).await;
     assert_eq!(scene.listeners[1].try_accept(), Err(Stopped));
     scene.stream(&scene.accept(0).await).await;
+}
+
+#[tokio::test]
+async fn none_moves_to_a_listener_that_has_never_accepted_or_whose_backlog_is_full() {
+    let (scene, connection) = Scene::new(|id| carrying(id).backlog(1)).await;
+    scene.expect_no_move(&connection).await;
+    connection.move_to_gateway(0);
+    patiently(connection.stats()).await.unwrap();
+    scene.attend(1);
+    let address = std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, scene.listeners[1].local_addr().port()));
+    let newcomer = patiently(scene.client.connect(address, "localhost")).await.unwrap();
+    let mut hello = newcomer.open_uni().await.unwrap();
+    hello.send_last(&b"hello"[..]).await.unwrap();
+    patiently(hello.delivered()).await.unwrap();
+    scene.expect_no_move(&connection).await;
+    let _newcomer = scene.accept(1).await;
+    connection.move_to_gateway(1);
+    scene.stream(&scene.accept(1).await).await;
 }

@@ -1,5 +1,6 @@
 //! Every record has one answer, which outlives the link that the record went by.
 
+use super::leanings::Leaning;
 use super::{Message, Record};
 use crate::Instant;
 use crate::cluster::{Link, Peer, Term};
@@ -16,6 +17,7 @@ pub(crate) struct Departure {
     pub(super) target: Peer,
     /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.
     pub reserved: Key,
+    pub(super) leaning: Leaning,
     /// Its handler's [`Consent`](crate::connection::Consent), which must not be dropped under the ledger's lock.
     pub(super) seal: Option<Box<dyn Send>>,
     /// The link on which its answer was last asked for.

@@ -55,12 +55,12 @@ impl Inquiry {
             }
             let link = cluster.link(peer.gateway).ok().filter(|link| link.reaches(peer.term));
             let Some(channel) = link.as_ref().and_then(|link| channel_of(channels, link)) else {
-                return true;
+                return link.is_none_or(|link| link.0.served.contains(&PURPOSE));
             };
             if std::mem::replace(asked, link.clone()) != link {
                 channel.tell(&Message::Ask(self.base + self.round, self.unfound.iter().copied().collect()));
             }
-            channel.link.0.served.contains(&PURPOSE)
+            true
         });
         // One that is never in still has resets to send in the end.
         let has_outlived_names = now - *self.began.get_or_insert(now) >= remembered_for(lifetime);

@@ -50,10 +50,15 @@ pub(crate) enum Message<'a> {
     Told(u64, Option<Vec<Name>>),
     /// To a name's issuer: a packet was relayed to the sender, which has no such connection.
     Missing(Name),
-    /// Asks for a [`Self::Synced`], which follows every record that was sent before this was read.
-    Sync,
-    /// It says how busy the worker is that reads this link.
-    Synced(u16),
+    /// Asks for so many places, in a [`Self::Synced`] that follows every record that was sent before this was read.
+    Sync(u16),
+    /// How busy the worker is that reads this link, and how many places it keeps. 0.2.0 keeps none, and does not say.
+    Synced {
+        load: u16,
+        granted: Option<u16>,
+    },
+    /// No record will come for so many of those places.
+    Unused(u16),
     /// So many bytes, which only open the link's congestion window.
     Padding(usize),
 }
@@ -91,6 +96,7 @@ const INVITATION: u8 = 10;
 const PIECE: u8 = 11;
 const PADDING: u8 = 12;
 const MISSING: u8 = 13;
+const UNUSED: u8 = 14;
 
 impl Record<'_> {
     pub(super) fn encode(&self, number: u64, oldest_awaited: u64) -> Vec<u8> {
@@ -151,8 +157,9 @@ impl<'a> Message<'a> {
                 out
             }
             Self::Padding(len) => vec![PADDING; 1 + len],
-            Self::Sync => vec![SYNC],
-            Self::Synced(load) => [&[SYNCED][..], &load.to_be_bytes()].concat(),
+            Self::Sync(wanted) => counted(SYNC, &[Some(wanted)]),
+            Self::Synced { load, granted } => counted(SYNCED, &[Some(load), granted]),
+            Self::Unused(count) => counted(UNUSED, &[Some(count)]),
         }
     }
 
@@ -197,11 +204,16 @@ impl<'a> Message<'a> {
             TOLD => Self::Told(from.u64()?, take_names(from)),
             MISSING => Self::Missing(take_name(from)?),
             PADDING => Self::Padding(from.rest().len()),
-            SYNC => Self::Sync,
-            SYNCED => Self::Synced(from.u16()?),
+            SYNC => Self::Sync(from.u16().unwrap_or(0)),
+            SYNCED => Self::Synced { load: from.u16()?, granted: from.u16() },
+            UNUSED => Self::Unused(from.u16()?),
             _ => return None,
         })
     }
+}
+
+fn counted(kind: u8, counts: &[Option<u16>]) -> Vec<u8> {
+    [kind].into_iter().chain(counts.iter().flatten().flat_map(|count| count.to_be_bytes())).collect()
 }
 
 fn put_name(out: &mut Vec<u8>, name: Name) {

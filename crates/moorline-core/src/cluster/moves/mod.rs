@@ -5,6 +5,7 @@
 //! 3. No ID is answered with a reset while a live connection may use it.
 //! 4. A source keeps a record until it is answered, on any link. Only if either process ends first does the source's
 //!    application get it back.
+//! 5. A record leaves only for a place that its target `grants`, and its source keeps its own place until the answer.
 //!
 //! For the third, every gateway that a connection has been on remembers where its `names` went. A process that starts
 //! sends no reset before its `inquiry` has heard that from all that are in. A gateway keeps a connection whose old IDs
@@ -15,7 +16,10 @@
 //! clock. `partition/moves` seals and adopts.
 
 mod answers;
+mod channel;
+mod grants;
 mod inquiry;
+mod leanings;
 mod message;
 mod names;
 mod search;
@@ -24,24 +28,29 @@ pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
 pub(crate) use names::{Name, OldName, Place};
 
-use super::{Cluster, ClusterUser, Event, Link, LinkError, Peer, Purpose, Term, View, lock};
+use super::{Cluster, ClusterUser, Event, Link, Peer, Purpose, Term, View, lock};
 use crate::connection::Key;
 use crate::endpoint::Mail;
-use crate::{Endpoint, Incoming, Instant, Metric, Micros};
+use crate::{Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros};
 use answers::{Answers, Departures};
+use channel::{Channel, channel_of};
+use grants::{Promise, peer_of};
 use inquiry::Inquiry;
+use leanings::Leanings;
 use names::Places;
 use search::Search;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 const PURPOSE: Purpose = Purpose(16);
 /// How many records may await one target's answer, and so be lost with it.
-const AWAITED_MAX: usize = 64;
-const PIECE_LEN: usize = 64 << 10;
+pub(crate) const AWAITED_MAX: usize = 64;
 /// Far below a link's longest message.
 const CLAIMS_IN_A_MESSAGE: usize = 1024;
+/// A look takes several system calls.
+const ADDRESSES_BELIEVED: Micros = 100 * MILLISECOND;
 
 /// What the cluster has told the moves.
 pub(crate) enum Note {
@@ -49,6 +58,8 @@ pub(crate) enum Note {
     Message(Link, Vec<u8>),
     /// From that gateway, for the partition that has the connection.
     Invitation(Key, u16),
+    /// So many places, for the partition that has asked.
+    Grant(Link, u16),
 }
 
 /// Mails each link's notes to one partition, which keeps them in order.
@@ -94,79 +105,61 @@ impl Arrival {
     }
 }
 
-struct Channel {
-    link: Link,
-    /// What a record must bear for the sibling to adopt it.
-    pass: Option<u64>,
-    /// The count of the sibling's term that the pass is good in.
-    term: u32,
-    /// Messages that may not be dropped, while the link is full.
-    backlog: VecDeque<Vec<u8>>,
-    /// The pieces that have come of a long message.
-    pieces: Vec<u8>,
-    /// How many [`Message::Sync`]s have had no answer.
-    syncs: usize,
-    /// When the sibling last showed that it runs.
-    synced_at: Instant,
-    /// How busy it last said that it was, in thousandths.
-    load: u16,
-    /// A phone would not take its packets for this gateway's.
-    has_other_port: bool,
-    /// Padding is on its way, and would hold up a record.
-    is_padded: bool,
-}
-
-impl Channel {
-    fn tell(&mut self, message: &Message<'_>) {
-        self.backlog.push_back(message.encode());
-        self.flush();
-    }
-
-    /// Returns false if the link is full. Records must stay in order, so none passes the backlog.
-    fn offer(&mut self, message: &[u8]) -> bool {
-        if !self.backlog.is_empty() || message.len() <= PIECE_LEN {
-            return self.backlog.is_empty() && self.link.send(PURPOSE, message).is_ok();
-        }
-        let numbered = message.chunks(PIECE_LEN).zip((0..message.len().div_ceil(PIECE_LEN) as u64).rev());
-        let mut pieces = numbered.map(|(bytes, left)| Message::Piece { left, bytes });
-        let is_taken = pieces.next().is_some_and(|first| self.link.send(PURPOSE, &first.encode()).is_ok());
-        pieces.filter(|_| is_taken).for_each(|piece| self.tell(&piece));
-        is_taken
-    }
-
-    fn sync(&mut self) {
-        self.syncs += 1;
-        self.tell(&Message::Sync);
-    }
-
-    fn flush(&mut self) {
-        while self.backlog.pop_front_if(|next| self.link.send(PURPOSE, next) != Err(LinkError::Full)).is_some() {}
-    }
-
-    fn claim(&mut self, claims: &[names::Claim]) {
-        claims.chunks(CLAIMS_IN_A_MESSAGE).for_each(|claims| self.tell(&Message::Claims(claims.to_vec())));
-    }
-}
-
-fn channel_of<'a>(channels: &'a mut [Channel], link: &Link) -> Option<&'a mut Channel> {
-    let first = channels.partition_point(|it| it.link.gateway() < link.gateway());
-    channels[first..].iter_mut().find(|it| it.link == *link)
-}
-
 pub(crate) struct Moves {
     addresses: Vec<IpAddr>,
+    is_local: fn(IpAddr) -> bool,
+    /// Those of the addresses that the machine has, and until when that is believed.
+    held: Mutex<(Vec<IpAddr>, Instant)>,
+    /// The ledger's count, for handshakes to read without its lock.
+    promised: AtomicU32,
     ledger: Mutex<Ledger>,
 }
 
+fn is_among(local: Option<IpAddr>, addresses: &[IpAddr]) -> bool {
+    local.is_some_and(|local| addresses.contains(&crate::ferry::own_address(local).to_canonical()))
+}
+
 impl Moves {
-    pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>, port: u16) -> Self {
+    pub(super) fn new(gateway: u16, addresses: Vec<IpAddr>, port: u16, is_local: fn(IpAddr) -> bool) -> Self {
         let ledger = Ledger { gateway, port, inquiry: Some(Inquiry::default()), ..Ledger::default() };
-        Self { addresses: addresses.iter().map(IpAddr::to_canonical).collect(), ledger: Mutex::new(ledger) }
+        let addresses = addresses.iter().map(IpAddr::to_canonical).collect();
+        Self { addresses, is_local, held: Mutex::default(), promised: AtomicU32::new(0), ledger: Mutex::new(ledger) }
     }
 
-    /// Whether this gateway and its siblings can all send from that address.
+    /// Whether this gateway and its siblings should all be able to send from that address.
     pub fn shares(&self, local: Option<IpAddr>) -> bool {
-        local.is_some_and(|local| self.addresses.contains(&crate::ferry::own_address(local).to_canonical()))
+        is_among(local, &self.addresses)
+    }
+
+    /// Whether it is shared, and this machine has it now.
+    pub fn holds(&self, local: Option<IpAddr>, now: Instant) -> bool {
+        is_among(local, &self.held(now).0)
+    }
+
+    pub fn holds_any(&self, now: Instant) -> bool {
+        !self.held(now).0.is_empty()
+    }
+
+    fn held(&self, now: Instant) -> MutexGuard<'_, (Vec<IpAddr>, Instant)> {
+        let mut held = lock(&self.held);
+        if held.1 <= now {
+            let (had, lacked): (Vec<_>, Vec<_>) = self.addresses.iter().partition(|&&it| (self.is_local)(it));
+            for address in lacked.iter().filter(|it| held.0.contains(it) || held.1 == Instant::default()) {
+                tracing::warn!(%address, "this machine lacks a shared address, so no connection to it can move here");
+            }
+            *held = (had, now + ADDRESSES_BELIEVED);
+        }
+        held
+    }
+
+    /// How many places newcomers must leave free.
+    pub fn promised(&self) -> u32 {
+        self.promised.load(Relaxed)
+    }
+
+    pub fn publish_promises(&self) {
+        let ledger = self.ledger();
+        self.promised.store(ledger.promised(), Relaxed);
     }
 
     /// None of the application's code may run under it.
@@ -187,8 +180,8 @@ pub(crate) struct Ledger {
     departures: Departures,
     /// The arrivals whose names every link has been told.
     announced: BTreeSet<Name>,
-    /// By slot, the tag of the last connection whose handler chose its gateway.
-    placed: BTreeMap<u32, u64>,
+    pub leanings: Leanings,
+    promises: Vec<Promise>,
     /// By the source's incarnation. Nothing tells that a process is gone for good, so its few numbers are kept.
     answers: BTreeMap<u64, Answers>,
     /// The term that `pass` is good in.
@@ -212,23 +205,17 @@ impl Ledger {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        !self.departures.awaited.is_empty() || self.channels.iter().any(|channel| channel.syncs > 0)
+        // One that has had no place is asked again and again.
+        let is_awaited = |it: &Channel| it.syncs.iter().any(|request| request.is_none() || it.declined_at.is_none());
+        !self.departures.awaited.is_empty() || self.channels.iter().any(is_awaited)
     }
 
     /// A record that is sent to a process that has gone is lost, so the siblings must stop first.
     pub fn leave(&mut self) {
         if !std::mem::replace(&mut self.is_leaving, true) {
             self.change_pass();
-            self.channels.iter_mut().for_each(Channel::sync);
+            self.channels.iter_mut().for_each(|channel| channel.sync(None));
         }
-    }
-
-    pub fn place(&mut self, key: Key) {
-        self.placed.insert(key.slot, key.tag);
-    }
-
-    pub fn is_placed(&self, key: Key) -> bool {
-        self.placed.get(&key.slot) == Some(&key.tag)
     }
 
     /// Whether to ask for a sibling's connection: if the lot `is_drawn`, or that sibling is leaving.
@@ -237,12 +224,6 @@ impl Ledger {
         link.is_some_and(|link| {
             self.channel(&link).is_some_and(|it| !it.has_other_port && (is_drawn || it.pass.is_none()))
         })
-    }
-
-    /// How busy that gateway last was, or `None` if it takes no records. It is dialled if need be.
-    pub fn load_of(&mut self, cluster: &Cluster, gateway: u16) -> Option<u16> {
-        let channel = self.channel(&cluster.link(gateway).ok()?)?;
-        channel.pass.map(|_| channel.load)
     }
 
     /// Whether [`Self::review`] has anything to do.
@@ -273,6 +254,7 @@ impl Ledger {
     /// `lifetime` is that of a name, after which no earlier process's can be in use.
     pub fn review(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) {
         self.places.expire(now);
+        self.expire_promises(now);
         let view = cluster.view(now);
         let term = view.as_ref().map(|view| view.own().term);
         if std::mem::replace(&mut self.term, term) != term {
@@ -327,8 +309,14 @@ impl Ledger {
         unanswered
     }
 
-    pub fn take_answered(&mut self, link: &Link, number: u64) -> Option<Departure> {
-        self.departures.awaited.remove(&(link.gateway(), number))
+    pub fn take_answered(&mut self, link: &Link, number: u64, is_adopted: bool, now: Instant) -> Option<Departure> {
+        let mut departure = self.departures.awaited.remove(&(link.gateway(), number))?;
+        if !is_adopted {
+            departure.leaning.note_refusal(link.gateway(), now);
+            self.leanings.set(departure.reserved, std::mem::take(&mut departure.leaning));
+            self.channel(link).into_iter().for_each(|channel| channel.refused_at = Some(now));
+        }
+        Some(departure)
     }
 
     fn inquiries(&mut self) -> impl Iterator<Item = &mut Inquiry> {
@@ -338,19 +326,8 @@ impl Ledger {
     pub fn on_event(&mut self, event: &Event, now: Instant) {
         self.inquiries().for_each(|inquiry| inquiry.on_event(event));
         match event {
-            Event::LinkUp(link) => {
-                let mut channel = Channel {
-                    link: link.clone(),
-                    pass: None,
-                    term: 0,
-                    synced_at: now,
-                    load: 0,
-                    has_other_port: false,
-                    is_padded: false,
-                    backlog: VecDeque::new(),
-                    pieces: Vec::new(),
-                    syncs: 0,
-                };
+            Event::LinkUp(link) if link.0.served.contains(&PURPOSE) => {
+                let mut channel = Channel::new(link.clone());
                 channel.tell(&self.open());
                 channel.claim(&self.places.claims_on(link.gateway(), self.gateway, now));
                 let orphans = self.announced.iter().filter_map(|name| self.arrivals.get(name));
@@ -371,7 +348,7 @@ impl Ledger {
     }
 
     /// Takes the messages that concern no connection here.
-    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant, load: u16) {
+    pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant) {
         match message {
             Message::Open { pass, port, term } => {
                 let (own, gateway) = (self.port, link.gateway());
@@ -396,36 +373,12 @@ impl Ledger {
             }
             Message::Told(round, in_use) => self.inquiries().for_each(|it| it.on_told(link, round, in_use.as_deref())),
             Message::Missing(name) => self.doubt(name),
-            Message::Sync => {
-                self.repeat_pass(link);
-                self.channel(link).into_iter().for_each(|channel| channel.tell(&Message::Synced(load)));
-            }
-            Message::Synced(load) => {
-                if let Some(it) = self.channel(link) {
-                    (it.syncs, it.synced_at, it.load) = (it.syncs.saturating_sub(1), now, load);
-                    it.is_padded &= it.syncs > 0;
-                }
-            }
+            Message::Unused(places) => _ = self.redeem(link, places),
             Message::Recall(number) => self.answer(link, number, false),
             Message::Record { .. } | Message::Answer { .. } | Message::Packet { .. } | Message::Piece { .. } => {}
-            Message::Padding(_) => {}
+            Message::Sync(_) | Message::Synced { .. } | Message::Padding(_) => {}
             Message::Invitation(_, load) => self.channel(link).into_iter().for_each(|channel| channel.load = load),
         }
-    }
-
-    /// The link on which a record can go to that gateway now, and the pass that it must bear. A gateway that has failed
-    /// is still in for a while, so it must have been heard `since` the connection began to wait.
-    pub fn way_to(&mut self, cluster: &Cluster, gateway: u16, since: Instant) -> Option<(Link, u64)> {
-        let (link, has_room) = (cluster.link(gateway).ok()?, self.has_room_at(gateway));
-        let channel = self.channel(&link)?;
-        let (pass, is_heard) = (
-            channel.pass.filter(|_| has_room && channel.backlog.is_empty() && !channel.is_padded)?,
-            channel.synced_at >= since,
-        );
-        if !is_heard && channel.syncs == 0 {
-            channel.sync();
-        }
-        is_heard.then_some((link, pass))
     }
 
     fn has_room_at(&self, gateway: u16) -> bool {
@@ -441,7 +394,7 @@ impl Ledger {
         }
         if let Some(channel) = self.channel(link).filter(|it| !it.is_padded) {
             channel.is_padded = channel.offer(&Message::Padding(len).encode());
-            channel.sync();
+            channel.sync(None);
         }
         false
     }
@@ -460,12 +413,21 @@ impl Ledger {
         // Another partition may have taken the room, or heard that the pass is withdrawn.
         let count = self.channel(link).filter(|it| it.pass == Some(record.pass)).map(|it| it.term);
         let Some(count) = count.filter(|_| self.has_room_at(gateway)) else { return false };
-        let target = Peer { gateway, term: Term { incarnation: link.0.incarnation, count } };
+        let target = peer_of(link, count);
         let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
         if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
             return false;
         }
-        let departure = Departure { message, at, term, target, reserved, seal: None, link: link.clone() };
+        let departure = Departure {
+            message,
+            at,
+            term,
+            target,
+            reserved,
+            leaning: self.leanings.of(name.key()),
+            seal: None,
+            link: link.clone(),
+        };
         self.departures.awaited.insert((gateway, number), departure);
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
@@ -499,8 +461,8 @@ impl Ledger {
 
     /// From now on its names lead to the connection with that key. Their issuers are told, if a link is up or once one is.
     pub fn note_arrival(&mut self, cluster: &Cluster, key: Key, arrival: Arrival) {
-        if arrival.is_placed {
-            self.place(key);
+        if arrival.is_placed && self.leanings.of(key).choice.is_none() {
+            self.leanings.choose(key, self.gateway);
         }
         for claim in arrival.claims(self.gateway) {
             self.places.note(&claim.old, Place::Here(key), arrival.moves, arrival.at);
@@ -520,7 +482,7 @@ impl Ledger {
         let Some(channel) = self.channel(link) else { return };
         channel.tell(&Message::Answer { number, is_adopted });
         if is_leaving {
-            channel.sync();
+            channel.sync(None);
         }
     }
 }

@@ -177,9 +177,18 @@ impl Partition {
         self.is_out_of_time() && self.endpoint.is_accepting() && self.intake.put_off.takes(self.cx.now, destination)
     }
 
+    /// Those that other gateways have been granted are not free.
+    fn has_no_free_place(&self) -> bool {
+        let directory = self.endpoint.directory();
+        match self.endpoint.cluster().and_then(|it| it.moves()).map_or(0, |it| it.promised()) {
+            0 => directory.is_full(),
+            promised => directory.connections() + promised >= self.cx.config.connections_max,
+        }
+    }
+
     /// Whether it refuses everybody, whatever the service's `admit` would say.
     fn refuses_all(&self) -> bool {
-        let strained = self.is_out_of_time() || self.memory_is_short() || self.endpoint.directory().is_full();
+        let strained = self.is_out_of_time() || self.memory_is_short() || self.has_no_free_place();
         let ask = |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.is_overloaded()));
         strained || !self.has_room() || self.cx.service().is_some_and(|it| ask(it).unwrap_or(true))
     }
@@ -188,7 +197,7 @@ impl Partition {
     fn refusal(&self) -> TransportError {
         let (refused, cause) = match () {
             () if !self.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
-            () if self.endpoint.directory().is_full() => (Refused::Overloaded, Metric::RefusedForConnections),
+            () if self.has_no_free_place() => (Refused::Overloaded, Metric::RefusedForConnections),
             () if self.memory_is_short() => (Refused::Overloaded, Metric::RefusedForMemory),
             () => (Refused::Overloaded, Metric::RefusedForTime),
         };

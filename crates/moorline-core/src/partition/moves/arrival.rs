@@ -6,12 +6,34 @@ use crate::connection::{Connection, Context, Key, Loaded};
 use crate::endpoint::Mail;
 use crate::partition::schedule::Standing;
 use crate::snapshot::{Clock, VERSION, Writer};
-use crate::{Code, Metric, Partition};
+use crate::{Admission, Code, Metric, Partition, Service};
 use rand::{Rng, RngCore};
 use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 impl Partition {
+    /// How many more of other gateways' connections this one would take, the promised ones included. It alone decides
+    /// whether to invite and what to grant.
+    pub(super) fn room_for_arrivals(&self, moves: &Moves) -> u32 {
+        if !self.endpoint.is_accepting() || self.endpoint.is_short_of_memory() || !moves.holds_any(self.cx.now) {
+            return 0;
+        }
+        let free = self.cx.config.connections_max.saturating_sub(self.endpoint.directory().connections());
+        self.ask_service(|service| service.room_for_moves()).unwrap_or(0).min(free as usize) as u32
+    }
+
+    fn ask_service<T>(&self, question: impl FnOnce(&dyn Service) -> T) -> Option<T> {
+        self.cx.service().and_then(|service| catch_unwind(AssertUnwindSafe(|| question(service))).ok())
+    }
+
+    /// Whether it could have dialled this gateway.
+    fn would_admit(&self, connection: &Connection) -> bool {
+        let (Some((remote, peer)), Some(tls)) = (connection.client(), &self.tls) else { return false };
+        let admits = |service: &dyn Service| tls.would_admit(peer) && service.admit(remote, true) != Admission::Refuse;
+        self.moves().is_some_and(|moves| moves.holds(connection.local_address(), self.cx.now))
+            && self.ask_service(admits) == Some(true)
+    }
+
     pub(super) fn on_record(
         &mut self,
         cluster: &Cluster,
@@ -21,7 +43,9 @@ impl Partition {
         record: &Record<'_>,
     ) {
         let len = record.application.len() + record.connection.len() + record.places.len();
-        let is_welcome = self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory_for(len as u64);
+        let is_granted = moves.ledger().redeem(link, 1);
+        let has_place = is_granted || self.room_for_arrivals(moves) > moves.promised();
+        let is_welcome = has_place && self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory_for(len as u64);
         let mut ledger = moves.ledger();
         let term = ledger.admits(cluster, record.pass, self.cx.now).filter(|_| is_welcome);
         let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {
@@ -43,7 +67,7 @@ impl Partition {
         }
     }
 
-    pub(super) fn register_arrival(&mut self) -> Option<Key> {
+    fn register_arrival(&mut self) -> Option<Key> {
         self.endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition)
     }
 
@@ -53,9 +77,9 @@ impl Partition {
 
     /// It has sent nothing.
     pub(super) fn load_arrival(&mut self, key: Key, record: &Record<'_>, clock: Clock) -> Option<Box<Connection>> {
+        let is_own = matches!(clock, Clock::Shared);
         let mut connection = self.load_record(key, record, clock, |this, connection| {
-            this.moves().is_some_and(|moves| moves.shares(connection.local_address()))
-                && this.cx.keys.stage(connection.config_in_use()).is_some()
+            (is_own || this.would_admit(connection)) && this.cx.keys.stage(connection.config_in_use()).is_some()
         })?;
         connection.on_changed_gateway(&mut self.cx);
         Some(connection)
@@ -67,7 +91,7 @@ impl Partition {
         key: Key,
         record: &Record<'_>,
         clock: Clock,
-        is_fit: fn(&Self, &Connection) -> bool,
+        is_fit: impl FnOnce(&Self, &Connection) -> bool,
     ) -> Option<Box<Connection>> {
         let writer = (record.version == VERSION).then(|| Writer { clock, ..Writer::local() })?;
         let (mut connection, is_understood) =

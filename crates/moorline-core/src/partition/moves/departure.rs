@@ -1,11 +1,12 @@
 //! The source's steps: seal, send, and restore after a refusal or for want of an answer.
 
+use super::wishes::Cause;
 use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
 use crate::connection::{Consent, Key};
-use crate::endpoint::{LastCall, Mail};
+use crate::endpoint::LastCall;
 use crate::snapshot::{Clock, VERSION};
-use crate::{Code, ConnectionError, Incoming, Instant, Metric, Micros, Partition, SECOND, micros};
+use crate::{Code, ConnectionError, Incoming, Metric, Partition, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -15,103 +16,16 @@ const RECORD_LEN_MAX: usize = 256 << 10;
 /// Its parts' lengths have 32 bits.
 const LATE_RECORD_LEN_MAX: usize = u32::MAX as usize;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cause {
-    Handler,
-    Packets,
-    Evacuation,
-}
-
-impl Cause {
-    /// How long a connection that cannot go yet is tried again. Further packets renew a wish, and so does an
-    /// evacuation, with another target. An evacuation's is tried at least once, however slowly its target answers.
-    fn lasts(self) -> Micros {
-        match self {
-            Self::Handler => 5 * SECOND,
-            Self::Packets => SECOND / 10,
-            Self::Evacuation => SECOND,
-        }
-    }
-}
-
-pub(super) struct Wish {
-    gateway: u16,
-    cause: Cause,
-    until: Instant,
-    /// It is among the untried.
-    is_queued: bool,
-}
-
 #[derive(Clone, Copy)]
-struct Attempt<'a> {
-    cause: Cause,
-    link: &'a Link,
-    pass: u64,
+pub(super) struct Attempt<'a> {
+    pub cause: Cause,
+    pub link: &'a Link,
+    pub pass: u64,
     /// It follows [`Partition::publish_unread`].
-    has_read: bool,
+    pub has_read: bool,
 }
 
 impl Partition {
-    pub(in crate::partition) fn on_wish(&mut self, key: Key, gateway: u16) {
-        // A handler's choice may be this gateway, or one that takes nobody.
-        let Some(moves) = self.moves().filter(|_| self.endpoint.evacuation().is_none()) else { return };
-        moves.ledger().place(key);
-        self.wish(key, gateway, Cause::Handler);
-    }
-
-    pub(super) fn wish(&mut self, key: Key, gateway: u16, cause: Cause) {
-        let (name, now) = (self.name_of(key), self.cx.now);
-        let wish = Wish { gateway, cause, until: now + cause.lasts(), is_queued: true };
-        self.moving.has_wished = true;
-        if gateway == name.gateway {
-            self.moving.wishes.remove(&name);
-        } else if self.moving.wishes.insert(name, wish).is_none_or(|last| last.gateway != gateway || !last.is_queued) {
-            self.moving.untried.entry(gateway).or_default().push_back((name, now));
-            self.review_soon();
-        }
-    }
-
-    pub(super) fn review_wishes(&mut self, cluster: &Cluster, moves: &Moves) {
-        let awaits_target = |wish: &Wish| {
-            wish.cause == Cause::Evacuation && wish.is_queued && moves.ledger().load_of(cluster, wish.gateway).is_some()
-        };
-        let (directory, super::Moving { wishes, untried, .. }) = (self.endpoint.directory(), &mut self.moving);
-        wishes.retain(|&name, wish| match directory.owner(name.key()) {
-            Some(owner) if self.cx.now < wish.until || awaits_target(wish) => {
-                if owner != self.cx.partition {
-                    if wish.cause == Cause::Handler {
-                        _ = directory.send(owner, Mail::MoveToGateway(name.key(), wish.gateway));
-                    }
-                } else if !std::mem::replace(&mut wish.is_queued, true) {
-                    untried.entry(wish.gateway).or_default().push_back((name, self.cx.now));
-                }
-                owner == self.cx.partition
-            }
-            _ => false,
-        });
-        for (&gateway, names) in untried {
-            names.retain(|(name, _)| wishes.get(name).is_some_and(|wish| wish.gateway == gateway));
-        }
-    }
-
-    pub(super) fn try_departures(&mut self, cluster: &Cluster, moves: &Moves) {
-        let mut untried = std::mem::take(&mut self.moving.untried);
-        untried.retain(|&gateway, names| {
-            while let Some(&(name, since)) = names.front() {
-                let Some((link, pass)) = moves.ledger().way_to(cluster, gateway, since) else { break };
-                names.pop_front();
-                let Some(wish) = self.moving.wishes.get_mut(&name).filter(|it| it.gateway == gateway) else { continue };
-                wish.is_queued = false;
-                let cause = wish.cause;
-                if self.depart(cluster, moves, name, Attempt { cause, link: &link, pass, has_read: false }).is_some() {
-                    self.moving.wishes.remove(&name);
-                }
-            }
-            !names.is_empty()
-        });
-        self.moving.untried = untried;
-    }
-
     /// A relay leaves messages unread while its member is full. In a record that is never answered, nobody would know
     /// whether the target had published them. Once published they have numbers, by which the home knows repeats.
     fn publish_unread(&mut self, cluster: &Cluster, key: Key) {
@@ -124,7 +38,7 @@ impl Partition {
     }
 
     /// `None` if the connection stays.
-    fn depart(&mut self, cluster: &Cluster, moves: &Moves, name: Name, attempt: Attempt<'_>) -> Option<()> {
+    pub(super) fn depart(&mut self, cluster: &Cluster, moves: &Moves, name: Name, attempt: Attempt<'_>) -> Option<()> {
         let Attempt { cause, link, pass, has_read } = attempt;
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
         let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
@@ -132,13 +46,17 @@ impl Partition {
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
         let mut consent = Consent::NotYet;
-        self.connections
-            .with(&mut self.cx, key.slot, |it, cx| consent = it.prepare_move(cx, cause == Cause::Evacuation));
+        self.connections.with(&mut self.cx, key.slot, |it, cx| {
+            consent = it.prepare_move(cx, cause == Cause::Packets, cause == Cause::Evacuation)
+        });
         let seal = match consent {
             Consent::Unasked => None,
             Consent::NotYet => return None,
             Consent::Sealed(seal) => Some(seal),
         };
+        // Its handler may have chosen since the wish, even just now.
+        let choice = moves.ledger().leanings.of(key).choice;
+        (cause == Cause::Evacuation || choice == (cause == Cause::Handler).then(|| link.gateway())).then_some(())?;
         let is_sealed = seal.is_some();
         let (position, cx) = (self.connections.find(key)?, &self.cx);
         let connection = self.connections.get(key.slot).filter(|it| it.may_change_gateway(cx, is_sealed))?;
@@ -154,10 +72,7 @@ impl Partition {
         let len = Some(application.len() + saved.len() + places.len()).filter(|&len| len <= len_max)?;
         // The peer hears nothing until the whole record has arrived.
         if !moves.ledger().make_way(link, len, micros(cx.transport.idle_timeout) / 2) {
-            // Another target's window would have to be opened afresh.
-            if let Some(wish) = self.moving.wishes.get_mut(&name).filter(|_| cause == Cause::Evacuation) {
-                wish.until = now + cause.lasts();
-            }
+            self.await_window(name, link.gateway());
             return None;
         }
         // Last, because a member that has passed its limit must have room again before it can pass it anew.
@@ -209,7 +124,7 @@ impl Partition {
     }
 
     pub(super) fn on_answer(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, number: u64, is_adopted: bool) {
-        let Some(departure) = moves.ledger().take_answered(link, number) else { return };
+        let Some(departure) = moves.ledger().take_answered(link, number, is_adopted, self.cx.now) else { return };
         if is_adopted {
             return self.end_departure(&departure);
         }

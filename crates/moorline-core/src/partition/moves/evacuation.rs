@@ -1,6 +1,6 @@
 //! Moves that no handler has asked for: a connection follows its packets, and an evacuation sends everybody away.
 
-use super::departure::Cause;
+use super::wishes::Cause;
 use crate::cluster::Cluster;
 use crate::cluster::moves::{Moves, Name};
 use crate::connection::Key;
@@ -18,6 +18,8 @@ const BUSY_INTERVAL: Micros = 4 * MILLISECOND;
 const BURST: Micros = 20 * MILLISECOND;
 /// So many moves go together. One alone takes five packets on a link, which cost more than its record.
 const BATCH: u64 = 8;
+/// Connections that cannot move spend none of the pace, but each costs a cache miss.
+const LOOKS_IN_A_STEP: usize = 1024;
 /// A worker's load varies by this much from one measurement to the next, in thousandths.
 const LOAD_NOISE: u16 = 50;
 /// A move costs as much as forwarding this many datagrams. Drawing lots needs no count for each connection.
@@ -64,7 +66,9 @@ impl Partition {
     pub(in crate::partition) fn invite(&mut self, name: Name) {
         let (now, interval) = (self.cx.now, interval(has_time(self.busy_permille())));
         let would_invite = |this: &mut Self, cluster: &Cluster, moves: &Moves| {
-            moves.ledger().would_invite(cluster, name.gateway, this.cx.rng.random_ratio(1, FORWARDED_FOR_A_MOVE))
+            let is_drawn = this.cx.rng.random_ratio(1, FORWARDED_FOR_A_MOVE);
+            let would_invite = moves.ledger().would_invite(cluster, name.gateway, is_drawn);
+            would_invite && this.room_for_arrivals(moves) > 0
         };
         if self.moving.inviting.is_due(now) && self.with_moves(would_invite) == Some(true) {
             self.moving.inviting.spend(now, interval);
@@ -84,14 +88,16 @@ impl Partition {
     /// the target's load sets the pace. A full one had better forward for them than serve them.
     pub(super) fn on_invitation(&mut self, cluster: &Cluster, moves: &Moves, key: Key, gateway: u16) {
         let cause = if self.moving.sweep.is_some() { Cause::Evacuation } else { Cause::Packets };
-        let may_go = self.moving.invited.is_due(self.cx.now)
+        let (leaning, now) = (moves.ledger().leanings.of(key), self.cx.now);
+        let may_go = self.moving.invited.is_due(now)
             && self.may_be_wished_away(moves, key)
-            && (cause == Cause::Evacuation || !moves.ledger().is_placed(key));
-        if let Some(load) = may_go.then(|| moves.ledger().load_of(cluster, gateway)).flatten()
+            && leaning.rests_until <= now
+            && (cause == Cause::Evacuation || leaning.choice.is_none());
+        if let Some(load) = may_go.then(|| moves.ledger().prospect(cluster, gateway, now)).flatten().map(|it| it.load)
             && (u32::from(load) < FULL_PERMILLE || load <= self.busy_permille() + LOAD_NOISE)
         {
             self.moving.invited.spend(self.cx.now, interval(has_time(load)));
-            self.wish(key, gateway, cause);
+            self.wish(key, Some(gateway), cause);
         }
     }
 
@@ -116,8 +122,7 @@ impl Partition {
         if now < sweep.next_step {
             return;
         }
-        let has_wishes = std::mem::take(&mut self.moving.has_wished) || !self.moving.wishes.is_empty();
-        let is_over = evacuation.review(&self.endpoint, now, has_wishes);
+        let is_over = evacuation.review(&self.endpoint, now, std::mem::take(&mut self.moving.has_had_place));
         let step = (BATCH * interval(self.cx.has_time_to_spare).min(sweep.interval_max)).clamp(MILLISECOND, BURST);
         sweep.next_step = if is_over { Instant::NEVER } else { now + step };
         self.note_leaving();
@@ -126,25 +131,32 @@ impl Partition {
         }
     }
 
-    /// The less busy of two that are drawn, and its load.
-    fn draw_target(&mut self, cluster: &Cluster, moves: &Moves) -> Option<(u16, u16)> {
-        let view = cluster.view(self.cx.now)?;
+    /// A few siblings that may have places, with their loads. The first is the better of two that are drawn.
+    pub(super) fn draw_targets(&mut self, cluster: &Cluster, moves: &Moves) -> Vec<(u16, u16)> {
+        let Some(view) = cluster.view(self.cx.now) else { return Vec::new() };
         let drawn = view.members().choose_multiple(&mut self.cx.rng, 4).map(|peer| peer.gateway);
-        drawn.filter_map(|it| Some((it, moves.ledger().load_of(cluster, it)?))).take(2).min_by_key(|&(_, load)| load)
+        let prospect = |gateway| Some((gateway, moves.ledger().prospect(cluster, gateway, self.cx.now)?));
+        let mut targets = Vec::from_iter(drawn.filter_map(prospect));
+        targets.first_chunk_mut::<2>().into_iter().for_each(|two| two.sort_by_key(|&(_, prospect)| prospect));
+        targets.into_iter().map(|(gateway, prospect)| (gateway, prospect.load)).collect()
     }
 
     fn sweep_away(&mut self, cluster: &Cluster, moves: &Moves) {
-        let Some((gateway, load)) = self.draw_target(cluster, moves) else { return };
+        let targets = self.draw_targets(cluster, moves);
+        let Some(&(_, load)) = targets.first() else { return };
         let interval = interval(has_time(load.max(self.busy_permille())));
-        for _ in 0..self.connections.len() {
+        for _ in 0..self.connections.len().min(LOOKS_IN_A_STEP) {
             let Some(sweep) = self.moving.sweep.as_mut().filter(|it| it.pace.is_due(self.cx.now)) else { return };
-            sweep.pace.spend(self.cx.now, interval.min(sweep.interval_max));
             let slot = self.connections.advance(&mut sweep.cursor);
             sweep.has_gone_round |= slot.is_none();
+            // One that can move may be yet to come.
+            self.moving.has_had_place |= !sweep.has_gone_round && self.moving.wishes.is_empty();
             let next = slot.and_then(|slot| self.connections.get(slot));
-            if let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) {
-                self.wish(key, gateway, Cause::Evacuation);
-            }
+            let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) else { continue };
+            self.moving.sweep.iter_mut().for_each(|it| it.pace.spend(self.cx.now, interval.min(it.interval_max)));
+            let refusers = moves.ledger().leanings.of(key).refusers;
+            let other = targets.iter().map(|&(gateway, _)| gateway).find(|gateway| !refusers.contains(gateway));
+            self.wish(key, other.filter(|_| !refusers.is_empty()), Cause::Evacuation);
         }
     }
 }

@@ -3,6 +3,7 @@
 mod arrival;
 mod departure;
 mod evacuation;
+mod wishes;
 
 use super::Partition;
 use crate::cluster::moves::{Message, Moves, Name, Note, Place};
@@ -21,17 +22,19 @@ const SLOW_REVIEW_EVERY: Micros = SECOND;
 #[derive(Default)]
 pub(super) struct Moving {
     /// The connections that are to go.
-    wishes: BTreeMap<Name, departure::Wish>,
-    /// By target, those that wait for their next try, and since when.
-    untried: BTreeMap<u16, VecDeque<(Name, Instant)>>,
+    wishes: BTreeMap<Name, wishes::Wish>,
+    /// By target, those that wait for their next try.
+    untried: BTreeMap<wishes::Target, VecDeque<Name>>,
+    /// For those that may go anywhere, since the last review, and not answered.
+    places_asked: usize,
     next_review: Instant,
     inviting: evacuation::Pace,
     /// The invitations that go together, and when.
     invitations: Option<(Vec<Name>, Instant)>,
     invited: evacuation::Pace,
     sweep: Option<evacuation::Sweep>,
-    /// Since an evacuation's last step.
-    has_wished: bool,
+    /// A connection that is to go has had somewhere to, since an evacuation's last step.
+    has_had_place: bool,
 }
 
 /// The ways into moves. Only a cluster names them, so a program that is only a client links no move and no record.
@@ -92,7 +95,7 @@ impl Partition {
             self.with_moves(Self::review_moves);
         }
         if !self.moving.untried.is_empty() {
-            self.with_moves(Self::try_departures);
+            self.with_moves(Self::ask_for_places);
         }
     }
 
@@ -104,8 +107,10 @@ impl Partition {
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         self.review_arrivals(cluster, moves, ..);
         self.review_wishes(cluster, moves);
+        moves.publish_promises();
         let ledger = moves.ledger();
         self.moving.next_review = match () {
+            () if ledger.promised() > 0 => now + REVIEW_EVERY,
             () if ledger.holds_resets() || ledger.is_searching() || !ledger.arrivals.is_empty() => now + REVIEW_EVERY,
             () if !self.moving.wishes.is_empty() || ledger.awaits_answers() => now + REVIEW_EVERY,
             () if ledger.needs_review() => now + SLOW_REVIEW_EVERY,
@@ -124,19 +129,31 @@ impl Partition {
                 }
             }
             Note::Invitation(key, gateway) => this.on_invitation(cluster, moves, key, gateway),
+            Note::Grant(link, places) => this.on_grant(cluster, moves, &link, places),
             Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes),
         });
     }
 
     fn on_moves_message(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, bytes: &[u8]) {
         let Some(message) = Message::decode(bytes) else { return };
-        let may_open_way = matches!(message, Message::Open { .. } | Message::Answer { .. } | Message::Synced(_));
+        let may_open_way = matches!(message, Message::Open { .. } | Message::Answer { .. } | Message::Synced { .. });
+        let changes_promises = matches!(message, Message::Sync(_) | Message::Record { .. } | Message::Unused(_));
         match message {
             Message::Record { number, oldest_awaited, record } => {
                 if moves.ledger().is_undecided(link, number, oldest_awaited) {
                     self.on_record(cluster, moves, link, number, &record);
                 } else {
                     moves.ledger().answer(link, number, false);
+                }
+            }
+            Message::Sync(wanted) => {
+                let room = if wanted > 0 { self.room_for_arrivals(moves) } else { 0 };
+                moves.ledger().on_sync(link, wanted, room, self.busy_permille(), self.cx.now);
+            }
+            Message::Synced { load, granted } => {
+                if let Some(it) = moves.ledger().on_synced(link, load, granted, self.cx.now) {
+                    let grant = Box::new(Note::Grant(link.clone(), it.places));
+                    _ = self.endpoint.directory().send(it.partition, Mail::Moves(grant));
                 }
             }
             Message::Piece { left, bytes } => {
@@ -151,11 +168,14 @@ impl Partition {
                 }
             }
             Message::Invitation(key, _) => {
-                moves.ledger().on_message(link, message, self.cx.now, self.busy_permille());
+                moves.ledger().on_message(link, message, self.cx.now);
                 let (directory, note) = (self.endpoint.directory(), Box::new(Note::Invitation(key, link.gateway())));
                 _ = directory.owner(key).map(|owner| directory.send(owner, Mail::Moves(note)));
             }
-            message => moves.ledger().on_message(link, message, self.cx.now, self.busy_permille()),
+            message => moves.ledger().on_message(link, message, self.cx.now),
+        }
+        if changes_promises {
+            moves.publish_promises();
         }
         // Other partitions may wait to hear that gateway, for room on its link, or to finish a drain.
         if may_open_way {

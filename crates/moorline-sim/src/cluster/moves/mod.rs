@@ -92,6 +92,7 @@ pub fn run_moves(seed: u64) -> Report {
     let trace = format!("seed {seed}: mild {is_mild}, {gateways} gateways, {workers} workers\n");
     let handlers_ask = rng.random_ratio(3, 4);
     let mut run = Run { scene: Scene::new(seed, gateways, workers), rng, is_mild, handlers_ask, trace };
+    run.draw_limits(&mut StdRng::seed_from_u64(seed.rotate_left(32)));
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
     reached.insert("a move was lost", run.scene.count(Metric::ClusterMovesLost));
@@ -109,6 +110,17 @@ struct Run {
 }
 
 impl Run {
+    /// Two gateways have room for all, so that either can leave. A mild seed's first dials must not be refused.
+    fn draw_limits(&mut self, rng: &mut StdRng) {
+        for host in self.scene.gateways.clone().into_iter().skip(if self.is_mild { 2 } else { 0 }) {
+            if let Some(limit) = pick(rng, &[None, None, Some(1), Some(2), Some(4)]) {
+                self.scene.limits.insert(host, limit);
+                (!self.is_mild).then(|| self.scene.restart(host, |_| {}));
+            }
+        }
+        _ = writeln!(self.trace, "limits {:?}", self.scene.limits);
+    }
+
     fn play(&mut self) -> Verdict {
         self.scene.site.world.scheduling.misrouted = pick(&mut self.rng, &[0.0, 0.0, 0.3]);
         self.scene.site.machines.iter_mut().for_each(|machine| machine.haste = pick(&mut self.rng, &[0, 0, 80]));

@@ -11,6 +11,7 @@ use moorline_core::{Dial, Instant, Metric, Micros};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -27,6 +28,8 @@ pub struct Scene {
     pub gateways: Vec<HostId>,
     /// What lies between them and the phones.
     pub balancer: Rc<RefCell<Balancer>>,
+    /// The `connections_max` of the processes that these machines start from now on.
+    pub limits: BTreeMap<HostId, u32>,
     journal: Journal,
 }
 
@@ -38,7 +41,7 @@ impl Scene {
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Rc::new(RefCell::new(Balancer::new(&site, gateways.clone(), journal.clone())));
         site.world.set_network(balancer.clone());
-        let mut scene = Self { site, gateways, balancer, journal };
+        let mut scene = Self { site, gateways, balancer, limits: BTreeMap::new(), journal };
         for host in scene.gateways.clone() {
             scene.site.set_list(host, &scene.gateways);
             scene.site.world[host].clock_lag = (30 + u64::from(host.0) * 337 % 960) * SECOND;
@@ -61,6 +64,7 @@ impl Scene {
             setup.server.as_mut().expect("it is a server").1 = Arc::new(Gateway { journal, host });
             setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip()];
             setup.config.transport.idle_timeout = Duration::from_micros(IDLE_TIMEOUT);
+            self.limits.get(&host).inspect(|&&limit| setup.config.connections_max = limit);
             adjust(setup);
         });
         self.record().phones.values_mut().for_each(|phone| _ = phone.sent_by.take_if(|it| *it == host));

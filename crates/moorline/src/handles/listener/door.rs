@@ -48,6 +48,12 @@ impl Service for Door {
         self.arrivals.lock().connections.len() >= self.options.backlog
     }
 
+    fn room_for_moves(&self) -> usize {
+        let arrivals = self.arrivals.lock();
+        let room = self.options.backlog.saturating_sub(arrivals.connections.len() + arrivals.restored.len());
+        if arrivals.is_attended && self.options.carried.is_some() { room } else { 0 }
+    }
+
     fn admit(&self, remote: SocketAddr, address_validated: bool) -> Admission {
         self.options.admit.as_ref().map_or(Admission::Accept, |admit| admit(remote, address_validated))
     }
