@@ -1,5 +1,7 @@
 # Resetting a phone whose move was lost
 
+[unanswered-moves.md](unanswered-moves.md) has since replaced these rules.
+
 ## The problem
 
 If a target died in a move's round trip, the phone kept sending to the source's IDs, and got no reset. The source [remembers where a name went](moves-between-gateways.md#claims) for 109 s,

@@ -1,0 +1,13 @@
+# A phone got no reset if its new gateway died before it had settled
+
+**Found by** the models that read the journal for known bugs.
+
+**How it showed.** It waited its whole idle timeout. Ferry seed 9200000081 was this.
+
+**Cause.** Only an ID's issuer resets it, and that searched only for its own unanswered moves.
+
+**Fix.** A gateway that is relayed a packet for a connection that it lacks tells the issuer, which [searches](../unanswered-moves.md#the-search) for that name.
+
+**Test.** `an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced` and `the_ferry_seed_whose_phone_had_moved_to_a_gateway_that_restarted_passes`, which failed before.
+
+**Cost.** One question to each member for each batch of such names. While a member runs 0.2.0, such phones time out as before. Not timed.
