@@ -154,6 +154,9 @@ typedef struct {
   uint32_t failover_backoff_max_ms;
   // The code with which a failover closes the connection that it gives up.
   uint64_t failover_replaced_code;
+  // 1 if a garbage collector scans the calling threads, as Unity's does. A call then stays on its thread's stack if
+  // 192 KiB of that are left, so no fiber's stack may lie within it. Otherwise deep work has a stack of its own.
+  uint64_t has_collector;
 } MoorlineConfig;
 
 // A socket, with its connections.

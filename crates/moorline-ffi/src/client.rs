@@ -52,6 +52,9 @@ pub struct Config {
     pub failover_backoff_max_ms: u32,
     /// The code with which a failover closes the connection that it gives up.
     pub failover_replaced_code: u64,
+    /// 1 if a garbage collector scans the calling threads, as Unity's does. A call then stays on its thread's stack if
+    /// 192 KiB of that are left, so no fiber's stack may lie within it. Otherwise deep work has a stack of its own.
+    pub has_collector: u64,
 }
 
 impl Config {
@@ -141,9 +144,9 @@ unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut Client) -> Status {
     edge::call(|| {
-        let mut stack = SpareStack::default();
         // SAFETY: the header's rule for pointers, and a `Config` has only integers and pointers.
         let (handle, config) = unsafe { (edge::out(client)?, edge::read_sized(config)?) };
+        let mut stack = SpareStack::new(config.has_collector != 0);
         // SAFETY: the header's rule for pointers.
         let (failover_config, (client, drivers)) = (config.failover()?, stack.run(|| unsafe { start(&config) })?);
         let entry = Box::new(ClientEntry { client, woken: Woken::default(), failover_config, drivers, stack });

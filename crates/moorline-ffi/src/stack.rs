@@ -2,24 +2,36 @@
 
 use std::ops::Range;
 
-/// A caller that has this much left of its thread's own stack stays there, where a garbage collector expects it.
+/// Enough for any call's work.
 const ENOUGH: usize = 192 << 10;
 
-/// A stack for callers that have too little, made when the first comes.
+/// A stack for that work, made when it is first needed.
+///
+/// No address tells how much the caller has left, since a fiber's stack may be an array within its thread's.
 #[derive(Default)]
-pub struct SpareStack(#[cfg(not(all(windows, target_arch = "aarch64")))] Option<corosensei::stack::DefaultStack>);
+pub struct SpareStack {
+    #[cfg(not(all(windows, target_arch = "aarch64")))]
+    stack: Option<corosensei::stack::DefaultStack>,
+    /// The host has promised that it has no such fiber.
+    has_collector: bool,
+}
 
 impl SpareStack {
+    pub fn new(has_collector: bool) -> Self {
+        Self { has_collector, ..Self::default() }
+    }
+
     pub fn run<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let mark = 0u8;
         let here = (&raw const mark).addr();
-        if own_stack().is_none_or(|own| (own.start + ENOUGH..own.end).contains(&here)) {
+        // A garbage collector that stops the thread looks for it on its own stack.
+        if self.has_collector && own_stack().is_none_or(|own| (own.start + ENOUGH..own.end).contains(&here)) {
             return work();
         }
         #[cfg(not(all(windows, target_arch = "aarch64")))]
         {
-            self.0 = self.0.take().or_else(|| corosensei::stack::DefaultStack::new(4 * ENOUGH).ok());
-            if let Some(stack) = &mut self.0 {
+            self.stack = self.stack.take().or_else(|| corosensei::stack::DefaultStack::new(4 * ENOUGH).ok());
+            if let Some(stack) = &mut self.stack {
                 return corosensei::on_stack(stack, work);
             }
         }

@@ -4,6 +4,8 @@
 
 mod dialling;
 mod event_order;
+#[cfg(unix)]
+mod fibers;
 
 use crate::client::*;
 use crate::connection::*;

@@ -54,6 +54,7 @@ namespace Moorline
                     FailoverBackoffMinMs = Milliseconds(settings.FailoverBackoffMin, nameof(settings.FailoverBackoffMin)),
                     FailoverBackoffMaxMs = Milliseconds(settings.FailoverBackoffMax, nameof(settings.FailoverBackoffMax)),
                     FailoverReplacedCode = settings.FailoverReplacedCode,
+                    HasCollector = 1,
                 };
                 Client client;
                 Check(moorline_client_new(&config, &client));

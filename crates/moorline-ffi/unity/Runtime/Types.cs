@@ -111,6 +111,7 @@ namespace Moorline
         public uint FailoverBackoffMinMs;
         public uint FailoverBackoffMaxMs;
         public ulong FailoverReplacedCode;
+        public ulong HasCollector;
     }
 
     public sealed class Settings
