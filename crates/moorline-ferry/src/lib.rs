@@ -19,6 +19,7 @@ mod config;
 mod metrics;
 mod places;
 mod proxies;
+mod rate;
 mod tunnel;
 
 pub use config::Config;
@@ -35,7 +36,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tunnel::Tunnel;
 
 /// The step of a drain, and the rest after a failed `accept`.
 const TICK: Duration = Duration::from_millis(10);
@@ -46,7 +48,7 @@ pub struct Ferry(Arc<Shared>);
 
 struct Shared {
     config: Config,
-    tls: watch::Sender<TlsAcceptor>,
+    tls: watch::Sender<Arc<ServerConfig>>,
     places: Places,
     metrics: Metrics,
     /// How long the drain is to take, once there is one.
@@ -60,7 +62,7 @@ impl Ferry {
     pub fn new(config: Config, tls: &ServerTls) -> Result<Self, ConfigError> {
         Ok(Self(Arc::new(Shared {
             config: config.checked()?,
-            tls: watch::Sender::new(Arc::new(tls.for_tcp()?).into()),
+            tls: watch::Sender::new(tls.for_tcp()?.into()),
             places: Places::default(),
             metrics: Metrics::default(),
             drain: watch::Sender::new(None),
@@ -70,7 +72,7 @@ impl Ferry {
 
     /// Gives new tunnels another certificate.
     pub fn set_tls(&self, tls: &ServerTls) -> Result<(), ConfigError> {
-        self.0.tls.send_replace(Arc::new(tls.for_tcp()?).into());
+        self.0.tls.send_replace(tls.for_tcp()?.into());
         Ok(())
     }
 
@@ -83,7 +85,12 @@ impl Ferry {
             }
             tokio::select! {
                 accepted = listener.accept() => match accepted {
-                    Ok((stream, peer)) => _ = tunnels.spawn(tunnel::serve(shared.clone(), stream, peer)),
+                    Ok((stream, peer)) => {
+                        // Here, so that the limits count tasks that have yet to run.
+                        if let Some(tunnel) = Tunnel::admit(shared, peer) {
+                            tunnels.spawn(tunnel.serve(stream));
+                        }
+                    }
                     Err(error) => {
                         tracing::debug!(%error, "cannot accept a tunnel");
                         shared.metrics.socket_errors.inc();

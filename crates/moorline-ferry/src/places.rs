@@ -1,43 +1,68 @@
-//! How many tunnels there are, in all and from each address.
+//! How many tunnels there are, in all and from each address, and whose turn it is to have a hello answered.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The hellos that are answered at once. A resolver mostly waits, so there can be more than there are cores.
+const TURNS: usize = 32;
+/// One address leaves most of them to the others.
+const TURNS_PER_ADDRESS: usize = TURNS / 8;
 
 /// The count of all is under `None`.
-#[derive(Default)]
-pub struct Places(Mutex<HashMap<Option<IpAddr>, usize>>);
+#[derive(Clone, Default)]
+pub struct Places(Arc<Mutex<HashMap<Option<IpAddr>, Owner>>>);
+
+struct Owner {
+    places: usize,
+    turns: Arc<Semaphore>,
+}
 
 /// It is given back when it is dropped.
-pub struct Place<'a>(&'a Places, Option<IpAddr>);
+pub struct Place {
+    places: Places,
+    owner: Option<IpAddr>,
+    turns: Arc<Semaphore>,
+}
 
 impl Places {
     pub fn taken(&self) -> usize {
-        self.counts().get(&None).copied().unwrap_or(0)
+        self.owners().get(&None).map_or(0, |all| all.places)
     }
 
     /// One of `most` places, of an address or of all. An IPv6 host can have any address of its /64.
-    pub fn take(&self, address: Option<IpAddr>, most: usize) -> Option<Place<'_>> {
+    pub fn take(&self, address: Option<IpAddr>, most: usize) -> Option<Place> {
         let owner = address.map(|address| match address {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         });
-        let mut counts = self.counts();
-        let count = Some(counts.entry(owner).or_default()).filter(|count| **count < most)?;
-        *count += 1;
-        Some(Place(self, owner))
+        let (mut owners, turns) = (self.owners(), if owner.is_some() { TURNS_PER_ADDRESS } else { TURNS });
+        let entry = owners.entry(owner).or_insert_with(|| Owner { places: 0, turns: Semaphore::new(turns).into() });
+        (entry.places < most).then(|| {
+            entry.places += 1;
+            Place { places: self.clone(), owner, turns: entry.turns.clone() }
+        })
     }
 
-    fn counts(&self) -> MutexGuard<'_, HashMap<Option<IpAddr>, usize>> {
+    fn owners(&self) -> MutexGuard<'_, HashMap<Option<IpAddr>, Owner>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Drop for Place<'_> {
+impl Place {
+    /// Those that wait get their turns in order.
+    pub async fn turn(&self) -> OwnedSemaphorePermit {
+        self.turns.clone().acquire_owned().await.expect("it is never closed")
+    }
+}
+
+impl Drop for Place {
     fn drop(&mut self) {
-        let mut counts = self.0.counts();
-        if let Some(count @ 2..) = counts.remove(&self.1) {
-            counts.insert(self.1, count - 1);
+        let mut owners = self.places.owners();
+        match owners.get_mut(&self.owner) {
+            Some(Owner { places: places @ 2.., .. }) => *places -= 1,
+            _ => _ = owners.remove(&self.owner),
         }
     }
 }

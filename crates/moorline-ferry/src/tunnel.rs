@@ -1,7 +1,9 @@
 //! One phone's tunnel: its admission, its handshake, and the two directions.
 
 use crate::places::Place;
+use crate::rate::{Metered, Rate};
 use crate::{PATH, Shared, proxies};
+use futures_util::future::OptionFuture;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use moorline_core::driver::canonical;
@@ -10,9 +12,9 @@ use socket2::SockRef;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
 use tokio_tungstenite::tungstenite::http::StatusCode;
@@ -20,7 +22,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error, Message, Result};
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async_with_config};
 
-type Socket = WebSocketStream<TlsStream<TcpStream>>;
+type Socket = WebSocketStream<TlsStream<Metered>>;
 
 /// What the gateway has sent waits in the UDP socket for a slow phone. Any more is lost, as in a router's queue.
 const WAITING_MAX: usize = 64 << 10;
@@ -28,42 +30,49 @@ const WAITING_MAX: usize = 64 << 10;
 const BATCH: usize = 11;
 /// RFC 9000 17. Without it, a datagram would pose as a sibling's or a ferry's.
 const FIXED_BIT: u8 = 0x40;
-const SECOND: Duration = Duration::from_secs(1);
 
-pub async fn serve(shared: Arc<Shared>, stream: TcpStream, peer: SocketAddr) {
-    let Some(_place) = shared.places.take(None, shared.config.tunnels_max) else {
-        shared.metrics.refused_full.inc();
-        return;
-    };
-    let mut tunnel = Tunnel { shared: &shared, player: canonical(peer), place: None };
-    if (proxies::is_listed(&shared.config.proxies, tunnel.player) || tunnel.take_place())
-        && let Err(error) = tunnel.run(stream).await
-    {
-        tracing::debug!(player = %tunnel.player, ?error, "a tunnel has ended");
-    }
-}
-
-struct Tunnel<'a> {
-    shared: &'a Shared,
+pub struct Tunnel {
+    shared: Arc<Shared>,
     /// Until the request has come, it may be a proxy.
     player: SocketAddr,
-    place: Option<Place<'a>>,
+    /// Among all tunnels.
+    seat: Place,
+    /// Among the player's.
+    place: Option<Place>,
+    opens_by: Instant,
+    rate: Rate,
 }
 
-impl Tunnel<'_> {
+impl Tunnel {
+    pub fn admit(shared: &Arc<Shared>, peer: SocketAddr) -> Option<Self> {
+        let Shared { places, config, metrics, .. } = &**shared;
+        let seat = places.take(None, config.tunnels_max);
+        metrics.refused_full.inc_by(seat.is_none().into());
+        let (opens_by, rate) = (Instant::now() + config.handshake_timeout, Rate::new(config.datagrams_per_s_max));
+        let mut tunnel =
+            Self { shared: shared.clone(), player: canonical(peer), seat: seat?, place: None, opens_by, rate };
+        (proxies::is_listed(&config.proxies, tunnel.player) || tunnel.take_place()).then_some(tunnel)
+    }
+
+    pub async fn serve(mut self, stream: TcpStream) {
+        if let Err(error) = self.run(stream).await {
+            tracing::debug!(player = %self.player, ?error, "a tunnel has ended");
+        }
+    }
+
     fn take_place(&mut self) -> bool {
-        let Shared { places, config, metrics, .. } = self.shared;
+        let Shared { places, config, metrics, .. } = &*self.shared;
         self.place = self.place.take().or_else(|| places.take(Some(self.player.ip()), config.tunnels_per_address_max));
         metrics.refused_for_address.inc_by(self.place.is_none().into());
         self.place.is_some()
     }
 
     async fn run(&mut self, stream: TcpStream) -> Result<()> {
-        let Shared { config, metrics, dismissals, .. } = self.shared;
+        let Shared { metrics, dismissals, .. } = &*self.shared.clone();
         let mut dismissed = std::pin::pin!(dismissals.acquire().map(|permit| permit.map(|it| it.forget())));
         // Boxed, so that an open tunnel does not keep the handshake's memory.
         let opened = tokio::select! {
-            opened = timeout(config.handshake_timeout, Box::pin(self.open(stream))) => opened,
+            opened = timeout_at(self.opens_by, Box::pin(self.open(stream))) => opened,
             _ = &mut dismissed => return Ok(()),
         };
         let opened = opened.unwrap_or_else(|late| Err(Error::Io(late.into())));
@@ -84,7 +93,7 @@ impl Tunnel<'_> {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         SockRef::from(&stream).set_tcp_notsent_lowat(moorline_core::ferry::TCP_UNSENT_MAX).ok();
-        let handshake = self.shared.tls.borrow().accept(stream);
+        let stream = self.shake_hands(Metered::new(stream, self.rate.clone())).await?;
         let config = WebSocketConfig::default()
             .read_buffer_size(2048)
             .write_buffer_size(16 << 10)
@@ -93,16 +102,28 @@ impl Tunnel<'_> {
             .max_frame_size(Some(DATAGRAM_SIZE_MAX));
         #[allow(clippy::result_large_err, reason = "the type is tungstenite's")]
         let answer = |request: &Request, response| {
-            self.admit(request).map(|()| response).map_err(|status| {
+            self.judge(request).map(|()| response).map_err(|status| {
                 let mut refusal = ErrorResponse::default();
                 *refusal.status_mut() = status;
                 refusal
             })
         };
-        accept_hdr_async_with_config(handshake.await?, answer, Some(config)).await
+        accept_hdr_async_with_config(stream, answer, Some(config)).await
     }
 
-    fn admit(&mut self, request: &Request) -> Result<(), StatusCode> {
+    /// The answer to a hello calls the resolver and signs, so it is made on a thread that carries no tunnel (P4).
+    async fn shake_hands(&self, stream: Metered) -> io::Result<TlsStream<Metered>> {
+        let hello = LazyConfigAcceptor::new(Default::default(), stream).await?;
+        let turns = (OptionFuture::from(self.place.as_ref().map(Place::turn)).await, self.seat.turn().await);
+        let config = self.shared.tls.borrow().clone();
+        let answer = move || {
+            let _turns = turns;
+            hello.into_stream(config)
+        };
+        tokio::task::spawn_blocking(answer).await?.await
+    }
+
+    fn judge(&mut self, request: &Request) -> Result<(), StatusCode> {
         if request.uri().path() != PATH {
             return Err(StatusCode::NOT_FOUND);
         }
@@ -118,10 +139,10 @@ impl Tunnel<'_> {
     }
 
     async fn carry_up(&self, messages: &mut SplitStream<Socket>, udp: &UdpSocket) -> Result<()> {
-        let Shared { config, metrics, .. } = self.shared;
-        let (price, mut paid_until, mut datagram) = (SECOND / config.datagrams_per_s_max, Instant::now(), Vec::new());
-        while let Some(message) = messages.next().await {
-            match message? {
+        let Shared { config, metrics, .. } = &*self.shared;
+        let mut datagram = Vec::new();
+        while let Some(message) = messages.next().await.transpose()? {
+            match &message {
                 Message::Binary(bytes) if bytes.first().is_some_and(|first| first & FIXED_BIT != 0) => {
                     bytes[..].clone_into(&mut datagram);
                     config.key.iter().for_each(|key| key.stamp(&mut datagram, self.player));
@@ -133,12 +154,9 @@ impl Tunnel<'_> {
                 Message::Binary(_) | Message::Text(_) => _ = metrics.messages_dropped.inc(),
                 _ => {}
             }
-            // A second's worth may come at once. Any more is paced evenly, so that no message waits long.
-            let now = Instant::now();
-            paid_until = paid_until.max(now) + price;
-            if paid_until > now + SECOND {
+            if let Some(rest) = self.rate.on_message(message.len()) {
                 metrics.slowed.inc();
-                sleep_until(paid_until - SECOND).await;
+                rest.await;
             }
         }
         Ok(())

@@ -1,11 +1,13 @@
 //! The same certificates and trust, for TLS over TCP between a client and a ferry.
 
+use super::path_search::Screened;
 use super::provider::tcp_provider;
 use super::{ClientTls, ServerTls, unusable};
 use crate::ConfigError;
 use rustls::client::Resumption;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
+use std::sync::Arc;
 
 const HTTP_1: &[u8] = b"http/1.1";
 
@@ -18,7 +20,7 @@ impl ClientTls {
                 .with_protocol_versions(&[&TLS13])
                 .map_err(|cause| unusable("cannot set up TLS", cause))?
                 .dangerous()
-                .with_custom_certificate_verifier(verifier.clone())
+                .with_custom_certificate_verifier(Arc::new(Screened(verifier.clone())))
                 .with_no_client_auth(),
             None => ClientConfig::clone(&self.config),
         };

@@ -3,7 +3,10 @@
 //! A verifier tries every order of the issuers whose names fit, and checks no signature until it reaches a root. So
 //! nine issuers that share a name take it seconds.
 
-use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use std::sync::Arc;
 use webpki::EndEntityCert;
 
 /// An ordinary chain takes one for each issuer, and a few more with cross-signatures.
@@ -42,5 +45,55 @@ impl Search<'_> {
                 self.path.pop();
             }
         }
+    }
+}
+
+/// The same bound for TLS over TCP, where only the verifier is shown the chain.
+#[derive(Debug)]
+pub(super) struct Screened(pub Arc<dyn ServerCertVerifier>);
+
+impl ServerCertVerifier for Screened {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        issuers: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        if is_too_long(&[std::slice::from_ref(leaf), issuers].concat()) {
+            return Err(Error::General(TOO_LONG.into()));
+        }
+        self.0.verify_server_cert(leaf, issuers, name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        leaf: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.0.verify_tls12_signature(message, leaf, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        leaf: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.0.verify_tls13_signature(message, leaf, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+
+    fn requires_raw_public_keys(&self) -> bool {
+        self.0.requires_raw_public_keys()
+    }
+
+    fn root_hint_subjects(&self) -> Option<&[DistinguishedName]> {
+        self.0.root_hint_subjects()
     }
 }

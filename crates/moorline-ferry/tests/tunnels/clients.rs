@@ -6,25 +6,25 @@ use tokio::net::UdpSocket;
 
 const PLAYER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 77);
 
-fn gateway() -> Listener {
+pub fn gateway() -> Listener {
     let mut config = EndpointConfig::default();
     config.ferry_keys = vec![FerryKey::new(&[9; 32]), FerryKey::new(&[1; 32])];
     Server::builder(server_tls(&IDENTITY)).workers(2).config(config).listen(ANY_PORT).unwrap()
 }
 
 /// It sends nothing unasked.
-fn phone(ferry: &Running) -> Client {
+pub fn phone(ferry: &Running) -> Client {
     let mut config = EndpointConfig::default();
     config.transport.keep_alive = None;
     let builder = Client::builder(ClientTls::trusting(vec![IDENTITY.cert.der().clone()]).build().unwrap());
     builder.config(config).tcp_port(Some(ferry.address.port())).udp(false).bind((PLAYER, 0).into()).unwrap()
 }
 
-async fn connect(phone: &Client, gateway: &Listener) -> (Connection, Connection) {
+pub async fn connect(phone: &Client, gateway: &Listener) -> (Connection, Connection) {
     (phone.connect(gateway.local_addr(), "localhost").await.unwrap(), gateway.accept().await.unwrap())
 }
 
-async fn assert_carries(from: &Connection, to: &Connection, len: usize) {
+pub async fn assert_carries(from: &Connection, to: &Connection, len: usize) {
     let data = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
     let send = async { from.open_uni().await.unwrap().send_last(&data[..]).await.unwrap() };
     let receive = async { to.accept_uni().await.unwrap().recv_to_end(len).await.unwrap() };

@@ -6,7 +6,7 @@ use moorline_ferry::{FerryKey, PATH};
 use std::net::Ipv6Addr;
 use std::sync::Arc;
 use std::time::Instant;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_tungstenite::WebSocketStream;
@@ -131,6 +131,19 @@ fn a_tunnel_past_its_rate_is_slowed_and_loses_nothing() {
         for number in 0..21 {
             assert_eq!(receive(&gateway).await.0, [0x40, number]);
         }
+        assert!(began.elapsed() >= Duration::from_secs(1));
+    });
+}
+
+#[test]
+fn empty_fragments_count_against_a_tunnels_rate() {
+    block_on(async {
+        let ((ferry, gateway), began) = (start(|_| {}).await, Instant::now());
+        let mut tunnel = open(&ferry, PATH, None).await.unwrap();
+        let [first, empty, last] = [&b"\x02\x81\0\0\0\0\x40"[..], b"\0\x80\0\0\0\0", b"\x80\x80\0\0\0\0"];
+        tunnel.get_mut().write_all(&[first, &empty.repeat(25_000), last].concat()).await.unwrap();
+        tunnel.get_mut().flush().await.unwrap();
+        assert_eq!(receive(&gateway).await.0, [0x40]);
         assert!(began.elapsed() >= Duration::from_secs(1));
     });
 }

@@ -2,6 +2,7 @@
 
 mod clients;
 mod guards;
+mod handshakes;
 
 use moorline::ServerTls;
 use moorline_ferry::{Config, Ferry};

@@ -1,5 +1,5 @@
-//! A client's tunnels to ferries. Each worker's are served by one more thread, from the first dial on, since a
-//! certificate's verifier may block. The core's carrier says when to dial.
+//! A client's tunnels to ferries. Each worker's are served by one more thread, from the first dial on.
+//! The core's carrier says when to dial.
 
 mod thread;
 mod tunnel;

@@ -1,7 +1,9 @@
-//! The thread that waits for one worker's tunnels.
+//! The thread that waits for one worker's tunnels. Their handshakes run on a pool, since a verifier may block.
 
-use super::tunnel::{Plan, Tunnel};
+use super::tunnel::{Outcome, Plan, Stage, Tunnel};
+use crate::tls_pool::ThreadPool;
 use mio::{Events, Poll, Token};
+use moorline_core::TlsPool;
 use moorline_core::ferry::{TunnelEvent, TunnelId};
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -20,6 +22,8 @@ const LAST_FLUSH: Duration = Duration::from_millis(250);
 pub(super) enum Command {
     Dial(Box<Plan>),
     Send(Vec<u8>),
+    /// From the pool.
+    Stepped(Outcome<Stage>),
     HangUp,
     Stop,
 }
@@ -27,7 +31,7 @@ pub(super) enum Command {
 pub(super) struct Thread {
     commands: Sender<(TunnelId, Command)>,
     has_commands: bool,
-    waker: mio::Waker,
+    waker: Arc<mio::Waker>,
     events: Receiver<(TunnelId, TunnelEvent)>,
     unread: Arc<AtomicUsize>,
     /// Disconnects as the thread ends.
@@ -37,9 +41,11 @@ pub(super) struct Thread {
 impl Thread {
     pub fn start(worker: Waker) -> io::Result<Self> {
         let (poll, unread) = (Poll::new()?, Arc::<AtomicUsize>::default());
-        let waker = mio::Waker::new(poll.registry(), Token(TunnelId::default().0))?;
+        let waker = Arc::new(mio::Waker::new(poll.registry(), Token(TunnelId::default().0))?);
         let ((commands, commanded), (reports, events), (is_running, running)) = (channel(), channel(), channel());
-        let server = Server { poll, worker, reports, unread: unread.clone(), tunnels: HashMap::new() };
+        let reports = Reports { worker, events: reports, unread: unread.clone(), has_news: false };
+        let (pool, own) = (ThreadPool::new().named("moorline-tcp"), (commands.clone(), waker.clone()));
+        let server = Server { poll, reports, pool, own, tunnels: HashMap::new() };
         crate::background::spawn("moorline-tcp", move || {
             server.run(&commanded);
             drop(is_running);
@@ -68,11 +74,29 @@ impl Drop for Thread {
     }
 }
 
+/// For the worker.
+struct Reports {
+    worker: Waker,
+    events: Sender<(TunnelId, TunnelEvent)>,
+    unread: Arc<AtomicUsize>,
+    has_news: bool,
+}
+
+impl Reports {
+    fn add(&mut self, id: TunnelId, event: TunnelEvent) {
+        if !matches!(event, TunnelEvent::Datagram(_)) || self.unread.load(Relaxed) < UNREAD_MAX {
+            self.unread.fetch_add(1, Relaxed);
+            self.has_news |= self.events.send((id, event)).is_ok();
+        }
+    }
+}
+
 struct Server {
     poll: Poll,
-    worker: Waker,
-    reports: Sender<(TunnelId, TunnelEvent)>,
-    unread: Arc<AtomicUsize>,
+    reports: Reports,
+    pool: ThreadPool,
+    /// How the pool reaches this thread.
+    own: (Sender<(TunnelId, Command)>, Arc<mio::Waker>),
     tunnels: HashMap<TunnelId, Tunnel>,
 }
 
@@ -93,38 +117,47 @@ impl Server {
                 match (command, self.tunnels.get_mut(&id)) {
                     (Command::Dial(plan), _) => _ = self.tunnels.insert(id, Tunnel::new(*plan)),
                     (Command::Send(datagram), Some(tunnel)) => tunnel.queue(datagram),
-                    (Command::Send(_), None) => {}
+                    (Command::Stepped(outcome), Some(tunnel)) => match outcome.map(|stage| tunnel.on_stepped(stage)) {
+                        Ok(true) => self.reports.add(id, TunnelEvent::Opened),
+                        Ok(false) => {}
+                        Err(error) => self.end(id, &error),
+                    },
+                    (Command::Send(_) | Command::Stepped(_), None) => {}
                     (Command::HangUp, _) => hung_up.push(id),
                     (Command::Stop, _) => is_stopping = true,
                 }
             }
-            let mut has_reported = false;
-            ready.retain(|&id| self.serve(id, &mut has_reported));
+            ready.retain(|&id| self.serve(id));
             hung_up.iter().for_each(|id| _ = self.tunnels.remove(id));
-            if has_reported {
-                self.worker.wake_by_ref();
+            if std::mem::take(&mut self.reports.has_news) {
+                self.reports.worker.wake_by_ref();
             }
         }
     }
 
     /// Returns whether the tunnel may have more to read.
-    fn serve(&mut self, id: TunnelId, has_reported: &mut bool) -> bool {
+    fn serve(&mut self, id: TunnelId) -> bool {
         let Some(tunnel) = self.tunnels.get_mut(&id) else { return false };
-        let mut report = |event| {
-            if !matches!(event, TunnelEvent::Datagram(_)) || self.unread.load(Relaxed) < UNREAD_MAX {
-                self.unread.fetch_add(1, Relaxed);
-                *has_reported |= self.reports.send((id, event)).is_ok();
+        if let Some(handshake) = tunnel.due_handshake() {
+            let (commands, waker) = self.own.clone();
+            let step = move || {
+                // P4.
+                let outcome = catch_unwind(AssertUnwindSafe(|| handshake.step()));
+                let outcome = outcome.unwrap_or_else(|_| Err("the certificate's verifier panicked".into()));
+                _ = (commands.send((id, Command::Stepped(outcome))), waker.wake());
+            };
+            if !self.pool.run(Box::new(step)) {
+                self.end(id, &"cannot start a thread");
             }
-        };
-        // The application's verifier runs in there (P4).
-        let served = catch_unwind(AssertUnwindSafe(|| tunnel.serve(self.poll.registry(), Token(id.0), &mut report)));
-        match served.unwrap_or_else(|_| Err("the certificate's verifier panicked".into())) {
-            Ok(has_more) => has_more,
-            Err(error) => {
-                report(TunnelEvent::Ended(format!("the ferry at {}: {error}", tunnel.ferry())));
-                self.tunnels.remove(&id);
-                false
-            }
+            return false;
+        }
+        let served = tunnel.serve(self.poll.registry(), Token(id.0), &mut |event| self.reports.add(id, event));
+        served.inspect_err(|error| self.end(id, error)).unwrap_or(false)
+    }
+
+    fn end(&mut self, id: TunnelId, error: &dyn std::fmt::Display) {
+        if let Some(tunnel) = self.tunnels.remove(&id) {
+            self.reports.add(id, TunnelEvent::Ended(format!("the ferry at {}: {error}", tunnel.ferry())));
         }
     }
 }

@@ -18,7 +18,7 @@ use tungstenite::handshake::MidHandshake;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, HandshakeError, Message, WebSocket};
 
-type Outcome<T> = Result<T, Box<dyn Error>>;
+pub(super) type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 pub(super) struct Plan {
     pub ferry: SocketAddr,
@@ -29,11 +29,17 @@ pub(super) struct Plan {
     pub unsent: Arc<AtomicUsize>,
 }
 
-enum Stage {
+pub(super) enum Stage {
     Planned,
-    Connecting(TcpStream),
-    Upgrading(Box<MidHandshake<ClientHandshake<Tls>>>),
+    Opening(Handshake),
+    /// Another thread has its handshake.
+    Away,
     Open(Box<WebSocket<Tls>>),
+}
+
+pub(super) enum Handshake {
+    Connecting(TcpStream, Box<Dial>),
+    Upgrading(Box<MidHandshake<ClientHandshake<Tls>>>),
 }
 
 pub(super) struct Tunnel {
@@ -47,7 +53,7 @@ pub(super) struct Tunnel {
 
 impl Tunnel {
     pub fn new(plan: Plan) -> Self {
-        Self { plan, stage: Stage::Planned, queued: Vec::new(), unflushed: 0, may_read: true }
+        Self { plan, stage: Stage::Planned, queued: Vec::new(), unflushed: 0, may_read: false }
     }
 
     pub fn ferry(&self) -> SocketAddr {
@@ -62,13 +68,29 @@ impl Tunnel {
         self.may_read = true;
     }
 
+    /// Gives out the handshake if its socket has news. [`Self::on_stepped`] takes it back.
+    pub fn due_handshake(&mut self) -> Option<Handshake> {
+        match mem::replace(&mut self.stage, Stage::Away) {
+            Stage::Opening(handshake) if mem::take(&mut self.may_read) => return Some(handshake),
+            stage => self.stage = stage,
+        }
+        None
+    }
+
+    /// Returns whether the tunnel has opened.
+    pub fn on_stepped(&mut self, stage: Stage) -> bool {
+        let is_open = matches!(stage, Stage::Open(_));
+        self.stage = stage;
+        self.may_read |= is_open;
+        is_open
+    }
+
     /// Does what the socket allows, and returns whether there may be more to read.
     pub fn serve(&mut self, registry: &Registry, token: Token, report: &mut dyn FnMut(TunnelEvent)) -> Outcome<bool> {
-        if !matches!(self.stage, Stage::Open(_)) {
-            self.stage = mem::replace(&mut self.stage, Stage::Planned).advance(&self.plan, registry, token)?;
-            if matches!(self.stage, Stage::Open(_)) {
-                report(TunnelEvent::Opened);
-            }
+        if matches!(self.stage, Stage::Planned) {
+            let mut stream = connect(&self.plan)?;
+            registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+            self.stage = Stage::Opening(Handshake::Connecting(stream, self.plan.server.clone().into()));
         }
         let Stage::Open(socket) = &mut self.stage else { return Ok(false) };
         for datagram in self.queued.drain(..) {
@@ -93,30 +115,29 @@ impl Tunnel {
     }
 }
 
-impl Stage {
-    fn advance(self, plan: &Plan, registry: &Registry, token: Token) -> Outcome<Self> {
+impl Handshake {
+    /// It calls the application's verifier, which may block.
+    pub fn step(self) -> Outcome<Stage> {
         let upgraded = match self {
-            Self::Planned => {
-                let mut stream = connect(plan)?;
-                registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-                return Ok(Self::Connecting(stream));
-            }
-            Self::Connecting(stream) => match stream.take_error()?.map_or_else(|| stream.peer_addr(), Err) {
-                Err(error) if error.kind() == NotConnected => return Ok(Self::Connecting(stream)),
+            Self::Connecting(stream, server) => match stream.take_error()?.map_or_else(|| stream.peer_addr(), Err) {
+                Err(error) if error.kind() == NotConnected => {
+                    return Ok(Stage::Opening(Self::Connecting(stream, server)));
+                }
                 connected => {
-                    let (Dial { tls, server_name: name, .. }, port) = (&plan.server, connected?.port());
+                    let (Dial { tls, server_name: name, .. }, port) = (&*server, connected?.port());
                     let session = ClientConnection::new(tls.for_tcp()?.into(), name.clone().try_into()?)?;
                     let host = if name.contains(':') { &format!("[{name}]") } else { name };
-                    let url = format!("wss://{host}:{port}{}", ferry::PATH);
+                    // RFC 6455 4.1. A proxy's rule for the name does not expect the default port.
+                    let port = if port == 443 { String::new() } else { format!(":{port}") };
+                    let url = format!("wss://{host}{port}{}", ferry::PATH);
                     tungstenite::client::client_with_config(url, Tls { session, stream }, Some(config()))
                 }
             },
             Self::Upgrading(upgrade) => upgrade.handshake(),
-            open @ Self::Open(_) => return Ok(open),
         };
         match upgraded {
-            Ok((socket, _)) => Ok(Self::Open(Box::new(socket))),
-            Err(HandshakeError::Interrupted(upgrade)) => Ok(Self::Upgrading(Box::new(upgrade))),
+            Ok((socket, _)) => Ok(Stage::Open(Box::new(socket))),
+            Err(HandshakeError::Interrupted(upgrade)) => Ok(Stage::Opening(Self::Upgrading(Box::new(upgrade)))),
             Err(HandshakeError::Failure(tungstenite::Error::Io(error))) => Err(error.into()),
             Err(HandshakeError::Failure(error)) => Err(error.into()),
         }
@@ -153,7 +174,7 @@ fn unless_blocked<T>(result: tungstenite::Result<T>) -> Outcome<Option<T>> {
 }
 
 /// Unlike `rustls::StreamOwned`, it goes on reading while its writes are blocked.
-struct Tls {
+pub(super) struct Tls {
     session: ClientConnection,
     stream: TcpStream,
 }
@@ -180,8 +201,40 @@ impl Write for Tls {
 
     fn flush(&mut self) -> io::Result<()> {
         while self.session.wants_write() {
-            self.session.write_tls(&mut self.stream)?;
+            self.session.write_tls(&mut Unvectored(&self.stream))?;
         }
         Ok(())
+    }
+}
+
+/// Only a plain write has MSG_NOSIGNAL. A vectored one to a ferry that has gone would kill a C program with SIGPIPE.
+struct Unvectored<'a>(&'a TcpStream);
+
+impl Write for Unvectored<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_to_a_tunnel_that_has_ended_raises_no_sigpipe() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        let config = crate::ClientTls::pinned(vec![0].into()).build().unwrap().for_tcp().unwrap();
+        let session = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+        let mut tls = Tls { session, stream: TcpStream::from_std(stream) };
+        let is_raised = Arc::default();
+        signal_hook::flag::register(libc::SIGPIPE, Arc::clone(&is_raised)).unwrap();
+        assert_eq!(tls.flush().unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+        assert!(!is_raised.load(Relaxed), "a C program would have been killed");
     }
 }

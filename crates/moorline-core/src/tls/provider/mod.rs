@@ -64,11 +64,11 @@ impl SecureRandom for Random {
     }
 }
 
-/// Moorline's cryptography, for rustls's calls that load a key or build a verifier.
+/// Moorline's cryptography, for rustls's calls that load a key, or build a verifier or a configuration.
 ///
-/// Its cipher suites protect no TLS records, so it cannot serve TLS over TCP. Do not install it as the default.
+/// It knows only TLS 1.3, and gives other QUIC stacks no keys. Do not install it as the default.
 pub fn crypto_provider() -> CryptoProvider {
-    CryptoProvider { key_provider: &signing::Loader, ..without_key_loader() }
+    CryptoProvider { key_provider: &signing::Loader, cipher_suites: records::suites(), ..without_key_loader() }
 }
 
 /// A session is given its keys loaded.

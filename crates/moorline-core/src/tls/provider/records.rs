@@ -20,13 +20,17 @@ static SUITES: [Tls13CipherSuite; 3] = [suite(0), suite(1), suite(2)];
 const fn suite(index: usize) -> Tls13CipherSuite {
     let hashing = tls_suite(index);
     let common = CipherSuiteCommon { confidentiality_limit: RECORDS_PER_KEY, ..hashing.common };
-    Tls13CipherSuite { common, aead_alg: &CIPHERS[index], quic: None, ..hashing }
+    Tls13CipherSuite { common, aead_alg: &CIPHERS[index], ..hashing }
+}
+
+pub(super) fn suites() -> Vec<SupportedCipherSuite> {
+    SUITES.iter().map(SupportedCipherSuite::Tls13).collect()
 }
 
 /// It has no post-quantum exchange, since all that it carries is QUIC's ciphertext.
 pub(in crate::tls) fn tcp_provider() -> CryptoProvider {
     let mut provider = super::without_key_loader();
-    provider.cipher_suites = SUITES.iter().map(SupportedCipherSuite::Tls13).collect();
+    provider.cipher_suites = suites();
     provider.kx_groups = vec![&super::Ecdh::X25519, &super::Ecdh::P256];
     provider
 }
