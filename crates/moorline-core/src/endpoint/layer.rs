@@ -70,6 +70,11 @@ impl Turn<'_> {
         self.connection.streams.return_credit_if_deferred(stream, len);
     }
 
+    /// Keeps a stream that has failed, and its slot, until the application has been told and can keep it itself.
+    pub fn set_kept(&mut self, stream: StreamId, is_kept: bool) {
+        self.connection.streams.set_kept(stream, is_kept);
+    }
+
     /// Whether the handler will hear any more of the stream's receiving half.
     pub fn has_reader(&self, stream: StreamId) -> bool {
         self.connection.streams.has_reader(stream)

@@ -1,5 +1,6 @@
 //! The streams that the peer opens, until they are the application's alone.
 
+use super::ending::Ending;
 use super::opening::TOO_EARLY;
 use super::{Session, Stage, fail};
 use crate::codes::{self, HTTP3_CODE, Violation};
@@ -66,9 +67,17 @@ impl Roles {
         self.0.iter().filter(|entry| entry.1 == role).count()
     }
 
+    /// Ahead of the session: the streams that its application is to be told of.
+    pub fn early(&self) -> impl Iterator<Item = StreamId> {
+        let is_early =
+            |(stream, role): &&(StreamId, Role)| *role == Role::Early || stream.direction() == Direction::Bidirectional;
+        self.0.iter().filter(is_early).map(|entry| entry.0)
+    }
+
+    /// One whose reset is due gets no further offer, so it stays early until that reset has been told.
     pub fn release_early(&mut self, turn: &mut Turn<'_>) {
         self.0.iter().filter(|entry| entry.1 == Role::Early).for_each(|entry| turn.resume_reading(entry.0));
-        self.0.retain(|entry| entry.1 != Role::Early);
+        self.0.retain(|entry| entry.1 != Role::Early || !turn.has_reader(entry.0) && turn.is_reset_reliable(entry.0));
         self.0.shrink_to_fit();
     }
 }
@@ -92,7 +101,9 @@ impl Session {
         if stream.direction() == Direction::Unidirectional {
             turn.set_lasting(stream, false);
         }
-        self.tell(turn, move |application, turn| application.on_stream_opened(turn, stream));
+        if let Stage::Open(application) = &mut self.stage {
+            application.on_stream_opened(turn, stream);
+        }
     }
 
     /// Takes what it can from the front of `data`.
@@ -121,7 +132,7 @@ impl Session {
             // Taking nothing would end the stream, so the transport would not offer it again.
             (Some(Role::Early), _) if fin && data.is_empty() => {
                 self.roles.remove(stream);
-                self.tell(turn, move |application, turn| _ = application.on_data(turn, stream, &[], true));
+                self.tell_ending(turn, stream, Ending::Empty);
             }
             (Some(Role::Control), _) => self.read_control(turn, data, fin)?,
             (Some(Role::Early | Role::Unknown(_)) | None, _) => {}
@@ -191,8 +202,8 @@ impl Session {
         }
         turn.stop(stream, codes::REQUEST_REJECTED);
         turn.reset(stream, codes::REQUEST_REJECTED);
-        let error = ReadError::Reset(codes::REQUEST_REJECTED);
-        self.tell(turn, move |application, turn| application.on_read_failed(turn, stream, error));
+        let ending = Ending::read_failed(turn, stream, ReadError::Reset(codes::REQUEST_REJECTED), Vec::new());
+        self.tell_ending(turn, stream, ending);
     }
 
     fn read_control(&mut self, turn: &mut Turn<'_>, data: &mut &[u8], fin: bool) -> Result<(), Violation> {
@@ -207,29 +218,27 @@ impl Session {
     }
 
     pub(super) fn on_stream_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        let (mut data, mut is_new) = (Vec::new(), false);
         match (self.roles.remove(stream), stream.direction(), &error) {
             (Some(Role::Control), ..) => return fail(turn, CLOSED_CONTROL),
-            (Some(Role::Early), ..) if turn.is_reset_reliable(stream) && !turn.unread(stream).0.is_empty() => {
-                let data = turn.unread(stream).0.to_vec();
-                // It counts as early until the session begins, which bounds these copies.
-                self.roles.set(stream, Role::Early);
-                let charge = turn.charge(data.len());
-                self.tell(turn, move |application, turn| {
-                    application.on_data(turn, stream, &data, false);
-                    drop(charge);
-                });
-            }
+            (Some(Role::Early), ..) if turn.is_reset_reliable(stream) => data = turn.unread(stream).0.to_vec(),
             // Its prefix has not come, but only an application gives such a code.
             (
                 Some(Role::Unknown(_)),
                 Direction::Unidirectional,
                 ReadError::Reset(..HTTP3_CODE) | ReadError::Overflow,
-            ) => {
-                self.announce(turn, stream);
-            }
+            ) => is_new = true,
             (Some(Role::Unknown(_)), Direction::Unidirectional, _) => return,
             _ => {}
         }
-        self.tell(turn, move |application, turn| application.on_read_failed(turn, stream, error));
+        if !data.is_empty() && matches!(self.stage, Stage::Opening(_)) {
+            // It counts as early until the session begins, which bounds these copies.
+            self.roles.set(stream, Role::Early);
+        }
+        let ending = Ending::read_failed(turn, stream, error, data);
+        if is_new {
+            self.announce(turn, stream);
+        }
+        self.tell_ending(turn, stream, ending);
     }
 }

@@ -1,6 +1,7 @@
 //! The handler of a connection that carries a session. It reads HTTP/3's own streams, takes the prefixes off the
 //! others, and passes everything else on to the application's handler.
 
+mod ending;
 mod incoming;
 mod opening;
 mod saved;
@@ -10,6 +11,7 @@ use crate::control::Control;
 use crate::framing::{REQUEST, control_stream};
 use crate::request_stream::{self, RequestStream};
 use bytes::Bytes;
+use ending::Ending;
 use incoming::Roles;
 use moorline_core::take_over::Consent;
 use moorline_core::wire::Reader;
@@ -45,6 +47,15 @@ impl Session {
         match &mut self.stage {
             Stage::Open(application) => call(&mut **application, turn),
             Stage::Opening(opening) => opening.hold(Box::new(call)).unwrap_or_else(|violation| fail(turn, violation)),
+        }
+    }
+
+    fn tell_ending(&mut self, turn: &mut Turn<'_>, stream: StreamId, ending: Ending) {
+        match &mut self.stage {
+            Stage::Open(application) => ending.tell(&mut **application, turn, stream),
+            Stage::Opening(opening) => {
+                opening.hold_ending(stream, ending).unwrap_or_else(|violation| fail(turn, violation))
+            }
         }
     }
 
@@ -123,7 +134,7 @@ impl Handler for Session {
         if stream == control_stream(turn.side()) {
             fail(turn, Violation(codes::CLOSED_CRITICAL_STREAM, "our control stream was stopped"));
         } else if stream != REQUEST {
-            self.tell(turn, move |application, turn| application.on_send_ended(turn, stream, outcome));
+            self.tell_ending(turn, stream, Ending::SendEnded(outcome));
         }
     }
 

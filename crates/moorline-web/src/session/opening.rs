@@ -1,5 +1,6 @@
 //! From the end of the handshake until the session is accepted. The application hears nothing meanwhile.
 
+use super::ending::Ending;
 use super::{Session, Stage};
 use crate::WebTransport;
 use crate::codes::{self, Violation};
@@ -11,6 +12,7 @@ use crate::request_stream;
 use bytes::Bytes;
 use http::StatusCode;
 use moorline_core::{Code, ConnectionError, Direction, Handler, Service, Side, StreamId, Turn};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Several for each stream that the default limits allow.
@@ -23,8 +25,9 @@ type Call = Box<dyn FnOnce(&mut dyn Handler, &mut Turn<'_>) + Send>;
 
 pub(super) struct Opening {
     end: End,
-    /// For the application, in order.
+    /// For the application, in order. A server's are only news of the connection, which a successor can do without.
     held: Vec<Call>,
+    pub endings: Vec<(StreamId, Ending)>,
 }
 
 enum End {
@@ -44,9 +47,16 @@ impl Opening {
         Ok(())
     }
 
-    /// Whether a successor can go on from the streams' states alone.
+    pub fn hold_ending(&mut self, stream: StreamId, ending: Ending) -> Result<(), Violation> {
+        if self.endings.len() == HELD_CALLS_MAX {
+            return Err(TOO_EARLY);
+        }
+        self.endings.push((stream, ending));
+        Ok(())
+    }
+
     pub fn can_be_saved(&self) -> bool {
-        self.held.is_empty() && matches!(self.end, End::Server(..))
+        matches!(self.end, End::Server(..))
     }
 
     pub fn on_closed(&mut self, turn: &mut Turn<'_>, error: &ConnectionError) {
@@ -82,11 +92,11 @@ fn refusal(reason: String) -> ConnectionError {
 
 impl Session {
     pub fn of_server(layer: &WebTransport, service: &Arc<dyn Service>) -> Self {
-        Self::new(Opening { end: End::Server(layer.clone(), service.clone()), held: Vec::new() })
+        Self::new(Opening { end: End::Server(layer.clone(), service.clone()), held: Vec::new(), endings: Vec::new() })
     }
 
     pub fn of_client(headers: Vec<u8>, application: Box<dyn Handler>) -> Self {
-        Self::new(Opening { end: End::Client(headers, application), held: Vec::new() })
+        Self::new(Opening { end: End::Client(headers, application), held: Vec::new(), endings: Vec::new() })
     }
 
     /// Neither end may act on a request before it has the other's settings.
@@ -142,15 +152,25 @@ impl Session {
                 break application;
             }
         };
-        let held = std::mem::take(&mut opening.held);
-        self.begin(turn, application, held);
+        let (held, endings) = (std::mem::take(&mut opening.held), std::mem::take(&mut opening.endings));
+        self.begin(turn, application, held, endings);
         Ok(())
     }
 
-    fn begin(&mut self, turn: &mut Turn<'_>, mut application: Box<dyn Handler>, held: Vec<Call>) {
+    fn begin(
+        &mut self,
+        turn: &mut Turn<'_>,
+        mut application: Box<dyn Handler>,
+        held: Vec<Call>,
+        endings: Vec<(StreamId, Ending)>,
+    ) {
         turn.set_lasting(REQUEST, true);
         application.on_established(turn);
+        let ended = endings.iter().map(|(stream, _)| *stream).filter(|stream| stream.initiator() != turn.side());
+        let early = BTreeSet::from_iter(self.roles.early().chain(ended));
+        early.into_iter().for_each(|stream| application.on_stream_opened(turn, stream));
         held.into_iter().for_each(|call| call(&mut *application, turn));
+        endings.into_iter().for_each(|(stream, ending)| ending.tell(&mut *application, turn, stream));
         self.roles.release_early(turn);
         self.stage = Stage::Open(application);
     }

@@ -2,6 +2,7 @@
 //!
 //! The next release must read this. It may append fields to the record, and this one skips them.
 
+use super::ending::Ending;
 use super::incoming::Role;
 use super::{Session, Stage};
 use crate::control::Settings;
@@ -15,6 +16,8 @@ use moorline_core::{Service, StreamId, Turn};
 // The record's type.
 const OPENING: u64 = 0;
 const OPEN: u64 = 1;
+/// Opening, and the endings of its streams follow. A release that would not announce those streams must refuse it.
+const EARLY: u64 = 2;
 
 impl Role {
     fn to_fields(self) -> [u64; 4] {
@@ -45,9 +48,20 @@ impl Session {
         let fields = places.into_iter().flatten().chain(settings.map(u64::from)).chain([roles.0.len() as u64]);
         let roles = roles.0.iter().flat_map(|(stream, role)| [stream.0].into_iter().chain(role.to_fields()));
         fields.chain(roles).for_each(|field| put_varint(&mut own, field));
-        out.extend(record(if matches!(stage, Stage::Open(_)) { OPEN } else { OPENING }, &own));
+        let kind = match stage {
+            Stage::Opening(opening) if opening.endings.is_empty() && self.roles.early().next().is_none() => OPENING,
+            Stage::Opening(_) => EARLY,
+            Stage::Open(_) => OPEN,
+        };
+        out.extend(record(kind, &own));
         match stage {
-            Stage::Opening(opening) => opening.can_be_saved(),
+            Stage::Opening(opening) => {
+                let save = |(stream, ending): &(StreamId, Ending)| {
+                    put_varint(out, stream.0);
+                    ending.save(out)
+                };
+                opening.can_be_saved() && opening.endings.iter().all(save)
+            }
             Stage::Open(application) => {
                 // It may expect to begin with nothing, as on a native connection.
                 let mut saved = Vec::new();
@@ -62,7 +76,7 @@ impl Session {
         turn.set_framing(&FRAMING);
         let saved = &mut Reader::new(saved);
         let (stage, from) =
-            (saved.varint().filter(|&stage| stage <= OPEN)?, &mut Reader::new(saved.varint_prefixed()?));
+            (saved.varint().filter(|&stage| stage <= EARLY)?, &mut Reader::new(saved.varint_prefixed()?));
         self.request = Bytes::copy_from_slice(from.varint_prefixed()?);
         self.request_stream.partial = from.varint_prefixed()?.into();
         for place in [&mut self.control.frames, &mut self.request_stream.frames, &mut self.request_stream.capsules] {
@@ -74,6 +88,11 @@ impl Session {
             has_settings.then_some(Settings { has_datagrams, counts_credit, takes_sessions: false });
         for _ in 0..from.varint()? {
             self.roles.set(StreamId(from.varint()?), Role::load(from)?);
+        }
+        while let (EARLY, Stage::Opening(opening)) = (stage, &mut self.stage)
+            && let Some(stream) = saved.varint().map(StreamId)
+        {
+            opening.hold_ending(stream, Ending::load(turn, stream, saved)?).ok()?;
         }
         if stage == OPEN {
             self.request = turn.set_request(self.request);

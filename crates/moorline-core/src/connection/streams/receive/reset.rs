@@ -30,6 +30,16 @@ impl Streams {
         }
     }
 
+    /// Keeps a stream whose reader has gone, for a layer whose application has yet to hear of that. Once it is not
+    /// kept, it stays only if the application has deferred its credit.
+    pub fn set_kept(&mut self, id: StreamId, is_kept: bool) {
+        self.update(id, |stream| match (stream.receive.reader, is_kept) {
+            (Reader::Gone, true) => stream.receive.reader = Reader::Lingering,
+            (Reader::Lingering, false) if !stream.receive.defers_credit => stream.receive.reader = Reader::Gone,
+            _ => {}
+        });
+    }
+
     pub fn has_pending_reset(&self) -> bool {
         self.table.streams().iter().any(|stream| stream.receive.is_reading() && stream.receive.reliable_size() > 0)
     }

@@ -1,0 +1,112 @@
+//! Streams that end before their application has heard of them.
+
+use crate::deploys::deploy;
+use crate::scene::*;
+use moorline_core::{Handler, Service, Turn};
+use std::cell::RefCell;
+
+thread_local!(static HEARD: RefCell<Vec<(u64, String)>> = RefCell::default());
+
+fn heard(stream: u64) -> Vec<String> {
+    HEARD.with_borrow(|all| all.iter().filter(|it| it.0 == stream).map(|it| it.1.clone()).collect())
+}
+
+fn note(stream: StreamId, text: String) {
+    HEARD.with_borrow_mut(|all| all.push((stream.0, text)));
+}
+
+/// Keeps every stream, as the async handles do until a task has accepted it.
+struct Keeper;
+
+fn keeping(setup: &mut EndpointSetup) {
+    with_layer(setup);
+    setup.server.as_mut().unwrap().1 = Arc::new(Keeper);
+}
+
+impl Service for Keeper {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Keeper)
+    }
+}
+
+impl Handler for Keeper {
+    fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        turn.defer_credit(stream);
+        note(stream, "opened".into());
+    }
+
+    fn on_data(&mut self, _: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        note(stream, format!("{}{}", data.escape_ascii(), if fin { "." } else { "" }));
+        data.len()
+    }
+
+    fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        note(stream, format!("{error:?}{}", if turn.is_reset_reliable(stream) { ", reliable" } else { "" }));
+    }
+
+    fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        note(stream, format!("{outcome:?}"));
+    }
+}
+
+fn scene() -> (World, RawId) {
+    HEARD.take();
+    let mut world = world_with(keeping);
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    (world, raw)
+}
+
+fn reset_at(stream: u64) -> Frame<'static> {
+    Frame::ResetStreamAt { stream: StreamId(stream), code: FIRST_CODE + 7, final_size: 9, reliable_size: 7 }
+}
+
+#[test]
+fn a_stream_that_ends_without_a_prefix_keeps_its_slot_while_the_application_keeps_it() {
+    for first in [4, 6] {
+        let (mut world, raw) = scene();
+        open_raw(&mut world, raw);
+        for stream in (0..100).map(|index| StreamId(first + 4 * index)) {
+            world[raw].send(&[match first {
+                4 => Frame::Stream { stream, offset: 0, data: &[], fin: true },
+                _ => Frame::ResetStream { stream, code: FIRST_CODE, final_size: 0 },
+            }]);
+            world.run_for(2 * RTT);
+            assert_eq!(heard(stream.0)[0], "opened");
+        }
+        assert!(!world[raw].has_received(|frame| matches!(frame, Frame::MaxStreams { .. })), "stream {first}");
+    }
+}
+
+#[test]
+fn reliable_bytes_are_offered_however_closely_the_request_follows_their_reset() {
+    for (stream, data, is_together) in [(4, b"\x40\x41\0ahoy", true), (6, b"\x40\x54\0ahoy", false)] {
+        let (mut world, raw) = scene();
+        send(&mut world, raw, 2, 0, GREETING, false);
+        send(&mut world, raw, stream, 0, data, false);
+        let frames = [reset_at(stream), Frame::Stream { stream: StreamId(0), offset: 0, data: CONNECT, fin: false }];
+        for packet in frames.chunks(1 + usize::from(is_together)) {
+            world[raw].send(packet);
+            world.run_for(2 * RTT);
+        }
+        assert_eq!(heard(stream), ["opened", "ahoy", "Reset(7), reliable"], "stream {stream}");
+    }
+}
+
+#[test]
+fn streams_that_came_ahead_of_the_request_pass_a_deploy() {
+    let (mut world, raw) = scene();
+    send(&mut world, raw, 2, 0, GREETING, false);
+    send(&mut world, raw, 4, 0, b"\x40\x41\0whole", true);
+    send(&mut world, raw, 6, 0, b"\x40\x54\0", true);
+    send(&mut world, raw, 10, 0, b"\x40\x54\0ahoy", false);
+    send(&mut world, raw, 12, 0, b"\x40\x41\0later", true);
+    world[raw].send(&[reset_at(10), Frame::StopSending { stream: StreamId(4), code: FIRST_CODE + 5 }]);
+    world.run_for(2 * RTT);
+    deploy(&mut world, SERVER, keeping);
+    send(&mut world, raw, 0, 0, CONNECT, false);
+    assert_eq!(heard(4), ["opened", "Err(Stopped(5))", "whole."]);
+    assert_eq!(heard(6), ["opened", "."]);
+    assert_eq!(heard(8), ["opened"]);
+    assert_eq!(heard(10), ["opened", "ahoy", "Reset(7), reliable"]);
+    assert_eq!(heard(12), ["opened", "later."]);
+}
