@@ -24,32 +24,39 @@ fn take_message(read: &mut BytesMut) -> Result<Option<BytesMut>> {
     Ok(codec.decode(read)?.map(|mut message| message.split_off(4)))
 }
 
-async fn gateway(listener: Listener) {
+pub async fn gateway(listener: Listener) {
     while let Ok(connection) = listener.accept().await {
-        tokio::spawn(async move {
-            let Ok(Ok(player)) = timeout(Duration::from_secs(10), login(&connection)).await else {
-                return connection.abort(1, "not logged in");
-            };
-            while let Ok((send, recv)) = connection.accept_bi().await {
-                tokio::spawn(serve(connection.clone(), player.clone(), send, recv));
-            }
-        });
+        tokio::spawn(attend(connection));
     }
 }
 
-async fn login(connection: &Connection) -> Result<Bytes> {
-    if connection.saved().is_empty() {
-        let (mut send, mut recv) = connection.accept_bi().await?;
-        let token = recv.recv_to_end(256).await?;
-        // Ask your account service here.
-        let player = token.strip_prefix(b"token of ").filter(|name| !name.is_empty()).context("a bad token")?;
-        connection.stay().await?.save(player);
-        send.send_last(&b"welcome"[..]).await?;
+pub async fn attend(connection: Connection) {
+    let player = match timeout(Duration::from_secs(10), login(&connection)).await {
+        Ok(Ok(Some(player))) => player,
+        Ok(Ok(None)) => return connection.abort(1, "a bad token"),
+        // Only code 0 lets a phone's failover dial again.
+        _ => return connection.abort(0, "not logged in"),
+    };
+    while let Ok((send, recv)) = connection.accept_bi().await {
+        tokio::spawn(serve(connection.clone(), player.clone(), send, recv));
     }
-    Ok(connection.saved())
 }
 
-async fn serve(connection: Connection, player: Bytes, mut send: SendStream, mut recv: RecvStream) -> Result<()> {
+async fn login(connection: &Connection) -> Result<Option<Bytes>> {
+    if !connection.saved().is_empty() {
+        return Ok(Some(connection.saved()));
+    }
+    let (mut send, mut recv) = connection.accept_bi().await?;
+    let token = recv.recv_to_end(256).await?;
+    // Ask your account service here.
+    let Some(player) = token.strip_prefix(b"token of ").filter(|name| !name.is_empty()) else { return Ok(None) };
+    connection.stay().await?.save(player);
+    // A phone that no longer listens may have sent requests behind its token.
+    _ = send.send_last(&b"welcome"[..]).await;
+    Ok(Some(Bytes::copy_from_slice(player)))
+}
+
+pub async fn serve(connection: Connection, player: Bytes, mut send: SendStream, mut recv: RecvStream) -> Result<()> {
     let mut saved = recv.saved();
     if let Ok(name) = saved.try_get_u64() {
         return room(connection.cluster_group(name), player, send, recv, saved.into()).await;
@@ -87,7 +94,7 @@ async fn room(
     }
     ensure!(read.is_empty(), "the last message is cut short");
     member.finish();
-    Ok(send.delivered().await?)
+    Ok(())
 }
 
 async fn game_server(game: &Group) -> Result<()> {
@@ -100,13 +107,13 @@ async fn game_server(game: &Group) -> Result<()> {
 
 type Heard = FramedRead<RecvStream, LengthDelimitedCodec>;
 
-async fn ask(connection: &Connection, request: &[u8]) -> Result<Vec<u8>> {
+pub async fn ask(connection: &Connection, request: &[u8]) -> Result<Vec<u8>> {
     let (mut send, mut recv) = connection.open_bi().await?;
     send.send_last(request).await?;
     Ok(recv.recv_to_end(8192).await?)
 }
 
-async fn join(connection: &Connection, room: u64) -> Result<(SendStream, Heard)> {
+pub async fn join(connection: &Connection, room: u64) -> Result<(SendStream, Heard)> {
     let (mut send, recv) = connection.open_bi().await?;
     send.send_all(&[&[ROOM], &room.to_be_bytes()[..]].concat()).await?;
     let mut heard = FramedRead::new(recv, LengthDelimitedCodec::new());
@@ -114,7 +121,7 @@ async fn join(connection: &Connection, room: u64) -> Result<(SendStream, Heard)>
     Ok((send, heard))
 }
 
-async fn expect(heard: &mut Heard, text: &str) -> Result<()> {
+pub async fn expect(heard: &mut Heard, text: &str) -> Result<()> {
     let message = heard.next().await.context("the room has ended")??;
     println!("{message:?}");
     ensure!(message == text, "expected {text:?}");

@@ -48,10 +48,15 @@ pub async fn attend(connection: Connection, room: Arc<Room>) -> anyhow::Result<(
     room.0.write().unwrap().push(member.clone());
     let mut lines = FramedRead::new(recv, LinesCodec::new_with_max_length(1024));
     // Lines that have arrived stay readable after the player has closed, when nothing can be sent to it any more.
-    while let Some(Ok(line)) = lines.next().await {
-        room.tell(&line, Some(&member));
-    }
+    let end = loop {
+        match lines.next().await {
+            Some(Ok(line)) => room.tell(&line, Some(&member)),
+            end => break end,
+        }
+    };
     room.0.write().unwrap().retain(|other| *other != member);
+    // A FIN says that all was relayed. After a bad line, dropping `send` resets the stream.
+    end.transpose()?;
     Ok(send.finish()?)
 }
 

@@ -13,10 +13,13 @@ use std::sync::mpsc;
 struct Tally(u8);
 
 impl Handler for Tally {
-    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], _fin: bool) -> usize {
+    fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         for &byte in data {
             self.0 = self.0.wrapping_add(byte);
             _ = connection.post(stream, &[self.0]);
+        }
+        if fin {
+            _ = connection.finish(stream);
         }
         data.len()
     }
@@ -66,8 +69,8 @@ async fn main() -> Result<()> {
     is_replaced.recv()?;
     drop(old);
 
-    send.send_all(&[2]).await?;
-    ensure!(recv.read_u8().await? == 42, "the new server miscounted");
+    send.send_last(&[2][..]).await?;
+    ensure!(recv.recv_to_end(1).await? == [42], "the new server miscounted");
     println!("the stream went on in the new server at {address}");
     Ok(())
 }

@@ -94,6 +94,18 @@ async fn the_room_of_posters_relays_the_lines_of_a_player_that_has_closed() {
     assert_eq!(read, lines);
 }
 
+#[tokio::test]
+async fn the_room_of_posters_gives_no_fin_once_it_has_dropped_a_line() {
+    let ends = Ends::new();
+    for bad in [&[b'x'; 1025][..], b"\xff"] {
+        let (client, server) = ends.connect().await;
+        let (mut send, mut recv) = client.open_bi().await.unwrap();
+        send.send_last(&[bad, b"\nunheard\n"].concat()[..]).await.unwrap();
+        _ = room_relay::attend(server.clone(), Arc::default()).await;
+        assert!(patiently(recv.recv()).await.is_err(), "the FIN confirms a line that was not relayed");
+    }
+}
+
 /// Each phone's members have fallen behind. Their tasks learn of that a little later for each phone, as its last messages arrive.
 #[test]
 fn the_async_gateway_relays_what_is_confirmed_just_as_it_stops_a_slow_member() {

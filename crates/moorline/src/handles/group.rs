@@ -25,6 +25,9 @@ impl SendStream {
     /// A member does not keep the connection open, so keep this handle, or another. [`Self::delivered`] still reports the
     /// outcome, which is [`SendError::Overflow`] if the reader fell behind.
     ///
+    /// If the peer has stopped the stream or the connection has ended, the member gets nothing and can still publish, as
+    /// if that had happened just after the join. So a relay goes on to read what the peer counts as delivered.
+    ///
     /// A member keeps its connection from moving, unless it is [parked](crate::Park) with this half. After a take-over,
     /// joining the same group again gives back the stream's place, with no message lost.
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
@@ -37,7 +40,12 @@ impl SendStream {
         let (id, name) = (self.id(), group.name());
         let member = match self.hold.carried().and_then(|carried| carried.take_member(id, name)) {
             Some(restored) => restored,
-            None => self.writer.join_with(&self.hold.connection, group, greeting)?,
+            None => match self.writer.join_with(&self.hold.connection, group, greeting) {
+                Err(SendError::Stopped(_) | SendError::Overflow | SendError::Connection(_)) => {
+                    Member::to_publish(group, &self.hold.connection, id)
+                }
+                joined => joined?,
+            },
         };
         let Some(carried) = self.hold.carried() else { return Ok(member) };
         let grip = self.hold.grip(&mut self.hold.shared.state.lock());
