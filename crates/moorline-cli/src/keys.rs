@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail};
 use moorline::files::{self, FileError};
 use moorline::{Keyring, Secret, Stage};
 use std::fs::{File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -150,7 +150,7 @@ fn lock(path: &Path) -> Result<File> {
 }
 
 fn print(text: &str) -> Result<()> {
-    io::stdout().write_all(text.as_bytes()).context("cannot write to standard output")
+    crate::output::print(&text)
 }
 
 fn list(keyring: &Keyring) -> String {

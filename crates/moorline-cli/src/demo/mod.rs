@@ -4,6 +4,7 @@ mod promises;
 
 use crate::fleet::Fleet;
 use crate::fleet::counters::Counters;
+use crate::output::print;
 use crate::phones::conductor::{News, Outage};
 use crate::phones::results::Record;
 use crate::phones::results::stats::Second;
@@ -23,14 +24,14 @@ const GATEWAY_FLAGS: [&str; 6] =
 pub fn run() -> Result<ExitCode> {
     let workload = Workload::parse(include_str!("workload.toml"))?;
     let network = &workload.network;
-    println!(
+    print(&format!(
         "Starting a cluster of {GATEWAYS} gateways as separate processes, and {} phones for each, over real UDP on loopback.\n\
          The phones' network loses {}% of packets, reorders and duplicates some, and has a {} ms round trip.\n\
-         One gateway will be killed, another will leave, and all will be flooded with handshakes. Every byte is checked.\n",
+         One gateway will be killed, another will leave, and all will be flooded with handshakes. Every byte is checked.\n\n",
         workload.phones,
         network.loss * 100.0,
         network.delay_ms * 2.0,
-    );
+    ))?;
     let fleet = Fleet {
         gateways: GATEWAYS,
         workers: 2,
@@ -41,19 +42,21 @@ pub fn run() -> Result<ExitCode> {
     let kill = Outage { gateway: 1, event: Event::outage(Action::Kill, 1.2, 1.0) };
     let leave = Outage { gateway: 2, event: Event::outage(Action::Leave, 8.2, 9.8) };
     let (results, counters) = fleet.play(workload, vec![kill, leave], show_progress)?;
-    println!();
-    Ok(promises::print(&results, &counters))
+    promises::print(&results, &counters)
 }
 
+/// If the output fails, printing the verdict says so.
 fn show_progress(news: News<'_>, world: &World, record: &Record, counters: &mut Counters) {
+    _ = print(&(progress(news, world, record, counters) + "\n"));
+}
+
+fn progress(news: News<'_>, world: &World, record: &Record, counters: &mut Counters) -> String {
     if let Some(line) = describe(news, world, record) {
-        return println!("     -- {line}");
+        return format!("     -- {line}");
     }
     let Some(index) = record.samples.len().checked_sub(2) else {
-        println!("{:-^16}{:-^38}{:-^52}", "", " in this second ", " so far ");
-        return println!(
-            "time      phones  messages  p99 ms  handshakes  faults  rebinds  rotations  key updates   moves   resets"
-        );
+        return format!("{:-^16}{:-^38}{:-^52}\n", "", " in this second ", " so far ")
+            + "time      phones  messages  p99 ms  handshakes  faults  rebinds  rotations  key updates   moves   resets";
     };
     let mut second = Second::default();
     for shard in &world.shards {
@@ -71,7 +74,7 @@ fn show_progress(news: News<'_>, world: &World, record: &Record, counters: &mut 
         Metric::ResetsSent,
     ]
     .map(|metric| counters.total(metric));
-    println!(
+    format!(
         "{:>2} s{:>12}{:>10}{:>8.1}{:>12}{:>8}{rebinds:>9}{rotations:>11}{updates:>13}{moves:>8}{resets:>9}",
         index + 1,
         world.in_service(),
@@ -79,5 +82,5 @@ fn show_progress(news: News<'_>, world: &World, record: &Record, counters: &mut 
         second.delay.quantile_ms(0.99),
         second.handshakes,
         second.faults,
-    );
+    )
 }

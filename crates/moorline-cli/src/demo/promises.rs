@@ -77,17 +77,18 @@ fn lines(results: &Results, counters: &Counters) -> [Line; 6] {
     ]
 }
 
-pub fn print(results: &Results, counters: &Counters) -> ExitCode {
-    let lines = lines(results, counters);
-    results.stats.examples.values().for_each(|example| println!("fault: {example}"));
-    results.verdict.broken.iter().for_each(|broken| println!("broken: {broken}"));
+pub fn print(results: &Results, counters: &Counters) -> anyhow::Result<ExitCode> {
+    let (lines, mut text) = (lines(results, counters), String::from("\n"));
+    text.extend(results.stats.examples.values().map(|example| format!("fault: {example}\n")));
+    text.extend(results.verdict.broken.iter().map(|broken| format!("broken: {broken}\n")));
     for Line { promise, was_tested, faults, evidence } in &lines {
         let verdict = match (faults, was_tested) {
             (1.., _) => "BROKEN",
             (0, false) => "UNTESTED",
             (0, true) => "kept",
         };
-        println!("{promise:<41}{verdict}  ({evidence})");
+        text += &format!("{promise:<41}{verdict}  ({evidence})\n");
     }
-    if lines.iter().all(|line| line.was_tested) { results.exit_code() } else { ExitCode::FAILURE }
+    crate::output::print(&text)?;
+    Ok(if lines.iter().all(|line| line.was_tested) { results.exit_code() } else { ExitCode::FAILURE })
 }

@@ -69,7 +69,7 @@ pub struct Arguments {
 pub fn run(mut arguments: Arguments) -> Result<ExitCode> {
     let workload = arguments.script.load()?;
     if arguments.check {
-        println!("the workload is valid");
+        crate::output::print("the workload is valid\n")?;
         return Ok(ExitCode::SUCCESS);
     }
     let interrupted = catch_interrupts()?;

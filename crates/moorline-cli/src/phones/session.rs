@@ -11,7 +11,6 @@ use super::world::{Setting, World};
 use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 use serde_json::Value;
-use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -52,24 +51,24 @@ impl Script {
         workload.events.retain(|event| event.at_s < workload.duration_s);
         workload.validate()?;
         // Better to find out now than after the run.
-        self.create_json()?;
+        self.write_json("")?;
         Ok(workload)
     }
 
-    fn create_json(&self) -> Result<Option<File>> {
-        let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
-        self.json.as_ref().map(create).transpose()
+    fn write_json(&self, text: &str) -> Result<()> {
+        let write =
+            |path: &PathBuf| std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
+        self.json.iter().try_for_each(write)
     }
 
     /// Prints the table and a last line of JSON, with what the gateways counted if that is known.
     pub fn publish(&self, results: &Results, gateway_counters: Value) -> Result<()> {
         let mut summary = results.summary(&self.workload.file_stem().unwrap_or_default().to_string_lossy());
         summary["gateway_counters"] = gateway_counters;
-        table::print(&summary);
-        println!("{summary}");
+        let printed = crate::output::print(&format!("{}{summary}\n", table::draw(&summary)));
         summary["timeline"] = results.timeline();
-        self.create_json()?.map(|file| serde_json::to_writer(std::io::BufWriter::new(file), &summary)).transpose()?;
-        Ok(())
+        self.write_json(&summary.to_string())?;
+        printed
     }
 }
 

@@ -60,12 +60,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             None => screen::draw(&watched, usize::MAX).join("\n") + "\n\n",
         };
         let mut stdout = io::stdout();
-        match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
+        let written = stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush());
+        let down = latest.iter().filter(|sample| sample.is_err()).count();
+        anyhow::ensure!(!arguments.once || down == 0, "{down} of {} gateways are down", latest.len());
+        match written {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(ExitCode::SUCCESS),
             written => written.context("cannot write to standard output")?,
         }
         if arguments.once {
-            return Ok(if latest.iter().all(Result::is_ok) { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+            return Ok(ExitCode::SUCCESS);
         }
         earlier = latest;
     }
@@ -96,7 +99,13 @@ pub fn scrape(address: &str) -> Result<Sample> {
     let agent: ureq::Agent =
         ureq::Agent::config_builder().timeout_global(Some(SCRAPE_TIMEOUT)).proxy(None).max_redirects(0).build().into();
     let host = address.trim_start_matches("http://").trim_end_matches("/metrics");
-    let page = agent.get(format!("http://{host}/metrics")).call()?.body_mut().read_to_string()?;
+    let get = || agent.get(format!("http://{host}/metrics")).call();
+    let mut response = get()?;
+    // A process that has just been replaced says so, and the same address then reaches its successor.
+    if response.status().is_redirection() {
+        response = get()?;
+    }
+    let page = response.body_mut().read_to_string()?;
     Sample::parse(&page, Instant::now()).context("not a Moorline gateway's metrics")
 }
 

@@ -48,3 +48,13 @@ fn it_does_not_keep_a_gateway_down_but_shows_in_the_metric() {
     });
     assert_eq!(shown(), expiry);
 }
+
+#[test]
+fn nor_does_a_chain_in_which_nothing_has_issued_the_leaf_replace_a_good_one() {
+    let site = Site::new();
+    write_chain(&site, 2500);
+    let (gateway, chain) = (site.gateway(""), std::fs::read_to_string(site.path("cert.pem")).unwrap());
+    site.write("cert.pem", String::from_iter(chain.split_inclusive("END CERTIFICATE-----\n").step_by(2)));
+    gateway.signal(Signal::HUP);
+    assert_eq!(gateway.await_any_log(&["has no issuer in its chain", "reloaded"]), 0);
+}

@@ -73,3 +73,17 @@ fn a_ferrys_key_is_no_keyring_and_bad_flags_are_explained() {
         assert!(error.contains(cause), "{words}: {error}");
     }
 }
+
+#[test]
+fn a_ferry_on_every_address_serves_ipv4_whatever_the_systems_default() {
+    const SCRIPT: &str = "ip link set lo up; echo 1 >/proc/sys/net/ipv6/bindv6only
+        $0 gateway --state-dir state --workers 1 & $0 ferry --listen [::]:443 &
+        for try in $(seq 30); do
+            printf Ehello | $0 connect 127.0.0.1:4433 --ca cert.pem --tcp-port 443 --no-udp && exit; sleep 0.5
+        done; exit 1";
+    let (site, mut shell) = (Site::new(), std::process::Command::new("sh"));
+    shell.args(["-efc", SCRIPT, env!("CARGO_BIN_EXE_moorline")]).current_dir(site.path(""));
+    let Some(mut command) = crate::site::unshared("--net --pid", &shell) else { return };
+    let output = patience::output_of(command.stdout(std::process::Stdio::piped()).spawn().unwrap(), "the dial");
+    assert_eq!(output.stdout, b"hello", "{}", String::from_utf8_lossy(&output.stderr));
+}

@@ -2,6 +2,7 @@
 
 mod checker;
 mod faulty_gateway;
+mod output;
 mod populations;
 mod processes;
 mod program;

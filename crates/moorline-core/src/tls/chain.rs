@@ -40,14 +40,22 @@ pub(super) fn check(ders: &[CertificateDer<'_>], dated: Dated) -> Result<UnixTim
         require_one_in_date(&[0])?;
         require_one_in_date(&issuers[0])?;
     }
+    // Some clients may do without, so a start, which has no older chain to keep, goes on.
+    let object = |fault| match dated {
+        Dated::All => Err(fault),
+        Dated::LeafAndIssuer => {
+            tracing::warn!("{fault}: clients that need it cannot connect");
+            Ok(())
+        }
+        Dated::None => Ok(()),
+    };
+    if chain.len() > 1 && issuers[0].is_empty() && chain[0].subject() != chain[0].issuer() {
+        object(fault(0, "has no issuer in its chain"))?;
+    }
     let mut expiry = u64::MAX;
     for index in 0..chain.len() {
         let renewals = renewals_of(&chain, index);
-        match (require_one_in_date(&renewals), dated) {
-            (Err(fault), Dated::All) => return Err(fault),
-            (Err(fault), Dated::LeafAndIssuer) => tracing::warn!("{fault}: clients that need it cannot connect"),
-            _ => {}
-        }
+        require_one_in_date(&renewals).or_else(object)?;
         expiry = expiry.min(renewals.iter().map(|&it| seconds(chain[it].validity().not_after)).fold(0, u64::max));
     }
     Ok(UnixTime::since_unix_epoch(Duration::from_secs(expiry)))

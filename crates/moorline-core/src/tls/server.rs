@@ -271,6 +271,7 @@ impl ServerTlsBuilder {
 
     /// Only warns of a certificate that is outside its dates, unless it is the leaf or the leaf's issuer. It may be a
     /// cross-signature that most clients do without, so this is for a start, when there is no older chain to keep.
+    /// It also only warns of a chain in which nothing has issued the leaf.
     pub fn allow_invalid_upper_dates(self) -> Self {
         Self { dated: self.dated.min(Dated::LeafAndIssuer), ..self }
     }

@@ -136,6 +136,18 @@ fn a_dial_that_waits_in_the_verifier_holds_up_no_other_tunnel_of_its_phone() {
 
 #[test]
 fn a_ferrys_tangled_chain_is_refused_before_any_verifier_is_asked() {
+    assert_refuses_a_tangle(ClientTls::with_verifier(Arc::<Hook>::default()).build().unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the chain was searched")]
+fn so_is_it_with_a_rustls_configuration() {
+    let mut config = own_config();
+    config.alpn_protocols = vec![b"moorline/1".into()];
+    assert_refuses_a_tangle(ClientTls::from_rustls(config).unwrap());
+}
+
+fn assert_refuses_a_tangle(tls: ClientTls) {
     block_on(async {
         let gateway = gateway();
         let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
@@ -143,9 +155,9 @@ fn a_ferrys_tangled_chain_is_refused_before_any_verifier_is_asked() {
         let issuers = [(); 6].map(|()| identity().cert.der().clone());
         let tangle = certified([IDENTITY.cert.der().clone()].into_iter().chain(issuers).collect());
         running.ferry.set_tls(&resolving(Arc::new(sign::SingleCertAndKey::from(tangle)))).unwrap();
-        let phone = phone_with(ClientTls::with_verifier(Arc::<Hook>::default()).build().unwrap(), &running);
+        let phone = phone_with(tls, &running);
         let error = phone.connect(gateway.local_addr(), "localhost").await.unwrap_err().to_string();
-        assert!(error.contains("ordered in too many ways"), "{error}");
+        assert!(error.contains("ordered in too many ways"), "the chain was searched: {error}");
     });
 }
 

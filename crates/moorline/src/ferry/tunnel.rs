@@ -126,11 +126,7 @@ impl Handshake {
                 connected => {
                     let (Dial { tls, server_name: name, .. }, port) = (&*server, connected?.port());
                     let session = ClientConnection::new(tls.for_tcp()?.into(), name.clone().try_into()?)?;
-                    let host = if name.contains(':') { &format!("[{name}]") } else { name };
-                    // RFC 6455 4.1. A proxy's rule for the name does not expect the default port.
-                    let port = if port == 443 { String::new() } else { format!(":{port}") };
-                    let url = format!("wss://{host}{port}{}", ferry::PATH);
-                    tungstenite::client::client_with_config(url, Tls { session, stream }, Some(config()))
+                    tungstenite::client::client_with_config(url(name, port), Tls { session, stream }, Some(config()))
                 }
             },
             Self::Upgrading(upgrade) => upgrade.handshake(),
@@ -142,6 +138,13 @@ impl Handshake {
             Err(HandshakeError::Failure(error)) => Err(error.into()),
         }
     }
+}
+
+fn url(name: &str, port: u16) -> String {
+    let host = if name.contains(':') { &format!("[{name}]") } else { name };
+    // RFC 6455 4.1. A proxy's rule for the name does not expect the default port.
+    let port = if port == 443 { String::new() } else { format!(":{port}") };
+    format!("wss://{host}{port}{}", ferry::PATH)
 }
 
 fn config() -> WebSocketConfig {
@@ -223,6 +226,14 @@ impl Write for Unvectored<'_> {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tunnel_names_its_port_unless_that_is_the_default() {
+        assert_eq!(
+            [url("a.test", 443), url("::1", 80)],
+            ["wss://a.test", "wss://[::1]:80"].map(|it| it.to_owned() + ferry::PATH)
+        );
+    }
 
     #[test]
     fn a_write_to_a_tunnel_that_has_ended_raises_no_sigpipe() {

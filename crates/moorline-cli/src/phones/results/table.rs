@@ -17,18 +17,12 @@ fn items(array: &Value) -> impl Iterator<Item = &Value> {
     array.as_array().into_iter().flatten()
 }
 
-fn row(label: &str, text: &str) {
-    if !text.is_empty() {
-        println!("{label:<13} {text}");
-    }
-}
-
 fn mib(bytes: &Value) -> f64 {
     bytes.as_f64().unwrap_or(0.0) / f64::from(1 << 20)
 }
 
-fn print_each_gateway(gateways: &Value) {
-    println!("{:<14}{:>22}{:>11}{:>11}{:>11}", "gateway", "address", "cores", "MiB", "peak MiB");
+fn draw_each_gateway(gateways: &Value, mut row: impl FnMut(&str, &str)) {
+    row("gateway", &format!("{:>22}{:>11}{:>11}{:>11}", "address", "cores", "MiB", "peak MiB"));
     for (index, gateway) in items(gateways).enumerate() {
         let (address, cores) =
             (gateway["address"].as_str().unwrap_or_default(), gateway["cores"].as_f64().unwrap_or(0.0));
@@ -37,16 +31,22 @@ fn print_each_gateway(gateways: &Value) {
     }
 }
 
-pub fn print(result: &Value) {
+pub fn draw(result: &Value) -> String {
+    let mut table = String::new();
+    let mut row = |label: &str, text: &str| {
+        if !text.is_empty() {
+            table += &format!("{label:<13} {text}\n");
+        }
+    };
     if items(&result["gateways"]).count() > 1 {
-        print_each_gateway(&result["gateways"]);
+        draw_each_gateway(&result["gateways"], &mut row);
     }
     let (handshakes, gateway, generator) = (&result["handshakes"], &result["gateway"], &result["generator"]);
     row("run", &fields(result, &["phones", "fewest_in_service", "duration_s", "ramp_s", "drain_s"]));
     row("left in s", &Vec::from_iter(items(&result["leaves_s"]).map(Value::to_string)).join(", "));
     row("messages", &fields(result, &["sent_per_s", "delivered_per_s", "download_bytes_per_s"]));
     row("packets", &fields(result, &["packets_to_gateway_per_s", "packets_from_gateway_per_s"]));
-    println!("{:<14}{:>11}{:>11}{:>11}{:>11}{:>11}", "ms", "count", "p50", "p99", "p99.9", "max");
+    row("ms", &format!("{:>11}{:>11}{:>11}{:>11}{:>11}", "count", "p50", "p99", "p99.9", "max"));
     let delays = result["delay_ms"].as_object().into_iter().flatten().map(|(kind, value)| (kind.as_str(), value));
     let others = [
         ("tick slip", &result["tick_slip_ms"]),
@@ -89,4 +89,5 @@ pub fn print(result: &Value) {
         items(&result[list]).for_each(|line| row(label, line.as_str().unwrap_or_default()));
     }
     row("verdict", &fields(result, &["valid", "promises_kept", "within_budget", "ramp_complete"]));
+    table
 }

@@ -4,7 +4,7 @@ use super::port::Port;
 use super::{Cpus, Usage};
 use crate::phones::clock::{self, Micros, NEVER};
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process_group, set_parent_process_death_signal};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::ffi::OsString;
 use std::fs::File;
@@ -136,8 +136,9 @@ impl Gateway {
         self.signal(if paused { Signal::STOP } else { Signal::CONT })
     }
 
+    /// The whole group, since the child may be a script that has started the gateway.
     fn signal(&self, signal: Signal) -> Result<()> {
-        (self.processes.iter().try_for_each(|(child, _)| kill_process(Pid::from_child(child), signal)))
+        (self.processes.iter().try_for_each(|(child, _)| kill_process_group(Pid::from_child(child), signal)))
             .with_context(|| format!("cannot signal the gateway at {}", self.address))
     }
 

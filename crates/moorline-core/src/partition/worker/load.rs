@@ -3,6 +3,9 @@
 use crate::partition::tuning::OVERDUE;
 use crate::{Instant, Load, Micros};
 
+/// Longer than an idle worker's own wake-ups take, which must not keep it reporting.
+const NOTABLE_WAIT: Micros = OVERDUE / 10;
+
 #[derive(Debug, Default)]
 pub(super) struct LoadMeter {
     period_start: Instant,
@@ -43,7 +46,23 @@ impl LoadMeter {
         let [busy_permille, heavy_permille, spare_handshakes_permille] =
             [busy, self.heavy.min(busy), awake - busy].map(|time| (time * 1000 / elapsed) as u32);
         let load = Load { busy_permille, heavy_permille, spare_handshakes_permille, queue_delay: self.longest_wait };
-        *self = Self { reported_busy: busy_permille + spare_handshakes_permille >= 10, ..Self::new(now) };
+        let reported_busy = busy_permille + spare_handshakes_permille >= 10 || self.longest_wait >= NOTABLE_WAIT;
+        *self = Self { reported_busy, ..Self::new(now) };
         load
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_is_not_the_last_report_before_a_sleep() {
+        let mut meter = LoadMeter { rest: OVERDUE, ..LoadMeter::new(Instant(0)) };
+        meter.note_wait(20_000);
+        assert_eq!(meter.report(Instant(OVERDUE)).queue_delay, 20_000);
+        assert_ne!(meter.deadline(), Instant::NEVER);
+        meter.rest = OVERDUE;
+        assert_eq!((meter.report(meter.deadline()).queue_delay, meter.deadline()), (0, Instant::NEVER));
     }
 }
