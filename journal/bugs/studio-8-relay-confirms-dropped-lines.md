@@ -6,7 +6,7 @@
 
 **Cause.** `while let Some(Ok(line))` took an error for the end.
 
-**Fix.** An error resets the stream. So does half a message in `chat` and `take_over_async.rs`.
+**Fix.** An error resets the stream. So does half a message in `chat`, `store_scores` and `take_over_async.rs`.
 
 **Test.** `the_room_of_posters_gives_no_fin_once_it_has_dropped_a_line`. It failed without the fix, and the tester's script now passes.
 

@@ -1,5 +1,6 @@
 //! `moorline keys`: creates a fleet's keyring, and replaces its secret in three steps.
 
+use crate::output::print;
 use anyhow::{Context, Result, bail};
 use moorline::files::{self, FileError};
 use moorline::{Keyring, Secret, Stage};
@@ -147,10 +148,6 @@ fn lock(path: &Path) -> Result<File> {
         Err(TryLockError::Error(error)) => Err(error).context("cannot lock it"),
         _ => bail!("another roll of it is under way"),
     }
-}
-
-fn print(text: &str) -> Result<()> {
-    crate::output::print(&text)
 }
 
 fn list(keyring: &Keyring) -> String {

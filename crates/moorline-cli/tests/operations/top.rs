@@ -39,8 +39,8 @@ fn a_gateway_that_redirects_to_its_successor_is_not_down() {
     let (page, listener) = (site.gateway("").page(), TcpListener::bind("127.0.0.1:0").unwrap());
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
-        let answers = [("307 Moved\r\nLocation: /metrics", ""), ("200 OK", &page)];
-        for (mut stream, (head, body)) in listener.incoming().flatten().zip(answers.iter().cycle()) {
+        let answers = [("200 OK", &page[..]), ("307 Moved\r\nLocation: /metrics", ""), ("200 OK", &page)];
+        for (mut stream, (head, body)) in listener.incoming().flatten().zip(answers) {
             BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
             let len = body.len();
             write!(stream, "HTTP/1.1 {head}\r\nConnection: close\r\nContent-Length: {len}\r\n\r\n{body}").unwrap();
