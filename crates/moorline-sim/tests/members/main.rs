@@ -3,4 +3,5 @@
 mod kept_messages;
 mod moved_members;
 mod one_queue;
+mod slow_members;
 mod stage;

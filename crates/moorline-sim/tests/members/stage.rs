@@ -210,6 +210,7 @@ impl Stage {
     pub fn connect(&mut self, gateway: usize) -> Player {
         let (mut setup, player) = (EndpointSetup::new(1), Player::default());
         setup.config.transport.keep_alive = Some(Duration::from_secs(2));
+        setup.config.transport.stream_window_max = 64 << 10;
         let host = self.site.world.add_host(setup);
         self.cast.0.lock().unwrap().insert(host, (self.gateways[gateway], player.clone()));
         let dial = Dial::new(Site::credentials().client().build().unwrap(), FLEET, Credentials::NAME);

@@ -352,7 +352,7 @@ impl Desk {
                 }
             }
             Frame::Credit { name, len } => at.replica(name, |it, cx| it.on_credit(cx, len)),
-            Frame::Others { .. } => {}
+            Frame::Others { name, members, lead } => at.replica(name, |it, _| it.on_others(members, lead)),
             Frame::Pace { name, members, lead } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_pace(way, members, lead)));
             }

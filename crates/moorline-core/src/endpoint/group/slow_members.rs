@@ -5,7 +5,7 @@
 //! blames only those that were found to wait for nothing here.
 
 use super::limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
-use super::roster::{Effects, Entry, Index, Place, Roster};
+use super::roster::{Effects, Entry, Index, Place, Roster, SMALL_GROUP_MAX};
 use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros, StreamId};
 use std::collections::BTreeMap;
@@ -23,6 +23,9 @@ const URGENT_STRIKES: u8 = 30;
 const URGENT_LAG: u64 = LOG_LEN_MAX / 4;
 /// One packet. While memory is short, a member within its bound has stopped unless it takes this much.
 const PROGRESS_MIN: u64 = 1200;
+/// The part of its lag that a member must make up in half of its time, to count as catching up. While memory is short,
+/// every member must take that part of the log that it keeps in its whole time.
+const SHARE: u64 = 16;
 /// A wait for us stretches the member's round trip and its probe timeouts, so it excuses this many reviews: a second.
 const REVIEWS_EXCUSED: u8 = 10;
 
@@ -79,6 +82,8 @@ struct Record {
     /// Where it would be by now if it read eagerly, counted from its last turn.
     eager_cursor: u64,
     strikes: u8,
+    /// How far behind it was when it had half of the strikes that reset it.
+    behind_at_half_time: Option<u64>,
     reviews_excused: u8,
     awaited_turn: Option<u16>,
     was_blocked: bool,
@@ -97,6 +102,7 @@ impl Record {
             excused,
             eager_cursor,
             strikes,
+            behind_at_half_time: None,
             reviews_excused,
             awaited_turn,
             was_blocked,
@@ -148,6 +154,17 @@ impl Record {
             _ if is_behind || !has_moved => strikes + weight,
             _ => strikes.saturating_sub(weight),
         };
+        self.spare_if_catching_up(seen);
+    }
+
+    /// A burst leaves every member behind a quicker one, and a home or a link may have made the burst.
+    fn spare_if_catching_up(&mut self, seen: &Sighting) {
+        let has_gained = self.behind_at_half_time.is_some_and(|then| seen.behind < then - then / SHARE);
+        if self.strikes >= STRIKES_MAX && has_gained && !(seen.keeps_log_full || self.holds_up) {
+            (self.strikes, self.behind_at_half_time) = (STRIKES_MAX / 2, None);
+        }
+        self.behind_at_half_time =
+            (self.strikes >= STRIKES_MAX / 2).then(|| self.behind_at_half_time.unwrap_or(seen.behind));
     }
 
     fn note_lag(&mut self, seen: &Sighting, is_our_doing: bool) {
@@ -240,9 +257,8 @@ fn lag_to_judge(entry: &Entry, head: u64, limits: Limits) -> Option<u64> {
 /// A small group's member that does not read is reset at its bound, as it would be for posts. It has given no credit
 /// while that much was published, and another member is that far ahead.
 fn without_credit(roster: &Roster, bound: u64) -> impl Fn(&Entry) -> bool + use<> {
-    let entries = if roster.is_small() { &roster.entries[..] } else { &[] };
-    let (head, leader) = (roster.log.head(), entries.iter().filter_map(|entry| entry.cursor).max().unwrap_or(0));
-    let leader = if roster.spans_cluster { head } else { leader };
+    let is_small = roster.entries.len() + roster.others().members as usize <= SMALL_GROUP_MAX;
+    let (head, leader) = (roster.log.head(), if is_small { roster.lead() } else { 0 });
     move |entry| {
         let lag = |(since, cursor): (u64, u64)| (head - since).min(leader.saturating_sub(cursor)).min(entry.owed(head));
         entry.out_of_credit_at().zip(entry.cursor).map_or(0, lag) > bound
@@ -299,8 +315,7 @@ impl Leaders {
             *leader = cursor.max(*leader);
             *is_late |= entry.place == Place::Parked && roster.log.head() - cursor > bound;
         }
-        let furthest = by_partition.values().map(|&(leader, _)| leader).max().unwrap_or(0);
-        Self { overall: if roster.spans_cluster { roster.log.head() } else { furthest }, by_partition }
+        Self { overall: roster.lead(), by_partition }
     }
 
     /// On a partition that is late, all members trail those of the other partitions through no fault of their own.

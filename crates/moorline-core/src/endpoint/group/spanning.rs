@@ -2,7 +2,7 @@
 //! the roster in the home's order, through a local [`Member`] that it keeps for each of theirs.
 
 use super::limits::LOG_LEN_MIN;
-use super::roster::Place;
+use super::roster::{Others, Place, SMALL_GROUP_MAX};
 use super::{Group, LastCall, Member, Subscription};
 use crate::cluster::Cluster;
 use crate::connection::{Connection, Context, Event, Key, Source};
@@ -53,6 +53,15 @@ impl Seating {
     }
 }
 
+/// How a group's members at this gateway are doing.
+pub(crate) struct Standing {
+    /// Counted only until the group is a large one.
+    pub members: u32,
+    /// That of the furthest, unless it keeps up.
+    pub least_lag: Option<u64>,
+    pub is_watched: bool,
+}
+
 impl Group {
     /// Whether it is one group with those of its name on the cluster's other gateways.
     pub fn spans_cluster(&self) -> bool {
@@ -79,6 +88,19 @@ impl Group {
 
     pub(crate) fn is_full(&self) -> bool {
         self.change(|roster, effects| self.is_too_much(roster.log.len()).then(|| roster.watch(effects))).is_some()
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        let roster = lock(&self.0.roster);
+        let mut lags = roster.entries.iter().filter_map(|entry| Some(roster.log.head() - entry.cursor?));
+        let least_lag = lags.try_fold(u64::MAX, |least, lag| (lag > LOG_LEN_MIN).then_some(least.min(lag)));
+        let members = roster.members().min(SMALL_GROUP_MAX + 1) as u32;
+        Standing { members, least_lag: least_lag.filter(|_| members > 0), is_watched: roster.is_watched() }
+    }
+
+    /// The other gateways have so many members, of which the furthest has that lag.
+    pub(crate) fn note_others(&self, members: u32, lag: u64) {
+        self.change(|roster, _| roster.note_others(Others { members, lead: roster.log.head().saturating_sub(lag) }));
     }
 
     /// Gives the stream `owed`, and then all that is delivered from now on.

@@ -6,6 +6,7 @@ mod bounds;
 mod doubt;
 mod line;
 mod movers;
+mod pace;
 mod publishing;
 mod queue;
 mod reading;
@@ -20,6 +21,7 @@ use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
 use line::Line;
+use pace::Report;
 use queue::Queue;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +63,7 @@ pub(super) struct Replica {
     pub head: Option<Mark>,
     /// The home keeps the entries from this offset on, or has been asked for them.
     acked: u64,
+    reported: Report,
     pub seats: Slab<Seat>,
     /// Each seat with unconfirmed entries, after the sender of its oldest.
     awaiting: BTreeSet<(u64, SeatIndex)>,
@@ -96,6 +99,7 @@ impl Replica {
             tie: Tie::Loose(None),
             head: None,
             acked: 0,
+            reported: Report::ASSUMED,
             seats: Slab::with_capacity(1),
             awaiting: BTreeSet::new(),
             queue: Queue::default(),
@@ -263,7 +267,8 @@ impl Replica {
         self.held.set(self.queue.len() + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.line.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
-        let is_busy = !is_in
+        let is_busy = self.report_pace()
+            || !is_in
             || !is_settled
             || self.queue.len() > 0
             || self.publisher.is_some()

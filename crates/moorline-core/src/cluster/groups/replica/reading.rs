@@ -78,11 +78,12 @@ impl Replica {
 
     /// A full local group withholds it, and so slows the publishers on every gateway.
     pub(super) fn acknowledge(&mut self) {
-        if let (Tie::Attached(way, _), Some(Mark { offset, .. })) = (&self.tie, self.kept())
+        if let (Tie::Attached(..), Some(Mark { offset, .. })) = (&self.tie, self.kept())
             && offset > self.acked
             && !self.group.is_full()
         {
-            way.send(&Frame::Ack { name: self.group.name(), offset });
+            self.qualify_ack();
+            self.way().into_iter().for_each(|way| way.send(&Frame::Ack { name: self.group.name(), offset }));
             (self.acked, self.visits) = (offset, 0);
         }
     }
