@@ -357,3 +357,43 @@ fn a_wide_window_that_cannot_grow_gives_credit_for_each_quarter() {
         assert!(world[raw].has_received(|frame| matches!(frame, Frame::MaxStreamData { limit, .. } if limit == next)));
     }
 }
+
+/// One phone that is alone in so many rooms, each of which has had one message. Together they keep newcomers out.
+fn pinned_logs(rooms: u64, window: u32, len: usize) -> (World, Vec<Phone>) {
+    let mut world = World::pair(|config| {
+        config.memory_budget = rooms * len as u64;
+        (config.transport.stream_window, config.transport.stream_window_max) = (window, window);
+    });
+    world.recording = false;
+    let ends = world.connect();
+    ends.0.log().paused = true;
+    let join = |name| {
+        let group = world[SERVER].endpoint.group(name);
+        let phone = Phone::join(&mut world, ends.clone(), &group);
+        group.publish(&vec![0; len]).unwrap();
+        phone
+    };
+    let phones = (0..rooms).map(join).collect();
+    world.run_for(2 * RTT);
+    assert!(held(&world) as u64 > rooms * len as u64 * 3 / 4);
+    (world, phones)
+}
+
+#[test]
+fn a_listener_that_trails_nobody_and_hardly_reads_cannot_keep_incoming_connections_out() {
+    let (mut world, phones) = pinned_logs(8, 100, 2 << 20);
+    for _ in 0..100 {
+        phones.iter().for_each(|phone| world.resume(&phone.client, phone.stream));
+        world.run_for(50 * MS);
+    }
+    let newcomer = world.dial();
+    world.expect(SECOND, |_| newcomer.log().confirmed);
+}
+
+#[test]
+fn nor_can_one_that_keeps_a_segment_in_each_of_many_rooms_for_a_few_bytes() {
+    let (mut world, _phones) = pinned_logs(60, 16_000, 16_900);
+    world.run_for(8 * SECOND);
+    let newcomer = world.dial();
+    world.expect(SECOND, |_| newcomer.log().confirmed);
+}

@@ -19,6 +19,8 @@ pub(super) struct Limits {
     /// The same for a member that has stopped reading.
     pub bound_if_stopped: u64,
     pub log_max: u64,
+    /// The endpoint is past [`Mark::EvictStopped`].
+    pub evicts_stopped: bool,
 }
 
 impl Limits {
@@ -26,13 +28,15 @@ impl Limits {
     pub fn now(endpoint: &Endpoint, bound: u64) -> Self {
         // Publishers then wait for no member that is within its bound.
         let least = 2 * bound + LOG_LEN_MIN;
-        let is_past = |mark: Mark| endpoint.held() > mark.of(endpoint.config().memory_budget);
+        let is_under_pressure = endpoint.is_under_pressure();
+        let evicts_stopped =
+            is_under_pressure && endpoint.held() > Mark::EvictStopped.of(endpoint.config().memory_budget);
         let (bound_if_stopped, log_max) = match () {
-            _ if !endpoint.is_under_pressure() => (bound, least.max(LOG_LEN_MAX)),
+            _ if !is_under_pressure => (bound, least.max(LOG_LEN_MAX)),
             _ if endpoint.is_short_of_memory() => (bound.min(BOUND_WHILE_REFUSING), LOG_LEN_MIN),
-            _ if is_past(Mark::EvictStopped) => (bound.min(FLOOR), least),
+            _ if evicts_stopped => (bound.min(FLOOR), least),
             _ => (bound, least),
         };
-        Self { bound, bound_if_stopped, log_max }
+        Self { bound, bound_if_stopped, log_max, evicts_stopped }
     }
 }

@@ -84,6 +84,9 @@ struct Record {
     strikes: u8,
     /// How far behind it was when it had half of the strikes that reset it.
     behind_at_half_time: Option<u64>,
+    /// Where it had last taken its share of the log that it keeps, and the strikes since, which count by themselves.
+    paid_at: u64,
+    arrears: u8,
     reviews_excused: u8,
     awaited_turn: Option<u16>,
     was_blocked: bool,
@@ -103,6 +106,8 @@ impl Record {
             eager_cursor,
             strikes,
             behind_at_half_time: None,
+            paid_at: cursor,
+            arrears: 0,
             reviews_excused,
             awaited_turn,
             was_blocked,
@@ -154,7 +159,15 @@ impl Record {
             _ if is_behind || !has_moved => strikes + weight,
             _ => strikes.saturating_sub(weight),
         };
+        self.arrears += if is_delayed_by_us { 0 } else { weight.min(STRIKES_WITHOUT_CREDIT) };
         self.spare_if_catching_up(seen);
+    }
+
+    /// The budget cannot evict a log, and a member that trails nobody could otherwise keep one for as long as it likes.
+    fn settle_arrears(&mut self, seen: &Sighting, limits: Limits) {
+        if !limits.evicts_stopped || seen.cursor - self.paid_at > seen.behind / SHARE {
+            (self.paid_at, self.arrears) = (seen.cursor, 0);
+        }
     }
 
     /// A burst leaves every member behind a quicker one, and a home or a link may have made the burst.
@@ -206,11 +219,12 @@ impl SlowMembers {
         let mut before = std::mem::take(&mut self.records).into_iter().peekable();
         let is_inherited = std::mem::take(&mut self.is_inherited);
         for index in 0..roster.entries.len() as Index {
+            let lag = lag_to_judge(roster, index, limits);
             let entry = roster.entry(index);
             let (name, finding) = ((entry.connection, entry.stream), entry.take_finding());
             let (strikes, own_lag) = (std::mem::take(&mut entry.strikes), entry.take_own_lag());
             let last = before.next_if(|(at, _)| *at == index).map(|(_, it)| it).filter(|it| it.name == name);
-            let Some((cursor, behind)) = entry.cursor.zip(lag_to_judge(entry, head, limits)) else { continue };
+            let Some((cursor, behind)) = entry.cursor.zip(lag) else { continue };
             let seen = Sighting {
                 cursor,
                 behind,
@@ -225,7 +239,8 @@ impl SlowMembers {
                 record.note_lag(&seen, true);
             }
             record.judge(&seen, limits.bound);
-            if record.strikes >= STRIKES_MAX {
+            record.settle_arrears(&seen, limits);
+            if record.strikes.max(record.arrears) >= STRIKES_MAX {
                 roster.cut_off(index, effects);
                 continue;
             }
@@ -247,11 +262,14 @@ fn keeps_log_full(kept: u64, limits: Limits) -> bool {
 }
 
 /// `None` for a member that is in nobody's way. One that is owed little keeps all the log after its cursor too, which
-/// counts once that holds others up.
-fn lag_to_judge(entry: &Entry, head: u64, limits: Limits) -> Option<u64> {
+/// counts once that holds others up. While memory is short, so does the rest of its cursor's segment.
+fn lag_to_judge(roster: &Roster, index: Index, limits: Limits) -> Option<u64> {
+    let (entry, head) = (&roster.entries[index as usize], roster.log.head());
     let kept = head - entry.cursor?;
     let is_in_the_way = keeps_log_full(kept, limits) || limits.bound_if_stopped < limits.bound;
-    Some(if is_in_the_way { kept } else { entry.owed(head) }).filter(|&behind| behind > limits.bound_if_stopped)
+    let lag = if is_in_the_way { kept } else { entry.owed(head) };
+    let passed = if limits.evicts_stopped && lag > 0 { roster.log.kept_before(entry.cursor?) } else { 0 };
+    (lag + passed > limits.bound_if_stopped).then_some(lag)
 }
 
 /// A small group's member that does not read is reset at its bound, as it would be for posts. It has given no credit
@@ -283,10 +301,10 @@ pub(super) fn inspect(
     find: impl Fn(Key, StreamId) -> Finding,
     effects: &mut Effects,
 ) {
-    let (head, is_without_credit) = (roster.log.head(), without_credit(roster, limits.bound));
+    let is_without_credit = without_credit(roster, limits.bound);
     for index in 0..roster.entries.len() as Index {
+        let is_behind = lag_to_judge(roster, index, limits).is_some();
         let entry = roster.entry(index);
-        let is_behind = lag_to_judge(entry, head, limits).is_some();
         if !is_behind || (entry.place, entry.partition) != (Place::Blocked, partition) {
             continue;
         }
