@@ -205,6 +205,16 @@ impl Seat {
         }
     }
 
+    /// The head may be a whole backlog away.
+    pub fn pass_on_owed(&mut self, group: &Group) {
+        if let Feed::Owed(owed) = &mut self.feed
+            && !owed.is_empty()
+        {
+            let owed = std::mem::take(owed);
+            self.tell(group, |stream| Seating::Behind(owed).of(stream));
+        }
+    }
+
     pub fn end_later(&mut self, end: End) {
         self.end = end;
         if let Feed::Shared(member) = &self.feed {

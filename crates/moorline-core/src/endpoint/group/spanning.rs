@@ -16,6 +16,8 @@ pub(crate) enum Seating {
     Joined {
         by_writer: bool,
     },
+    /// It gets these bytes, and has yet to reach the head.
+    Behind(Vec<u8>),
     /// It gets these bytes, and then what the roster has.
     Seated(Vec<u8>, Subscription),
     Ended {
@@ -33,7 +35,7 @@ impl Seating {
     }
 
     pub(in crate::endpoint) fn apply(self, connection: &mut Connection, cx: &mut Context, stream: StreamId) {
-        if let Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
+        if let Self::Behind(owed) | Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
             && !owed.is_empty()
             && connection.streams.post_from_group(stream, &Source::Borrowed(owed), connection.room()).is_err()
         {
@@ -41,6 +43,7 @@ impl Seating {
         }
         match self {
             Self::Joined { by_writer } => _ = connection.streams.join_group(stream, by_writer),
+            Self::Behind(_) => {}
             Self::Seated(_, subscription) => _ = subscription.supply(connection, cx),
             Self::Ended { fin, .. } => connection.streams.leave_group(stream, fin),
             Self::Muted => {

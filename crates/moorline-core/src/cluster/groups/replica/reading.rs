@@ -15,6 +15,7 @@ impl Replica {
             let next = Mark { offset: at.offset + entry.len() as u64, ..at };
             self.on_entry(cx, std::mem::replace(&mut at, next), next, &entry);
         }
+        self.unseated.iter().for_each(|&index| self.seats[index as usize].pass_on_owed(&self.group));
         if at.offset.saturating_sub(self.acked) >= ACK_EVERY {
             self.acknowledge();
         }
