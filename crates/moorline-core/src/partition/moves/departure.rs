@@ -77,6 +77,8 @@ impl Partition {
         }
         // Last, because a member that has passed its limit must have room again before it can pass it anew.
         if !(has_read || is_sealed || places.is_empty()) && connection.streams.with_unread().next().is_some() {
+            // Dropped any later, it would undo what the next try holds.
+            drop(held_places);
             (!cluster.has_overrun(key)).then(|| self.publish_unread(cluster, key))?;
             return self.depart(cluster, moves, name, Attempt { has_read: true, ..attempt });
         }
