@@ -2,7 +2,7 @@
 //!
 //! A later release may append fields to either, or to an entry, and may add kinds of message. This one skips them.
 
-use super::bench::{Bench, Summary};
+use super::bench::{Bench, FIRST_GENERATION, InForce, Judges};
 use super::{Peer, Term};
 use crate::Instant;
 use crate::wire::Reader;
@@ -13,7 +13,7 @@ const BEAT: u8 = 1;
 const ANSWER: u8 = 2;
 
 /// So many entries with IPv6 addresses leave an answer under 1,200 bytes.
-pub(super) const PAGE: usize = 30;
+const PAGE: usize = 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Message {
@@ -34,6 +34,29 @@ pub(super) struct Entry {
     pub peer: Peer,
     pub address: SocketAddr,
     pub is_enrolled: bool,
+}
+
+/// What a gateway says of its list, and of the judges in force.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Summary {
+    /// Those of its list.
+    pub judges: Judges,
+    /// A digest of the list's numbers. 0.2.0 sends none.
+    pub list: Option<u64>,
+    pub in_force: InForce,
+    /// It would not go out if its list's judges came into force.
+    pub is_ready: bool,
+    /// Its process has had no other list.
+    pub has_first_list: bool,
+    /// The first few that its census has not heard.
+    pub unheard: Judges,
+}
+
+impl Summary {
+    /// How many entries fit in an answer beside it. A bench is shorter than an entry.
+    pub fn page(&self) -> usize {
+        PAGE.saturating_sub(self.in_force.benches().len()) + 1
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,43 +132,60 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let from = &mut Reader::new(bytes);
         match from.u8()? {
-            BEAT => Some(Self::Beat(Beat {
-                entry: entry(from)?,
-                stamp: stamp(from)?,
-                sent_at: Instant(from.u64()?),
-                version: from.u64()?,
-                summary: summary(from)?,
-            })),
-            ANSWER => Some(Self::Answer(Answer {
-                judge: from.u16()?,
-                stamp: stamp(from)?,
-                term: term(from)?,
-                sent_at: Instant(from.u64()?),
-                verdict: *VERDICTS.get(usize::from(from.u8()?))?,
-                versions: (from.u64()?, from.u64()?),
-                entries: (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?,
-                summary: summary(from)?,
-            })),
+            BEAT => {
+                let (entry, stamp, sent_at, version) = (entry(from)?, stamp(from)?, Instant(from.u64()?), from.u64()?);
+                Some(Self::Beat(Beat { entry, stamp, sent_at, version, summary: summary(from, &[entry])? }))
+            }
+            ANSWER => {
+                let (judge, stamp, term, sent_at) = (from.u16()?, stamp(from)?, term(from)?, Instant(from.u64()?));
+                let (verdict, versions) = (*VERDICTS.get(usize::from(from.u8()?))?, (from.u64()?, from.u64()?));
+                let entries: Vec<_> = (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?;
+                let summary = summary(from, &entries)?;
+                Some(Self::Answer(Answer { judge, stamp, term, sent_at, verdict, versions, entries, summary }))
+            }
             _ => None,
         }
     }
 }
 
-fn put_summary(out: &mut Vec<u8>, Summary { bench, is_only }: &Summary) {
-    out.put_slice(&[u8::from(*is_only) | u8::from(bench.is_founded) << 1, bench.shortest]);
-    for judges in [&bench.judges, &bench.former] {
-        out.put_u8(judges.len() as u8);
-        judges.iter().for_each(|&judge| out.put_u16(judge));
+/// It begins with all that 0.2.0 reads: whether these judges are the only ones and may let anybody in, how many of them
+/// everybody has, the judges, and those before them.
+fn put_summary(out: &mut Vec<u8>, Summary { judges, list, in_force, is_ready, has_first_list, unheard }: &Summary) {
+    out.put_slice(&if in_force.is_only(judges) { [3, judges.len() as u8] } else { [0, 0] });
+    put_numbers(out, judges);
+    put_numbers(out, in_force.benches().iter().find(|it| it.judges != *judges).map_or(&[], |it| &it.judges));
+    let Some(list) = list else { return };
+    out.put_u64(*list);
+    out.put_slice(&[u8::from(*is_ready) | u8::from(*has_first_list) << 1, in_force.benches().len() as u8]);
+    for bench in in_force.benches() {
+        out.put_u64(bench.generation);
+        put_numbers(out, &bench.judges);
     }
+    put_numbers(out, unheard);
 }
 
-fn summary(from: &mut Reader<'_>) -> Option<Summary> {
-    let [flags, shortest] = from.array()?;
-    let [judges, former] = [(); 2].map(|()| (0..from.u8()?).map(|_| from.u16()).collect::<Option<_>>());
-    Some(Summary {
-        bench: Bench { judges: judges?, former: former?, is_founded: flags & 2 != 0, shortest },
-        is_only: flags & 1 != 0,
-    })
+fn summary(from: &mut Reader<'_>, entries: &[Entry]) -> Option<Summary> {
+    let ([flags, agreed], judges, former) = (from.array()?, numbers(from)?, numbers(from)?);
+    if from.is_empty() {
+        // 0.2.0's judges are in force if all have agreed on them, or if anybody is entering by them.
+        let are_in_force = flags & 2 != 0 && (agreed > 0 || entries.iter().any(|entry| entry.is_enrolled));
+        let benches = [judges.clone(), former].into_iter().filter(|judges| are_in_force && !judges.is_empty());
+        let in_force = benches.map(|judges| Bench { generation: FIRST_GENERATION, judges }).collect();
+        return Some(Summary { judges, in_force, is_ready: flags & 1 != 0, ..Summary::default() });
+    }
+    let (list, [flags, count]) = (Some(from.u64()?), from.array()?);
+    let benches = (0..count).map(|_| Some(Bench { generation: from.u64()?, judges: numbers(from)? }));
+    let (in_force, unheard) = (benches.collect::<Option<_>>()?, numbers(from)?);
+    Some(Summary { judges, list, in_force, is_ready: flags & 1 != 0, has_first_list: flags & 2 != 0, unheard })
+}
+
+fn put_numbers(out: &mut Vec<u8>, numbers: &[u16]) {
+    out.put_u8(numbers.len() as u8);
+    numbers.iter().for_each(|&number| out.put_u16(number));
+}
+
+fn numbers(from: &mut Reader<'_>) -> Option<Judges> {
+    (0..from.u8()?).map(|_| from.u16()).collect()
 }
 
 fn put_stamp(out: &mut Vec<u8>, stamp: Stamp) {
@@ -191,36 +231,39 @@ fn entry(from: &mut Reader<'_>) -> Option<Entry> {
 mod tests {
     use super::*;
 
-    fn full_answer() -> Message {
+    fn full_answer(benches: u64) -> Message {
         let term = Term { incarnation: 1, count: 2 };
         let entry = Entry { peer: Peer { gateway: 3, term }, address: "[::4]:5".parse().unwrap(), is_enrolled: true };
         let (stamp, sent_at) = (Stamp { incarnation: 6, at: Instant(7) }, Instant(8));
-        let (verdict, versions, entries) = (Verdict::Partial, (9, 10), vec![entry; PAGE]);
-        let summary = Summary {
-            bench: Bench { shortest: 3, former: (8..16).collect(), ..Bench::default().next(0..8) },
-            is_only: false,
-        };
+        let judges = Judges::from_iter(0..8);
+        let in_force = (1..=benches).map(|generation| Bench { generation, judges: (8..16).collect() }).collect();
+        let summary = Summary { unheard: judges.clone(), judges, list: Some(12), in_force, ..Summary::default() };
+        let (verdict, versions, entries) = (Verdict::Partial, (9, 10), vec![entry; summary.page()]);
         Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries, summary })
     }
 
     #[test]
-    fn a_full_answer_fits_any_path_and_no_part_of_it_is_taken_for_one() {
+    fn a_full_answer_fits_any_path_and_no_part_of_it_is_taken_for_one_but_what_the_last_release_sends() {
         let keys = crate::keys::FleetKeys::new(&crate::keys::Keyring::random(), &crate::keys::Identity::Numbered(1));
-        let bytes = full_answer().encode();
-        assert!(keys.seal_beat(1, crate::keys::Lane::Long, &bytes).len() < crate::wire::DATAGRAM_SIZE_MIN);
-        assert_eq!(Message::decode(&bytes), Some(full_answer()));
-        assert!((0..bytes.len()).all(|len| Message::decode(&bytes[..len]).is_none()));
+        for answer in (1..30).map(full_answer) {
+            let bytes = answer.encode();
+            assert!(keys.seal_beat(1, crate::keys::Lane::Long, &bytes).len() < crate::wire::DATAGRAM_SIZE_MIN);
+            assert_eq!(Message::decode(&bytes), Some(answer));
+            let parts = Vec::from_iter((0..bytes.len()).filter_map(|len| Message::decode(&bytes[..len])));
+            assert!(matches!(&parts[..], [Message::Answer(part)] if part.summary.list.is_none()));
+        }
     }
 
     #[test]
     fn a_beat_keeps_its_format_and_a_later_releases_additions_are_skipped() {
-        let beat = |entry_len, in_entry, at_end| {
+        let beat = |entry_len, in_entry, at_end: &str| {
             let entry = format!("{entry_len}0003000000000000000100000002010a0000040005{in_entry}");
             let rest = [6, 7, 8, 9].map(|word: u64| format!("{word:016x}")).concat();
             hex::decode(format!("01{entry}{rest}030101000a00{at_end}")).unwrap()
         };
-        let ours = Message::decode(&beat("15", "", "")).unwrap();
-        assert_eq!(ours.encode(), beat("15", "", ""));
-        assert_eq!(Message::decode(&beat("17", "ffff", "ffffff")), Some(ours));
+        let since_0_2_0 = "000000000000000b0301000000000000000c01000a01000d";
+        let [last_releases, ours] = ["", since_0_2_0].map(|end| Message::decode(&beat("15", "", end)).unwrap());
+        assert_eq!([last_releases.encode(), ours.encode()], [beat("15", "", ""), beat("15", "", since_0_2_0)]);
+        assert_eq!(Message::decode(&beat("17", "ffff", &format!("{since_0_2_0}ffffff"))), Some(ours));
     }
 }

@@ -1,135 +1,125 @@
-//! A gateway's judges, and which of them are enough.
+//! Which judges are in force, and which of them are enough. journal/one-cluster.md has the argument.
 
 use crate::Instant;
-use smallvec::SmallVec;
-use std::collections::BTreeSet;
+use smallvec::{SmallVec, smallvec};
 
-/// A gateway's judges are this many of the lowest numbers on its list. It is even, so that majorities still meet when
-/// one gateway more or less on a list replaces a judge.
-const JUDGES_MAX: usize = 8;
-/// Allowing for a list of one would keep a cluster from starting without its lowest number.
-const SHORTEST_MIN: u8 = 2;
+/// A list's judges are this many of its lowest numbers.
+pub(super) const JUDGES_MAX: usize = 8;
+/// That of a first start, and of the judges that 0.2.0 tells of.
+pub(super) const FIRST_GENERATION: u64 = 1;
 
+/// In order.
 pub(super) type Judges = SmallVec<[u16; JUDGES_MAX]>;
 
-/// What a gateway says of its judges. The default says nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Summary {
-    pub bench: Bench,
-    /// The judges of its last list no longer count.
-    pub is_only: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The judges of a list that every gateway on it has had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Bench {
-    /// In order.
+    /// Higher than that of any bench that it follows.
+    pub generation: u64,
     pub judges: Judges,
-    /// The judges from before the list gained several lower numbers, while any gateway may still have them.
-    pub former: Judges,
-    /// No gateway can be in with judges that these [displace](Self::displaces). Until that is known, these let nobody in.
-    pub is_founded: bool,
-    /// No gateway has fewer judges, and those are the lowest of these. It is 0 while that is not known: the list may have
-    /// just gained any numbers, even if this process has never had another.
-    pub shortest: u8,
 }
 
-impl Bench {
-    /// The bench of the list that follows this one's.
-    pub fn next(&self, numbers: impl Iterator<Item = u16>) -> Self {
-        let listed = BTreeSet::from_iter(numbers);
-        let mut next = Self { judges: listed.iter().copied().take(JUDGES_MAX).collect(), ..Self::default() };
-        let new = || next.judges.iter().filter(|judge| !self.judges.contains(judge));
-        let last_kept = self.judges.iter().rfind(|judge| listed.contains(judge));
-        let is_reshuffled = new().count() > 1 && (last_kept.is_none() || new().next() < last_kept);
-        next.shortest = if is_reshuffled { 0 } else { self.shortest.min(next.judges.len() as u8) };
-        next.is_founded = listed.len() <= JUDGES_MAX || self.is_founded && !(is_reshuffled && next.displaces(self));
-        next.former = if is_reshuffled && self.is_founded { &self.judges } else { &self.former }.clone();
-        next
+/// The benches that a gateway needs a majority of, oldest first. There are several while the list changes.
+///
+/// A process starts with a bench of no judges, which has no majority. It stands for a cluster that may already run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct InForce(SmallVec<[Bench; 2]>);
+
+impl Default for InForce {
+    fn default() -> Self {
+        Self(smallvec![Bench::default()])
+    }
+}
+
+impl FromIterator<Bench> for InForce {
+    fn from_iter<I: IntoIterator<Item = Bench>>(benches: I) -> Self {
+        let mut benches = SmallVec::from_iter(benches);
+        benches.sort_unstable();
+        benches.dedup();
+        if benches.is_empty() { Self::default() } else { Self(benches) }
+    }
+}
+
+impl InForce {
+    pub fn benches(&self) -> &[Bench] {
+        &self.0
     }
 
-    /// Whether lower numbers have taken the seats of so many of the other's judges that all but one of these need not
-    /// include any of a majority of those.
-    pub fn displaces(&self, other: &Self) -> bool {
-        let unseated = |last| other.judges.iter().filter(|&judge| judge > last).count();
-        self.judges.get(JUDGES_MAX - 1).is_some_and(|last| unseated(last) >= (other.judges.len() / 2).max(1))
+    /// Some may come twice.
+    pub fn judges(&self) -> impl Iterator<Item = u16> {
+        self.0.iter().flat_map(|bench| &bench.judges).copied()
     }
 
-    /// The time that enough judges reach: more than half of all, and at least half of each shorter bench that may be in
-    /// use, or all but one if any may be. So they include one of any majority that another gateway has.
+    pub fn is_known(&self) -> bool {
+        !self.0[0].judges.is_empty()
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.0.len() > 1
+    }
+
+    pub fn is_only(&self, judges: &Judges) -> bool {
+        self.0.iter().all(|bench| bench.judges == *judges)
+    }
+
+    /// The bench of these judges, if the next step is to retire those before it.
+    pub fn newest_with(&self, judges: &Judges) -> Option<&Bench> {
+        let bench = self.0.iter().rfind(|bench| bench.judges == *judges)?;
+        (!self.is_known() || self.0.iter().all(|it| it == bench || it.generation < bench.generation)).then_some(bench)
+    }
+
+    /// At a first start lists may differ, and then none follows another.
+    pub fn followed_by(&self, judges: &Judges) -> Self {
+        let last = self.0.last().filter(|_| self.is_known());
+        let generation = last.map_or(FIRST_GENERATION, |it| it.generation.saturating_add(1));
+        self.0.iter().cloned().chain([Bench { generation, judges: judges.clone() }]).collect()
+    }
+
+    pub fn retiring_before(&self, bench: &Bench) -> Self {
+        self.0.iter().filter(|it| it.generation >= bench.generation).cloned().collect()
+    }
+
+    /// Every bench that either has, and that neither has retired. News may so come in any order.
+    pub fn merged(&self, other: &Self) -> Self {
+        let oldest = self.0[0].generation.max(other.0[0].generation);
+        self.0.iter().chain(&other.0).filter(|bench| bench.generation >= oldest).cloned().collect()
+    }
+
+    /// The time that a majority of every bench reaches.
     pub fn quorum_until(&self, until: impl Fn(u16) -> Instant) -> Instant {
-        let reached_by = |count: usize, of_lowest: usize| {
-            let mut times = [Instant::default(); JUDGES_MAX];
-            times.iter_mut().zip(&self.judges[..of_lowest]).for_each(|(time, &judge)| *time = until(judge));
-            times.sort_unstable_by(|one, other| other.cmp(one));
-            times[count - 1]
-        };
-        let all = self.judges.len();
-        let shorter = (self.shortest.max(SHORTEST_MIN).into()..all).map(|len| reached_by(len.div_ceil(2), len));
-        let all_but_one = if self.shortest == 0 { all.saturating_sub(1) } else { 0 };
-        shorter.fold(reached_by(all_but_one.max(all / 2 + 1), all), Instant::min)
+        self.0.iter().map(|bench| majority_until(&bench.judges, &until)).min().unwrap_or_default()
     }
+}
 
-    /// Takes over what another gateway knows.
-    pub fn learn(&mut self, Summary { bench, is_only }: &Summary) {
-        self.is_founded |= bench.is_founded && !self.displaces(bench);
-        if *is_only && bench.judges == self.judges {
-            self.shortest = self.shortest.max(bench.shortest);
-        }
-        if self.shortest > 0 {
-            self.former.clear();
-        } else if bench.is_founded && self.displaces(bench) {
-            self.former.clone_from(&bench.judges);
-        } else if self.former.is_empty() && bench.judges == self.judges {
-            self.former.clone_from(&bench.former);
-        }
-    }
+/// The time that more than half of these judges reach.
+pub(super) fn majority_until(judges: &Judges, until: impl Fn(u16) -> Instant) -> Instant {
+    let mut times = SmallVec::<[_; JUDGES_MAX]>::from_iter(judges.iter().copied().map(until));
+    times.sort_unstable_by(|one, other| other.cmp(one));
+    times.get(judges.len() / 2).copied().unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn agreed(count: u16) -> Bench {
-        Bench { shortest: count as u8, ..Bench::default().next(0..count) }
-    }
-
-    /// Each as a set of bits.
-    fn quorums(bench: &Bench) -> Vec<u64> {
-        Vec::from_iter((0..256).filter(|set| bench.quorum_until(|judge| Instant(set >> judge & 1)) == Instant(1)))
+    fn in_force(generations: &[u16]) -> InForce {
+        generations.iter().map(|&it| Bench { generation: it.into(), judges: (it..it + 3).collect() }).collect()
     }
 
     #[test]
-    fn every_quorum_of_a_list_that_has_grown_meets_every_quorum_of_the_old_one() {
-        for (old, new) in (2..9).flat_map(|old| (old..10).map(move |new| (old, new))) {
-            for grown in [agreed(old).next(0..new), Bench::default().next(0..new)] {
-                let (ours, theirs) = (quorums(&grown), quorums(&agreed(old)));
-                assert!(ours.iter().all(|one| theirs.iter().all(|other| one & other != 0)), "{old} to {new}");
-            }
+    fn late_news_of_a_change_neither_revives_a_retired_bench_nor_drops_a_later_one() {
+        for (one, other, merged) in [(&[1, 2, 3][..], &[2][..], &[2, 3][..]), (&[], &[1], &[1]), (&[1], &[3], &[3])] {
+            assert_eq!(in_force(one).merged(&in_force(other)), in_force(merged));
+            assert_eq!(in_force(other).merged(&in_force(one)), in_force(merged));
         }
     }
 
     #[test]
-    fn a_list_that_gains_any_numbers_displaces_the_old_judges_or_its_quorums_meet_theirs() {
-        const LISTED: u16 = 12;
-        let has_quorum = |bench: &Bench, set: u64| bench.quorum_until(|judge| Instant(set >> judge & 1)) == Instant(1);
-        for old in (0..1u64 << LISTED).filter(|old| old.count_ones() > 1) {
-            let mut old = Bench::default().next((0..LISTED).filter(|number| old >> number & 1 == 1));
-            (old.is_founded, old.shortest) = (true, old.judges.len() as u8);
-            let mut newcomer = Bench::default().next(0..LISTED);
-            newcomer.learn(&Summary { bench: old.clone(), is_only: true });
-            for new in [old.next(0..LISTED), newcomer].iter().filter(|new| new.is_founded) {
-                assert!(quorums(new).iter().all(|&set| !has_quorum(&old, !set)), "{old:?} to {new:?}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_cluster_can_start_without_any_one_judge_and_needs_only_a_majority_once_all_have_agreed() {
-        for count in 3..9 {
-            let (all, at_start) = ((1 << count) - 1, quorums(&Bench::default().next(0..count)));
-            assert!((0..count).all(|down| at_start.contains(&(all ^ 1 << down))));
-            let majorities = (0..256u64).filter(|set| 2 * (set & all).count_ones() > count.into());
-            assert_eq!(quorums(&agreed(count)), Vec::from_iter(majorities));
+    fn a_quorum_is_a_majority_of_every_bench_and_a_new_process_has_none() {
+        for set in 0..64u64 {
+            let has_quorum = |of| in_force(of).quorum_until(|judge| Instant(set >> judge & 1)) == Instant(1);
+            assert_eq!(has_quorum(&[1, 3]), (set & 0b1110).count_ones() > 1 && (set & 0b11_1000).count_ones() > 1);
+            assert!(!has_quorum(&[]));
         }
     }
 }

@@ -1,53 +1,125 @@
-//! How a judge learns that no other bench is in use. Newcomers cannot tell a first start from a split that hides the
-//! old gateways, so they must hear from those. journal/cluster-growth.md has the argument.
+//! How a list comes into force. journal/one-cluster.md has the argument.
+//!
+//! Its judges hear every gateway on it, twice. Once all have the list, its bench joins those in force. Once all know
+//! that, and the leases from before have run out, the older benches are retired.
 
 use super::HOLD;
-use super::bench::{Bench, Summary};
-use crate::Instant;
-use std::collections::BTreeSet;
+use super::beat::{Beat, Summary};
+use super::bench::{InForce, JUDGES_MAX, Judges};
+use super::view::mix;
+use crate::{Instant, Micros};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Which gateways of one list have yet to say what judges they have.
+/// A process that has been silent for so long may have been followed by one with another list.
+const FORGET_AFTER: Micros = 2 * HOLD;
+
+/// A process that has agreed to the next step in all of its beats for some time.
+struct Witness {
+    since: Instant,
+    /// Its last beat was sent after this.
+    until: Instant,
+    has_first_list: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Census {
-    /// They may have judges that ours displace.
-    unheard: BTreeSet<u16>,
-    /// They may have any other judges than ours.
-    unlike: BTreeSet<u16>,
-    listed: usize,
-    began: Instant,
-    complete_since: Option<Instant>,
+    listed: BTreeSet<u16>,
+    pub judges: Judges,
+    pub digest: u64,
+    pub has_first_list: bool,
+    /// By number and incarnation.
+    witnesses: BTreeMap<(u16, u64), Witness>,
+    /// When judges that are off the list were first known to have its bench.
+    informed: BTreeMap<u16, Instant>,
+}
+
+fn digest_of(gateway: u16) -> u64 {
+    mix(!u64::from(gateway))
 }
 
 impl Census {
-    pub fn new(now: Instant, listed: BTreeSet<u16>) -> Self {
-        Self { listed: listed.len(), unheard: listed.clone(), unlike: listed, began: now, complete_since: None }
+    /// Returns whether the numbers have changed.
+    pub fn set_list(&mut self, listed: BTreeSet<u16>) -> bool {
+        let is_new = listed != self.listed;
+        if is_new {
+            *self = Self {
+                judges: listed.iter().copied().take(JUDGES_MAX).collect(),
+                digest: listed.iter().fold(0, |digest, &number| digest ^ digest_of(number)),
+                has_first_list: self.listed.is_empty(),
+                listed,
+                ..Self::default()
+            };
+        }
+        is_new
     }
 
-    /// The unheard, unless they are less than half of the list, and no majority of the former judges.
-    pub fn awaited(&self, own: &Bench) -> Option<&BTreeSet<u16>> {
-        let former = own.former.iter().filter(|judge| self.unheard.contains(judge)).count();
-        (2 * self.unheard.len() >= self.listed || 2 * former > own.former.len()).then_some(&self.unheard)
+    /// For when the benches in force have changed.
+    pub fn begin_again(&mut self) {
+        (self.witnesses, self.informed) = Default::default();
     }
 
+    /// Takes a beat that is no replay.
+    pub fn on_beat(&mut self, now: Instant, Beat { entry, stamp, summary: said, .. }: &Beat, in_force: &InForce) {
+        let process = (entry.peer.gateway, entry.peer.term.incarnation);
+        let agrees = match (said.list, in_force.newest_with(&self.judges)) {
+            (None, _) => said.judges == self.judges && said.is_ready,
+            (Some(list), None) => self.covers(list, in_force) && said.is_ready,
+            (Some(list), Some(bench)) => self.covers(list, in_force) && said.in_force.benches().contains(bench),
+        };
+        if agrees {
+            let new = Witness { since: now, until: stamp.at, has_first_list: said.has_first_list };
+            self.witnesses.entry(process).or_insert(new).until = stamp.at;
+        } else {
+            self.witnesses.remove(&process);
+        }
+    }
+
+    /// Whether this census hears all of that list too. A first start need not wait for the end of a change by one gateway.
+    fn covers(&self, list: u64, in_force: &InForce) -> bool {
+        let is_the_difference = |&(gateway, _): &(u16, u64)| list ^ self.digest == digest_of(gateway);
+        list == self.digest || !in_force.is_known() && self.witnesses.keys().any(is_the_difference)
+    }
+
+    pub fn on_answer(&mut self, now: Instant, judge: u16, said: &Summary, in_force: &InForce) {
+        let knows = in_force.newest_with(&self.judges).is_some_and(|bench| said.in_force.benches().contains(bench));
+        if knows && !self.listed.contains(&judge) {
+            self.informed.entry(judge).or_insert(now);
+        }
+    }
+
+    fn witnesses_of(&self, gateway: u16) -> impl Iterator<Item = &Witness> {
+        self.witnesses.range((gateway, 0)..=(gateway, u64::MAX)).map(|(_, witness)| witness)
+    }
+
+    /// The gateways of the list that have yet to agree to the next step.
     pub fn unheard(&self) -> impl Iterator<Item = u16> {
-        self.unheard.iter().copied()
+        self.listed.iter().copied().filter(|&gateway| self.witnesses_of(gateway).next().is_none())
     }
 
-    pub fn on_beat(&mut self, now: Instant, gateway: u16, said: &Summary, own: &mut Bench) {
-        if !own.displaces(&said.bench) {
-            self.unheard.remove(&gateway);
+    /// A majority of an older bench that is off the list and silent. It may be cut off and still a cluster, so the list
+    /// is refused. Starting its judges with it is the operator's word that they have stopped, as a first start is.
+    pub fn silent_majority(&self, in_force: &InForce) -> Option<Judges> {
+        let has_word = self.judges.iter().all(|&judge| self.witnesses_of(judge).any(|it| it.has_first_list));
+        let is_silent = |judge: &u16| !self.listed.contains(judge) && !self.informed.contains_key(judge);
+        in_force.benches().iter().filter(|_| !has_word).find_map(|bench| {
+            let silent = Judges::from_iter(bench.judges.iter().copied().filter(is_silent));
+            (2 * silent.len() > bench.judges.len()).then_some(silent)
+        })
+    }
+
+    /// What is in force after the next step, if that is due.
+    pub fn step(&mut self, now: Instant, in_force: &InForce) -> Option<InForce> {
+        self.witnesses.retain(|_, witness| now - witness.until < FORGET_AFTER);
+        if self.unheard().next().is_some() {
+            return None;
         }
-        self.complete_since = self.awaited(own).is_none().then(|| self.complete_since.unwrap_or(now));
-        // The unheard must have had time to answer, and the leases that former judges gave must have run out.
-        let is_first_start = own.former.is_empty() && (self.unheard.is_empty() || now - self.began >= HOLD);
-        own.is_founded |= self.complete_since.is_some_and(|since| is_first_start || now - since >= HOLD);
-        if said.is_only && said.bench.judges == own.judges {
-            self.unlike.remove(&gateway);
-        }
-        // Every gateway of a shorter bench is one of these judges.
-        let are_judges_enough = own.former.is_empty() && self.unlike.first() > own.judges.last();
-        if own.is_founded && (self.unlike.is_empty() || are_judges_enough) {
-            own.shortest = own.judges.len() as u8;
-        }
+        let Some(bench) = in_force.newest_with(&self.judges) else {
+            return Some(in_force.followed_by(&self.judges));
+        };
+        // All must have known at one instant, or one that restarts could learn the older benches alone from another.
+        let instant = self.witnesses.values().map(|it| it.since).chain(self.informed.values().copied()).max()?;
+        let have_all_known = self.listed.iter().all(|&it| self.witnesses_of(it).any(|it| it.until >= instant));
+        (have_all_known && now - instant >= HOLD && self.silent_majority(in_force).is_none())
+            .then(|| in_force.retiring_before(bench))
     }
 }

@@ -8,11 +8,11 @@ use crate::connection::Context;
 use crate::driver::{Clock, canonical};
 use crate::keys::Lane;
 use crate::{Ecn, Instant, Metric, Micros, Outbox, SECOND};
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-/// How often a judge says which gateways it waits for.
+/// How often a gateway says whom it waits for.
 const REMIND_EVERY: Micros = 5 * SECOND;
 
 pub(super) struct Clerk {
@@ -20,7 +20,6 @@ pub(super) struct Clerk {
     standing: Standing,
     /// `None` before the first step, which in a take-over follows the commit.
     judge: Option<Judge>,
-    list: Arc<HashMap<u16, SocketAddr>>,
     enrolled: Vec<Peer>,
     view: Option<Arc<View>>,
     /// Until when a beat from a gateway with other judges is remembered.
@@ -37,7 +36,6 @@ impl Clerk {
             standing: Standing::new(cluster.0.gateway, cluster.0.incarnation),
             cluster,
             judge: None,
-            list: Arc::default(),
             enrolled: Vec::new(),
             view: None,
             lists_differ_until: Instant::default(),
@@ -59,7 +57,7 @@ impl Clerk {
 
     pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox) {
         let messages = std::mem::take(&mut *lock(&self.cluster.0.inbox));
-        let is_new_list = !Arc::ptr_eq(&self.list, &cx.siblings);
+        let is_new_list = !Arc::ptr_eq(self.standing.list(), &cx.siblings);
         if messages.is_empty() && cx.now < self.deadline && !is_new_list {
             return;
         }
@@ -67,24 +65,21 @@ impl Clerk {
         let now = clock.now();
         self.standing.review(now);
         if is_new_list {
-            self.list = cx.siblings.clone();
-            self.standing.set_list(now, &self.list);
+            self.standing.set_list(cx.siblings.clone());
             self.next_reminder = now + REMIND_EVERY;
         }
         self.own_judge(now);
         for (message, lane) in messages {
             match message {
                 Message::Beat(beat) => self.judge(cx, now, &beat, lane, out),
-                Message::Answer(answer) => {
-                    self.standing.on_answer_to_call(now, &answer);
-                    self.standing.on_answer(answer);
-                }
+                Message::Answer(answer) => self.standing.on_answer(now, answer),
             }
         }
-        let summary = self.standing.summary();
+        self.standing.take_census(now);
+        let summary = self.standing.summary(now);
         for (to, answer) in self.own_judge(now).take_news(now, summary) {
             if to.peer.gateway == self.cluster.0.gateway {
-                self.standing.on_answer(answer);
+                self.standing.on_answer(now, answer);
             } else {
                 send(cx, to.peer.gateway, to.address, Lane::Short, &Message::Answer(answer), out);
             }
@@ -93,15 +88,15 @@ impl Clerk {
         let is_beat = self.standing.is_beat_due(now);
         if is_beat {
             self.beat_at = now;
-            for (gateway, call) in self.standing.calls(now) {
-                send(cx, gateway, self.list[&gateway], Lane::Short, &Message::Beat(call), out);
+            for (gateway, address, call) in self.standing.calls(now) {
+                send(cx, gateway, address, Lane::Short, &Message::Beat(call), out);
             }
         }
         let mut has_judged_itself = false;
         for (judge, address, lane, beat) in self.standing.take_beats(now, || clock.unix_us()) {
             if judge == self.cluster.0.gateway {
                 let answer = self.answer(now, &beat);
-                self.standing.on_answer(answer);
+                self.standing.on_answer(now, answer);
                 has_judged_itself = true;
             } else {
                 send(cx, judge, address, lane, &Message::Beat(beat), out);
@@ -110,16 +105,23 @@ impl Clerk {
         if has_judged_itself {
             self.publish(cx, now);
         }
-        if let Some(gateways) = self.standing.awaited().filter(|_| now >= self.next_reminder) {
-            tracing::warn!(
-                ?gateways,
-                "the cluster cannot form until more of these gateways have started with this list"
-            );
-            self.next_reminder = now + REMIND_EVERY;
+        if is_beat {
+            self.report_waits(cx, now);
         }
         let is_answered = self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE);
-        self.cluster.pace_dials(self.list.len(), is_beat, is_answered);
+        self.cluster.pace_dials(self.standing.list().len(), is_beat, is_answered);
         self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline());
+    }
+
+    fn report_waits(&mut self, cx: &Context, now: Instant) {
+        let waits = self.standing.waits(now);
+        let awaited = BTreeSet::from_iter(waits.iter().flat_map(|wait| &wait.gateways));
+        cx.metrics.set(Metric::ClusterAwaited, awaited.len() as u64);
+        cx.metrics.set(Metric::ClusterAwaitedLowest, awaited.first().map_or(0, |&&gateway| gateway.into()));
+        if now >= self.next_reminder && !waits.is_empty() {
+            waits.iter().for_each(|wait| wait.log());
+            self.next_reminder = now + REMIND_EVERY;
+        }
     }
 
     fn own_judge(&mut self, now: Instant) -> &mut Judge {
@@ -127,24 +129,22 @@ impl Clerk {
     }
 
     fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
-        let summary = self.standing.summary();
-        let answer = self.own_judge(now).answer(now, beat, summary);
-        if answer.verdict != Verdict::Stale {
+        if self.own_judge(now).is_fresh(now, beat) {
             self.standing.on_beat(now, beat);
         }
-        answer
+        let summary = self.standing.summary(now);
+        self.own_judge(now).answer(now, beat, summary)
     }
 
     fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, lane: Lane, out: &mut Outbox) {
         let answer = self.answer(now, beat);
-        if beat.summary.bench.judges != answer.summary.bench.judges && answer.verdict != Verdict::Stale {
+        if beat.summary.judges != answer.summary.judges && answer.verdict != Verdict::Stale {
             self.lists_differ_until = now + HOLD;
         }
         send(cx, beat.entry.peer.gateway, beat.entry.address, lane, &Message::Answer(answer), out);
     }
 
     fn publish(&mut self, cx: &Context, now: Instant) {
-        self.standing.learn_of_lists(now);
         self.standing.review(now);
         let has_news = self.standing.take_news(now);
         if has_news {
@@ -162,6 +162,7 @@ impl Clerk {
         cx.metrics.set(Metric::ClusterJudges, judges as u64);
         cx.metrics.set(Metric::ClusterLeases, leases as u64);
         cx.metrics.set(Metric::ClusterListsDiffer, (now < self.lists_differ_until).into());
+        cx.metrics.set(Metric::ClusterListPending, self.standing.is_list_pending().into());
         cx.metrics.set(Metric::ClusterLinks, self.cluster.links_up() as u64);
         if last.as_ref().map(Arc::as_ptr) != self.view.as_ref().map(Arc::as_ptr) {
             self.announce(cx, last.as_deref());

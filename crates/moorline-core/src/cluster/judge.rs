@@ -3,8 +3,7 @@
 //! A judge keeps one promise: of any two gateways that hold its leases, each has the other on its copy of the roll, and
 //! their numbers differ.
 
-use super::beat::{Answer, Beat, Entry, PAGE, Stamp, Verdict};
-use super::bench::Summary;
+use super::beat::{Answer, Beat, Entry, Stamp, Summary, Verdict};
 use super::{HOLD, Term};
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::BTreeMap;
@@ -61,9 +60,11 @@ impl Judge {
             return answer;
         }
         let is_enrolled = self.note(now, beat);
-        (answer.entries, answer.versions) = self.changes_since(beat.version);
+        (answer.entries, answer.versions) = self.changes_since(beat.version, answer.summary.page());
         answer.verdict = match () {
             () if answer.versions.1 < self.version => Verdict::Partial,
+            // Each lease must come with the benches in force, or its holder could count it for a retired one.
+            () if !answer.summary.in_force.is_known() => Verdict::Early,
             () if is_enrolled && self.lease(now, beat.entry.peer.gateway) => Verdict::Leased,
             () if now < self.leases_from => Verdict::Early,
             () => Verdict::Heard,
@@ -89,7 +90,7 @@ impl Judge {
         }
         self.next_news = now + NEWS_INTERVAL;
         let news = |line: &Line| {
-            let (entries, versions) = self.changes_since(line.has_version);
+            let (entries, versions) = self.changes_since(line.has_version, summary.page());
             let blank = self.blank_answer(now, line.entry.peer.term, line.sent_at, summary.clone());
             (versions.1 == self.version)
                 .then_some((line.entry, Answer { verdict: Verdict::Heard, entries, versions, ..blank }))
@@ -113,7 +114,7 @@ impl Judge {
     }
 
     /// A beat's stamp grows stale before its line can pass to another process, so no beat counts twice.
-    fn is_fresh(&self, now: Instant, beat: &Beat) -> bool {
+    pub fn is_fresh(&self, now: Instant, beat: &Beat) -> bool {
         let is_repeat = |line: &Line| line.is_of_sender(beat) && beat.sent_at <= line.sent_at;
         beat.stamp.incarnation == self.incarnation
             && now - beat.stamp.at < HOLD
@@ -156,13 +157,13 @@ impl Judge {
     }
 
     /// The oldest page of them.
-    fn changes_since(&self, version: u64) -> (Vec<Entry>, (u64, u64)) {
+    fn changes_since(&self, version: u64, page: usize) -> (Vec<Entry>, (u64, u64)) {
         if version >= self.version {
             return (Vec::new(), (version, self.version));
         }
         let mut lines = Vec::from_iter(self.roll.values().filter(|line| line.version > version));
         lines.sort_unstable_by_key(|line| line.version);
-        lines.truncate(PAGE);
+        lines.truncate(page);
         let last = lines.last().map_or(self.version, |line| line.version);
         (lines.iter().map(|line| line.entry).collect(), (version, last))
     }

@@ -2,11 +2,11 @@
 //!
 //! **The invariant.** At any instant, each gateway that is in has every other that is in among its [`View`]'s members,
 //! and no two of them have the same number. So at most one takes itself for a group's [home](View::home).
-//! journal/cluster-membership.md has the argument, and what it assumes of lists and clocks.
+//! journal/cluster-membership.md and one-cluster.md have the argument, and what it assumes of lists and clocks.
 //!
-//! A gateway is in while it has leases from enough of its judges, as `bench` counts them. `standing` asks for them,
+//! A gateway is in while it has leases from enough of the judges in force, as `bench` counts them. `standing` asks for them,
 //! `judge` gives them, and `beat` has their messages. `clerk` runs both on one partition, and publishes the view. A
-//! `census` shows that no other judges have a cluster already.
+//! `census` brings a list's judges into force, and `wait` tells the operator what holds that up.
 //!
 //! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
 //! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
@@ -26,6 +26,7 @@ pub(crate) mod moves;
 mod part;
 mod standing;
 mod view;
+mod wait;
 
 pub use link::{Link, LinkError, Purpose};
 pub use part::ClusterSetup;

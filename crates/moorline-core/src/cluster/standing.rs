@@ -1,18 +1,18 @@
 //! The asking for leases: whether this gateway is in, and whom its judges have on their rolls.
 
-use super::beat::{Answer, Beat, Entry, Stamp, Verdict};
-use super::bench::{Bench, Summary};
+use super::beat::{Answer, Beat, Entry, Stamp, Summary, Verdict};
+use super::bench::{InForce, JUDGES_MAX, Judges, majority_until};
 use super::census::Census;
-use super::{HOLD, LEASE, Peer, Term};
+use super::wait::{Cause, Wait};
+use super::{LEASE, Peer, Term};
 use crate::keys::Lane;
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-/// The wait before an unanswered beat is repeated, and between the beats of a gateway that is entering.
+/// The wait before an unanswered beat is repeated, and between the beats of a gateway that is entering or changing judges.
 const REPEAT: Micros = 100 * MILLISECOND;
-/// Any judge that hears a gateway has given it a lease by then.
-const PATIENCE: Micros = 2 * HOLD;
 /// Gateways beat in this many bursts, by their wall clocks, so that a judge does not wake for each. One burst of 400
 /// would overflow a stock socket buffer.
 const BURSTS: u16 = 4;
@@ -31,13 +31,19 @@ struct Hearing {
     stamp: Stamp,
     version: u64,
     roll: BTreeMap<u16, Entry>,
-    /// In its latest answer.
-    said: Summary,
-    is_early: bool,
+    /// Whom its census waited for, in its latest answer.
+    unheard: Judges,
     heard_until: Instant,
     leased_until: Instant,
     /// Whether its roll is among [`Standing::enrolled`].
     counts: bool,
+}
+
+impl Hearing {
+    /// Whether another process has that one's place on the roll.
+    fn has_twin_of(&self, own: Peer) -> bool {
+        self.roll.get(&own.gateway).is_some_and(|it| it.is_enrolled && it.peer.term.incarnation != own.term.incarnation)
+    }
 }
 
 struct Seat {
@@ -77,8 +83,8 @@ impl Seat {
 
     /// When it needs a beat besides the regular ones. In a large cluster only members repeat theirs, or after an
     /// outage the others would keep a busy judge too late to let anybody in.
-    fn due(&self, phase: Phase, is_large: bool) -> Instant {
-        let is_waiting = self.answered < self.sent_at || matches!(phase, Phase::Entering { .. });
+    fn due(&self, phase: Phase, is_large: bool, is_changing: bool) -> Instant {
+        let is_waiting = self.answered < self.sent_at || phase == Phase::Entering || is_changing;
         match () {
             () if self.is_hurried => self.sent_at + MILLISECOND,
             () if is_waiting && self.current.counts && (phase == Phase::In || !is_large) => self.sent_at + REPEAT,
@@ -91,9 +97,7 @@ impl Seat {
 enum Phase {
     /// It asks for no place on a roll, or the groups that it would be home to could wait for ever.
     Out,
-    Entering {
-        since: Instant,
-    },
+    Entering,
     In,
     /// For good.
     Retired,
@@ -105,10 +109,14 @@ pub(super) struct Standing {
     address: Option<SocketAddr>,
     phase: Phase,
     is_large: bool,
-    bench: Bench,
+    list: Arc<HashMap<u16, SocketAddr>>,
+    in_force: InForce,
     census: Census,
-    /// The judges of the list before, who count until the new ones have given their leases, or until this time.
-    last_bench: Option<(Bench, Instant)>,
+    /// The first few that the census had not heard at the last regular beat.
+    unheard: Judges,
+    /// What its leases gave it before a bench was added. No bench is retired until that is over.
+    granted_until: Instant,
+    /// The list's judges, and those in force whose addresses are known.
     seats: BTreeMap<u16, Seat>,
     next_beat: Instant,
     has_news: bool,
@@ -121,65 +129,75 @@ impl Standing {
             address: None,
             phase: Phase::Out,
             is_large: false,
-            bench: Bench::default(),
+            list: Arc::default(),
+            in_force: InForce::default(),
             census: Census::default(),
-            last_bench: None,
+            unheard: Judges::new(),
+            granted_until: Instant::default(),
             seats: BTreeMap::new(),
             next_beat: Instant::default(),
             has_news: false,
         }
     }
 
-    pub fn set_list(&mut self, now: Instant, list: &HashMap<u16, SocketAddr>) {
+    pub fn list(&self) -> &Arc<HashMap<u16, SocketAddr>> {
+        &self.list
+    }
+
+    pub fn set_list(&mut self, list: Arc<HashMap<u16, SocketAddr>>) {
         self.address = list.get(&self.own.gateway).copied().or(self.address);
         self.is_large = list.len() > SMALL_MAX;
-        let bench = self.bench.next(list.keys().copied());
-        for judge in &bench.judges {
-            self.seats.entry(*judge).or_insert_with(|| Seat::new(list[judge])).address = list[judge];
+        if self.census.set_list(list.keys().copied().collect()) {
+            self.hurry();
         }
-        self.census = Census::new(now, list.keys().copied().collect());
-        let last = std::mem::replace(&mut self.bench, bench);
-        if last.judges != self.bench.judges {
-            self.last_bench.get_or_insert((last, now + PATIENCE));
+        self.seats.iter_mut().for_each(|(judge, seat)| seat.address = *list.get(judge).unwrap_or(&seat.address));
+        self.list = list;
+        self.seat_judges();
+    }
+
+    fn seat_judges(&mut self) {
+        let (wanted, count) = (|| self.in_force.judges().chain(self.census.judges.iter().copied()), self.seats.len());
+        self.seats.retain(|judge, _| wanted().any(|it| it == *judge));
+        self.has_news |= self.seats.len() < count;
+        for judge in wanted() {
+            let on_a_roll = || self.seats.values().find_map(|seat| Some(seat.current.roll.get(&judge)?.address));
+            if !self.seats.contains_key(&judge)
+                && let Some(address) = self.list.get(&judge).copied().or_else(on_a_roll)
+            {
+                self.seats.insert(judge, Seat::new(address));
+            }
         }
     }
 
     /// Its term and when that would end, if it is in.
     pub fn lease(&self) -> Option<(Peer, Instant)> {
-        let last = self.last_bench.as_ref().map(|(bench, until)| self.leased_until(bench).min(*until));
-        (self.phase == Phase::In).then(|| (self.own, self.leased_until(&self.bench).max(last.unwrap_or_default())))
+        (self.phase == Phase::In).then(|| (self.own, self.leased_until().max(self.granted_until)))
     }
 
-    fn leased_until(&self, bench: &Bench) -> Instant {
-        self.quorum_until(bench, |hearing| hearing.leased_until)
+    fn leased_until(&self) -> Instant {
+        self.in_force.quorum_until(self.latest(|hearing| hearing.leased_until))
     }
 
-    fn quorum_until(&self, bench: &Bench, until: fn(&Hearing) -> Instant) -> Instant {
-        // A judge whose own list displaces this bench may have been counted in the census of the next.
-        let counts = |hearing: &&Hearing| bench.is_founded && !hearing.said.bench.displaces(bench);
-        bench.quorum_until(|judge| self.seats[&judge].hearings().filter(counts).map(until).max().unwrap_or_default())
+    /// For each judge, the latest such time of any of its processes.
+    fn latest(&self, time: impl Fn(&Hearing) -> Instant) -> impl Fn(u16) -> Instant {
+        move |judge| self.seats.get(&judge).into_iter().flat_map(Seat::hearings).map(&time).max().unwrap_or_default()
     }
 
-    /// Call it before a new list or a batch of answers too, so that neither can cover a gap between leases.
+    /// Call it before a new list or a batch of messages too, so that neither can cover a gap between leases.
     pub fn review(&mut self, now: Instant) {
-        let is_heard = now < self.quorum_until(&self.bench, |hearing| hearing.heard_until);
-        let is_leased = now < self.leased_until(&self.bench);
+        let is_heard = now < self.in_force.quorum_until(self.latest(|hearing| hearing.heard_until));
         match self.phase {
             Phase::In if self.lease().is_some_and(|(_, until)| now >= until) => self.end_term(Phase::Out),
-            Phase::Entering { .. } if !is_heard => self.end_term(Phase::Out),
+            Phase::Entering if !is_heard => self.end_term(Phase::Out),
             Phase::Out if is_heard => {
-                self.phase = Phase::Entering { since: now };
+                self.phase = Phase::Entering;
                 self.hurry();
             }
-            // Where lists are far apart, a single judge may be all that this gateway shares with another.
-            Phase::Entering { since } if is_leased && (now - since >= PATIENCE || !self.is_kept_waiting(now)) => {
-                self.phase = Phase::In;
-            }
+            Phase::Entering if now < self.leased_until() => self.phase = Phase::In,
             _ => {}
         }
-        if self.last_bench.take_if(|(_, until)| is_leased || now >= *until || self.phase != Phase::In).is_some() {
-            self.seats.retain(|judge, _| self.bench.judges.contains(judge));
-            self.has_news = true;
+        if self.is_list_pending() {
+            self.seat_judges();
         }
         for seat in self.seats.values_mut() {
             for hearing in seat.hearings_mut() {
@@ -190,47 +208,85 @@ impl Standing {
         }
     }
 
-    /// Takes a beat that is no replay. Fewer judges may then be enough, so [`Self::review`] must have seen `now`.
+    /// Takes a beat that is no replay.
     pub fn on_beat(&mut self, now: Instant, beat: &Beat) {
-        self.bench.learn(&beat.summary);
-        self.census.on_beat(now, beat.entry.peer.gateway, &beat.summary, &mut self.bench);
-    }
-
-    /// The gateways that a judge waits for before it lets a cluster form.
-    pub fn awaited(&self) -> Option<&BTreeSet<u16>> {
-        self.census.awaited(&self.bench).filter(|_| self.takes_census())
-    }
-
-    fn takes_census(&self) -> bool {
-        !self.bench.is_founded && self.bench.judges.contains(&self.own.gateway)
-    }
-
-    /// A gateway with an older list never beats to a new judge, so that one asks. With no stamp, a beat only draws an answer.
-    pub fn calls(&self, now: Instant) -> Vec<(u16, Beat)> {
-        let Some(address) = self.address.filter(|_| self.takes_census()) else { return Vec::new() };
-        let entry = Entry { peer: self.own, address, is_enrolled: false };
-        let beat = Beat { entry, sent_at: now, stamp: Stamp::default(), version: 0, summary: self.summary() };
-        self.census.unheard().filter(|it| !self.seats.contains_key(it)).map(|it| (it, beat.clone())).collect()
-    }
-
-    /// Such an answer can only make a census wait for more.
-    pub fn on_answer_to_call(&mut self, now: Instant, answer: &Answer) {
-        let is_fresh = answer.term.incarnation == self.own.term.incarnation && now - answer.sent_at < HOLD;
-        if is_fresh && self.takes_census() && self.bench.displaces(&answer.summary.bench) {
-            self.bench.learn(&answer.summary);
+        self.learn(beat.entry.peer.gateway, &beat.summary.in_force);
+        if self.takes_census() {
+            self.census.on_beat(now, beat, &self.in_force);
         }
     }
 
-    /// As for [`Self::on_beat`], [`Self::review`] must have seen `now`.
-    pub fn learn_of_lists(&mut self, now: Instant) {
-        let heard = self.seats.values().filter(|seat| now < seat.current.heard_until);
-        heard.for_each(|seat| self.bench.learn(&seat.current.said));
+    /// No census has heard a gateway that is off the list, so all that it knows may have been retired.
+    fn learn(&mut self, gateway: u16, theirs: &InForce) {
+        if *theirs != self.in_force && (self.list.contains_key(&gateway) || self.seats.contains_key(&gateway)) {
+            self.enforce(self.in_force.merged(theirs));
+        }
     }
 
-    /// The groups that it ranks first for cannot begin meanwhile, so it does not wait for a judge that has no holders.
-    fn is_kept_waiting(&self, now: Instant) -> bool {
-        let mut hearings = self.seats.values().map(|seat| &seat.current);
-        hearings.any(|it| now < it.heard_until && it.leased_until <= now && !it.is_early)
+    fn enforce(&mut self, next: InForce) {
+        if next == self.in_force {
+            return;
+        }
+        let only_adds = self.in_force.benches().iter().all(|bench| next.benches().contains(bench));
+        self.granted_until = self.lease().filter(|_| only_adds).map(|(_, until)| until).unwrap_or_default();
+        self.in_force = next;
+        self.census.begin_again();
+        self.seat_judges();
+        self.hurry();
+    }
+
+    pub fn is_list_pending(&self) -> bool {
+        !self.in_force.is_only(&self.census.judges)
+    }
+
+    fn takes_census(&self) -> bool {
+        self.is_list_pending() && self.census.judges.contains(&self.own.gateway)
+    }
+
+    /// Brings the list a step nearer to being in force, if this is one of its judges and that is due.
+    pub fn take_census(&mut self, now: Instant) {
+        if !self.takes_census() {
+            self.unheard.clear();
+        } else if let Some(next) = self.census.step(now, &self.in_force) {
+            self.enforce(next);
+        } else if self.is_beat_due(now) {
+            self.unheard = self.census.unheard().take(JUDGES_MAX).collect();
+        }
+    }
+
+    /// A gateway with an older list never beats to a new judge, so that one asks. With no stamp, a beat only draws an answer.
+    pub fn calls(&self, now: Instant) -> Vec<(u16, SocketAddr, Beat)> {
+        let is_asking = self.takes_census() && !self.in_force.is_known();
+        let Some(address) = self.address.filter(|_| is_asking) else { return Vec::new() };
+        let entry = Entry { peer: self.own, address, is_enrolled: false };
+        let beat = Beat { entry, sent_at: now, stamp: Stamp::default(), version: 0, summary: self.summary(now) };
+        let called = self.census.unheard().filter(|it| !self.seats.contains_key(it));
+        called.map(|it| (it, self.list[&it], beat.clone())).collect()
+    }
+
+    /// What keeps it out, or its list from being in force.
+    pub fn waits(&self, now: Instant) -> Vec<Wait> {
+        let is_silent = |judge: &u16| self.latest(|hearing| hearing.heard_until)(*judge) <= now;
+        let unheard: BTreeSet<_> = if self.takes_census() {
+            self.census.unheard().collect()
+        } else {
+            let (silent, heard): (Judges, Judges) = self.census.judges.iter().copied().partition(is_silent);
+            heard.iter().flat_map(|judge| self.seats[judge].current.unheard.clone()).chain(silent).collect()
+        };
+        let refused = self.census.silent_majority(&self.in_force).filter(|_| self.takes_census() && unheard.is_empty());
+        let for_list = match refused {
+            Some(judges) => Wait { cause: Cause::RefusedList, gateways: judges.into_iter().collect() },
+            None if self.in_force.is_known() => Wait { cause: Cause::NewList, gateways: unheard },
+            None => Wait { cause: Cause::FirstStart, gateways: unheard },
+        };
+        let for_judges = if self.seats.values().any(|seat| seat.current.counts && seat.current.has_twin_of(self.own)) {
+            Wait { cause: Cause::Twin, gateways: [self.own.gateway].into() }
+        } else {
+            Wait { cause: Cause::NoMajority, gateways: self.in_force.judges().filter(is_silent).collect() }
+        };
+        let is_out = matches!(self.phase, Phase::Out | Phase::Entering);
+        let waits = [self.is_list_pending().then_some(for_list), is_out.then_some(for_judges)];
+        waits.into_iter().flatten().filter(|wait| !wait.gateways.is_empty()).collect()
     }
 
     pub fn retire(&mut self) {
@@ -241,6 +297,7 @@ impl Standing {
 
     fn end_term(&mut self, next: Phase) {
         (self.phase, self.own.term.count) = (next, self.own.term.count.wrapping_add(1));
+        self.granted_until = Instant::default();
         self.seats.values_mut().flat_map(Seat::hearings_mut).for_each(|it| it.leased_until = Instant::default());
         self.hurry();
     }
@@ -249,9 +306,14 @@ impl Standing {
         self.seats.values_mut().for_each(|seat| seat.is_hurried = true);
     }
 
-    pub fn on_answer(&mut self, answer: Answer) {
-        let is_ours = answer.term.incarnation == self.own.term.incarnation;
-        let Some(seat) = self.seats.get_mut(&answer.judge).filter(|_| is_ours) else { return };
+    pub fn on_answer(&mut self, now: Instant, answer: Answer) {
+        if answer.term.incarnation != self.own.term.incarnation {
+            return;
+        }
+        // Before its lease, which must not count for the older benches alone.
+        self.learn(answer.judge, &answer.summary.in_force);
+        self.census.on_answer(now, answer.judge, &answer.summary, &self.in_force);
+        let Some(seat) = self.seats.get_mut(&answer.judge) else { return };
         if answer.stamp.incarnation != seat.current.stamp.incarnation {
             if answer.sent_at <= seat.answered {
                 return;
@@ -265,7 +327,7 @@ impl Standing {
         let hearing = &mut seat.current;
         hearing.stamp.at = hearing.stamp.at.max(answer.stamp.at);
         if answer.stamp.at == hearing.stamp.at {
-            (hearing.said, hearing.is_early) = (answer.summary, answer.verdict == Verdict::Early);
+            hearing.unheard = answer.summary.unheard;
         }
         if answer.verdict == Verdict::Stale || answer.versions.0 > hearing.version {
             return;
@@ -310,11 +372,11 @@ impl Standing {
             self.next_beat = now + (interval - unix_us().wrapping_add(offset) % interval);
         }
         let Some(address) = self.address else { return Vec::new() };
-        let is_enrolled = matches!(self.phase, Phase::Entering { .. } | Phase::In);
-        let (entry, summary, phase) = (Entry { peer: self.own, address, is_enrolled }, self.summary(), self.phase);
-        let is_large = self.is_large;
+        let is_enrolled = matches!(self.phase, Phase::Entering | Phase::In);
+        let (entry, summary, phase) = (Entry { peer: self.own, address, is_enrolled }, self.summary(now), self.phase);
+        let (is_large, is_changing) = (self.is_large, self.in_force.is_changing());
         let is_due = |seat: &Seat| {
-            now >= seat.due(phase, is_large)
+            now >= seat.due(phase, is_large, is_changing)
                 || now > seat.sent_at && (is_regular || phase == Phase::Retired && seat.is_hurried)
         };
         let beat = |(&judge, seat): (&u16, &mut Seat)| {
@@ -329,20 +391,36 @@ impl Standing {
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let beats =
-            self.seats.values().filter(|_| self.address.is_some()).map(|seat| seat.due(self.phase, self.is_large));
+        let beats = self
+            .seats
+            .values()
+            .filter(|_| self.address.is_some())
+            .map(|seat| seat.due(self.phase, self.is_large, self.in_force.is_changing()));
         let silences = self.seats.values().flat_map(Seat::hearings).map(|hearing| hearing.heard_until);
         let ends = silences.chain(self.lease().map(|(_, until)| until)).filter(|&end| end > now);
         beats.chain(ends).fold(self.next_beat, Instant::min)
     }
 
-    pub fn summary(&self) -> Summary {
-        Summary { bench: self.bench.clone(), is_only: self.last_bench.is_none() }
+    pub fn summary(&self, now: Instant) -> Summary {
+        let Census { judges, digest, has_first_list, .. } = &self.census;
+        Summary {
+            judges: judges.clone(),
+            list: Some(*digest),
+            in_force: self.in_force.clone(),
+            is_ready: self.phase != Phase::In || now < majority_until(judges, self.latest(|it| it.leased_until)),
+            has_first_list: *has_first_list,
+            unheard: self.unheard.clone(),
+        }
     }
 
-    /// How many judges it has, and how many of them it holds leases from.
+    /// How many judges it has, and how many of them it holds leases from. Of several benches, that is the one that
+    /// can lose the fewest.
     pub fn judges(&self, now: Instant) -> (usize, usize) {
-        let has_leased = |judge: &&u16| self.seats[judge].hearings().any(|hearing| now < hearing.leased_until);
-        (self.bench.judges.len(), self.bench.judges.iter().filter(has_leased).count())
+        let leased_until = self.latest(|hearing| hearing.leased_until);
+        let count = |judges: &Judges| (judges.len(), judges.iter().filter(|&&it| now < leased_until(it)).count());
+        let known = self.in_force.benches().iter().filter(|_| self.in_force.is_known()).map(|it| count(&it.judges));
+        known
+            .min_by_key(|(all, leases)| *leases as isize - (all / 2) as isize)
+            .unwrap_or_else(|| count(&self.census.judges))
     }
 }

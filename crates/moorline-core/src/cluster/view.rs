@@ -61,7 +61,7 @@ pub(super) fn first_for(group: u64, gateways: impl Iterator<Item = u16>) -> Opti
 }
 
 /// SplitMix64's finalizer. It is a permutation, so no two gateways tie. Every release must rank alike.
-fn mix(value: u64) -> u64 {
+pub(super) fn mix(value: u64) -> u64 {
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ value >> 31

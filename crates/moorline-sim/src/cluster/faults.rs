@@ -4,6 +4,7 @@ use super::{OUT_WITHIN, Run};
 use crate::check::{Verdict, demand};
 use crate::choice::pick;
 use crate::world::{Costs, Datagram, HostId, MS, SECOND};
+use moorline_core::Metric;
 use moorline_core::keys::{Keyring, Secret, Stage};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -199,6 +200,8 @@ impl Run {
         }
         self.chat_for(3 * SECOND)?;
         self.edit = None;
+        self.was_hasty = self.listed.iter().any(|&host| self.site.world[host].count(Metric::ClusterListPending) > 0);
+        demand!(!(self.is_mild && self.was_hasty), "list in force", "not within 3 s of the last reload");
         if stays {
             self.listed = with;
         } else {

@@ -1,11 +1,12 @@
 //! Gateways in a cluster: a [`Site`] for scripted tests, and seeds that put one through faults.
 //!
 //! Every seed is judged on the invariant after each event, on its links' order, and on healing in time. A mild one has
-//! only what must put no healthy gateway out.
+//! only what must put no healthy gateway out. Then `lists` puts a second cluster through any changes of its list.
 
 mod courier;
 mod faults;
 pub mod groups;
+mod lists;
 pub mod moves;
 mod network;
 mod site;
@@ -40,7 +41,8 @@ const HASTE_MAX: u64 = 80;
 /// Runs one seed of a cluster. The same seed always gives the same report.
 pub fn run_cluster(seed: u64) -> Report {
     let mut run = Run::new(seed);
-    let (verdict, panic) = panics::watch(|| run.play());
+    let (verdict, panic) =
+        panics::watch(|| run.play().and_then(|()| lists::Operator::new(seed, &mut run.trace).play()));
     for diary in run.site.machines.iter().map(|machine| machine.couriers[0].diary()) {
         diary.events.iter().for_each(|(event, count)| *run.reached.entry(event).or_default() += count);
     }
@@ -55,6 +57,8 @@ struct Run {
     listed: Vec<HostId>,
     /// A machine that is being added or removed, and the machines whose lists have it.
     edit: Option<(HostId, Vec<HostId>)>,
+    /// The last change of the list was ended before it was in force, so only a list that all have can follow it.
+    was_hasty: bool,
     /// Each machine's step of the keyring's rolls.
     keyring_steps: Vec<u8>,
     /// In a mild seed: how many terms each machine has had reason to end.
@@ -80,7 +84,18 @@ impl Run {
         let trace =
             format!("seed {seed}: mild {is_mild}, {} workers, numbers {:?}\n", site.workers, &numbers[..count + 2]);
         let (keyring_steps, excused) = (vec![0; hosts.len()], vec![0; hosts.len()]);
-        Self { rng, site, is_mild, listed, edit: None, keyring_steps, excused, reached: BTreeMap::new(), trace }
+        Self {
+            rng,
+            site,
+            is_mild,
+            listed,
+            edit: None,
+            was_hasty: false,
+            keyring_steps,
+            excused,
+            reached: BTreeMap::new(),
+            trace,
+        }
     }
 
     fn note(&mut self, what: impl std::fmt::Debug) {
@@ -137,6 +152,9 @@ impl Run {
         (wires.faults, wires.loss, wires.jitter) = Default::default();
         drop(wires);
         for host in self.hosts() {
+            if self.was_hasty {
+                self.site.set_list(host, &self.hosts());
+            }
             if !self.site.machine(host).is_alive {
                 self.site.restart(host, |_| {});
             }

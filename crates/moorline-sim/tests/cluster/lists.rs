@@ -1,6 +1,7 @@
 //! Lists that change by several gateways at once.
 
 use crate::*;
+use moorline_core::Metric;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -10,6 +11,16 @@ fn start_newcomers(site: &mut Site, old: &[HostId], numbers: std::ops::Range<u16
     let all = Vec::from_iter(old.iter().copied().chain(numbers.map(|number| site.add(number))));
     all[old.len()..].iter().for_each(|&host| site.set_list(host, &all));
     all
+}
+
+fn reload(site: &mut Site, hosts: &[HostId], list: &[HostId]) {
+    hosts.iter().for_each(|&host| site.set_list(host, list));
+}
+
+/// Whether its list is pending, how many gateways it waits for, and the lowest of them.
+fn awaited(site: &Site, host: HostId) -> [u64; 3] {
+    [Metric::ClusterListPending, Metric::ClusterAwaited, Metric::ClusterAwaitedLowest]
+        .map(|it| site.world[host].count(it))
 }
 
 fn split_anew(site: &mut Site, hosts: &[HostId], border: usize) {
@@ -97,11 +108,12 @@ fn any_number_of_higher_numbers_can_be_added_at_once_under_faults() {
 }
 
 #[test]
-fn any_number_of_stopped_gateways_can_be_removed_at_once_under_faults() {
+fn up_to_half_of_the_judges_can_be_stopped_and_removed_at_once_under_faults() {
     let push = |seed| {
         let (mut site, mut hosts) = site_of(seed, 7 + seed as u16 % 5);
         hosts.shuffle(&mut StdRng::seed_from_u64(seed));
-        hosts.drain(..2 + seed as usize % 4).for_each(|host| site.kill(host));
+        let count = (2 + seed as usize % 4).min(hosts.len().min(8) / 2);
+        hosts.drain(..count).for_each(|host| site.kill(host));
         push_under_faults(seed, &mut site, hosts.clone(), hosts)
     };
     assert!((0..20).into_par_iter().map(push).sum::<usize>() > 20);
@@ -149,7 +161,7 @@ fn a_gateway_that_a_push_has_missed_is_no_cluster_of_its_own() {
 }
 
 #[test]
-fn newcomers_that_displace_the_judges_and_double_the_list_wait_for_half_of_the_old_judges() {
+fn newcomers_that_displace_the_judges_and_double_the_list_need_the_old_judges_until_all_have_it() {
     let mut site = Site::new(1);
     let old = start_newcomers(&mut site, &[], 10..18);
     let all = start_newcomers(&mut site, &old, 0..8);
@@ -166,18 +178,27 @@ fn newcomers_that_displace_the_judges_and_double_the_list_wait_for_half_of_the_o
     site.wires.borrow_mut().faults.clear();
     run(&mut site, SECOND);
     site.set_list(old[4], &all);
-    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all[4..]));
+    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all));
+    old.iter().for_each(|&host| site.set_list(host, &all));
+    run(&mut site, 3 * SECOND);
+    split_anew(&mut site, &all, 8);
+    within(&mut site, 1700 * MS, |site| site.are_the_cluster(&all[8..]));
 }
 
 #[test]
-fn a_first_start_waits_for_most_of_the_list_and_a_later_one_does_not() {
+fn a_first_start_waits_for_the_whole_list_and_a_later_one_does_not() {
     let mut site = Site::new(1);
     let hosts = start_newcomers(&mut site, &[], 0..20);
-    hosts[10..].iter().for_each(|&host| site.kill(host));
+    hosts[18..].iter().for_each(|&host| site.kill(host));
     run(&mut site, 10 * SECOND);
     assert!(hosts.iter().all(|&host| site.view(host).is_none()));
-    site.restart(hosts[10], |_| {});
-    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[..11]));
+    assert!(hosts[..18].iter().all(|&host| awaited(&site, host) == [1, 2, 18]));
+    site.restart(hosts[18], |_| {});
+    run(&mut site, 10 * SECOND);
+    assert!(hosts[..19].iter().all(|&host| site.view(host).is_none() && awaited(&site, host) == [1, 1, 19]));
+    reload(&mut site, &hosts[..19], &hosts[..19]);
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[..19]));
+    within(&mut site, SECOND, |site| hosts[..19].iter().all(|&host| awaited(site, host) == [0; 3]));
 
     hosts[9..].iter().for_each(|&host| site.kill(host));
     hosts[..8].iter().for_each(|&host| site.restart(host, |_| {}));
@@ -187,30 +208,29 @@ fn a_first_start_waits_for_most_of_the_list_and_a_later_one_does_not() {
 }
 
 #[test]
-fn any_number_of_newcomers_that_can_reach_the_old_gateways_wait_for_their_reloads() {
+fn any_number_of_newcomers_that_can_reach_the_old_gateways_join_them_and_put_nobody_out() {
     for (count, added) in [(1, 8), (3, 8), (8, 9), (11, 30)] {
         let mut site = Site::new(1);
         let old = start_newcomers(&mut site, &[], 50..50 + count);
         run(&mut site, 3 * SECOND);
         let all = start_newcomers(&mut site, &old, 0..added);
         run(&mut site, 10 * SECOND);
-        assert!(site.are_the_cluster(&old), "{added} added to {count}");
-        old.iter().for_each(|&host| site.set_list(host, &all));
-        within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all));
+        assert!(site.are_the_cluster(&all), "{added} added to {count}");
+        reload(&mut site, &old, &all);
+        run(&mut site, 3 * SECOND);
+        assert!(all.iter().all(|&host| site.terms_ended(host) == 0 && awaited(&site, host) == [0; 3]));
     }
 }
 
-/// One more, and they see just what a first start sees whose other machines are dead (journal/cluster-growth.md).
 #[test]
-fn newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list() {
-    for (count, added) in [(8, 8), (8, 9), (11, 11), (11, 12), (3, 8)] {
+fn any_number_of_newcomers_that_are_cut_off_form_no_cluster_of_their_own() {
+    for (count, added) in [(8, 8), (8, 9), (11, 11), (11, 12), (3, 8), (1, 2), (1, 12)] {
         let mut site = Site::new(1);
         let old = start_newcomers(&mut site, &[], 20..20 + count);
         let all = start_newcomers(&mut site, &old, 0..added);
         split_anew(&mut site, &all, old.len());
-        let broken = site.run_for(10 * SECOND).err().map(|it| it.rule);
-        assert_eq!(broken, (added > count).then_some("two homes"), "{added} added to {count}");
-        assert!(added > count || site.are_the_cluster(&old));
+        assert_eq!(site.run_for(10 * SECOND), Ok(()), "{added} added to {count}");
+        assert!(site.are_the_cluster(&old));
     }
 }
 
@@ -221,4 +241,106 @@ fn several_newcomers_with_lower_numbers_leave_no_two_majorities_in_a_split() {
     let all = start_newcomers(&mut site, &old, 0..5);
     split_anew(&mut site, &all, 3);
     run(&mut site, 5 * SECOND);
+}
+
+#[test]
+fn new_judges_that_have_all_started_with_the_list_still_need_the_old_ones() {
+    let mut site = Site::new(1);
+    let old = start_newcomers(&mut site, &[], 11..29);
+    run(&mut site, 3 * SECOND);
+    let mut all = start_newcomers(&mut site, &old, 1..3);
+    for &host in &old[..6] {
+        site.set_list(host, &all);
+        site.restart(host, |_| {});
+        run(&mut site, 3 * SECOND);
+    }
+    all.rotate_right(2);
+    split_anew(&mut site, &all, 5);
+    run(&mut site, 8 * SECOND);
+    assert!(site.are_the_cluster(&all[5..]));
+}
+
+#[test]
+fn a_change_that_waits_for_a_dead_bystander_names_it_and_still_bears_the_loss_of_three_judges() {
+    let mut site = Site::new(1);
+    let old = start_newcomers(&mut site, &[], 11..23);
+    run(&mut site, 3 * SECOND);
+    site.kill(old[11]);
+    let all = start_newcomers(&mut site, &old, 1..3);
+    reload(&mut site, &old, &all);
+    run(&mut site, 5 * SECOND);
+    old[..3].iter().for_each(|&host| site.kill(host));
+    run(&mut site, 5 * SECOND);
+    let alive = [&all[3..11], &all[12..]].concat();
+    assert!(site.are_the_cluster(&alive) && alive.iter().all(|&host| site.terms_ended(host) == 0));
+    assert!(alive.iter().all(|&host| awaited(&site, host) == [1, 4, 11]));
+}
+
+#[test]
+fn a_removal_in_a_split_does_not_outrun_the_leases_of_the_removed() {
+    let (mut site, hosts) = site_of(1, 5);
+    split_anew(&mut site, &hosts, 2);
+    run(&mut site, 3 * SECOND);
+    hosts[3..].iter().for_each(|&host| site.kill(host));
+    reload(&mut site, &hosts[..2], &hosts[..3]);
+    run(&mut site, 3 * SECOND);
+    split_anew(&mut site, &hosts, 0);
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[..3]));
+}
+
+#[test]
+fn going_back_from_a_change_that_dead_judges_held_up_puts_nobody_out() {
+    let mut site = Site::new(1);
+    let old = start_newcomers(&mut site, &[], 3..13);
+    run(&mut site, 3 * SECOND);
+    old[..2].iter().for_each(|&host| site.kill(host));
+    let all = start_newcomers(&mut site, &old, 1..3);
+    reload(&mut site, &old, &all);
+    run(&mut site, 5 * SECOND);
+    all[10..].iter().for_each(|&host| site.kill(host));
+    reload(&mut site, &old, &old);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&old[2..]) && old[2..].iter().all(|&host| site.terms_ended(host) == 0));
+}
+
+#[test]
+fn a_list_that_drops_a_silent_majority_is_refused_until_its_judges_start_with_it() {
+    let (mut site, hosts) = site_of(1, 5);
+    let (kept, dropped) = hosts.split_at(2);
+    split_anew(&mut site, &hosts, 2);
+    reload(&mut site, kept, kept);
+    run(&mut site, 10 * SECOND);
+    assert!(site.are_the_cluster(dropped) && kept.iter().all(|&host| awaited(&site, host) == [1, 3, 2]));
+    dropped.iter().for_each(|&host| site.kill(host));
+    for &host in kept {
+        assert_eq!(site.view(host), None);
+        site.restart(host, |_| {});
+        run(&mut site, 3 * SECOND);
+    }
+    assert!(site.are_the_cluster(kept));
+}
+
+#[test]
+fn any_number_of_running_gateways_can_be_taken_off_the_list_and_then_stopped_with_nobody_put_out() {
+    for (count, removed) in [(2, 1), (5, 3), (12, 8), (12, 11)] {
+        let (mut site, hosts) = site_of(1, count);
+        let (dropped, kept) = hosts.split_at(removed);
+        reload(&mut site, kept, kept);
+        within(&mut site, 100 * MS, |site| awaited(site, kept[0])[0] == 1);
+        within(&mut site, 3 * SECOND, |site| kept.iter().all(|&host| awaited(site, host)[0] == 0));
+        assert!(hosts.iter().all(|&host| site.terms_ended(host) == 0), "{removed} of {count}");
+        dropped.iter().for_each(|&host| site.kill(host));
+        run(&mut site, 3 * SECOND);
+        assert!(site.are_the_cluster(kept) && kept.iter().all(|&host| site.terms_ended(host) == 0));
+    }
+}
+
+#[test]
+fn an_old_list_on_one_disk_founds_no_cluster_when_all_of_its_gateways_restart_in_a_split() {
+    let (mut site, hosts) = site_of(1, 9);
+    split_anew(&mut site, &hosts, 3);
+    site.set_list(hosts[0], &hosts[..3]);
+    hosts[..3].iter().for_each(|&host| site.restart(host, |_| {}));
+    run(&mut site, 8 * SECOND);
+    assert!(site.are_the_cluster(&hosts[3..]));
 }

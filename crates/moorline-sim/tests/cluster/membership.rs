@@ -54,7 +54,7 @@ fn three_of_eight_judges_can_be_lost_at_once_and_a_fourth_leaves_nobody_in() {
     run(&mut site, 1200 * MS);
     assert!(hosts.iter().all(|&host| site.view(host).is_none()));
 
-    hosts[4..].iter().for_each(|&host| site.set_list(host, &hosts[1..]));
+    hosts[4..].iter().for_each(|&host| site.set_list(host, &hosts[4..]));
     within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[4..]));
 }
 
@@ -145,7 +145,8 @@ fn lists_that_are_one_judge_apart_leave_no_two_majorities() {
         site.wires.borrow_mut().cut(&hosts[..border], &hosts[border..]);
         run(&mut site, 5 * SECOND);
         let has_member = |side: &[HostId]| side.iter().any(|&host| site.view(host).is_some());
-        assert!(has_member(&hosts[..border]) != has_member(&hosts[border..]), "at {border}");
+        let have_members = (has_member(&hosts[..border]), has_member(&hosts[border..]));
+        assert_eq!(have_members, (border > 4, border < 4), "at {border}");
     }
 }
 
@@ -214,16 +215,15 @@ fn in_a_cluster_of_over_200_a_pause_of_600_ms_puts_nobody_out_and_a_lost_judge_i
 
 #[test]
 fn a_new_list_revives_no_term_that_has_lapsed() {
-    let (mut site, [paused, judge, lost]) = cluster::<3>();
-    site.set_list(paused, &[judge, lost]);
+    let (mut site, [paused, lost]) = cluster::<2>();
     run(&mut site, 3 * SECOND);
     site.kill(lost);
     run(&mut site, 800 * MS);
     site.world[paused].paused = true;
     within(&mut site, 400 * MS, |site| site.view(paused).is_none());
-    site.set_list(paused, &[judge]);
+    site.set_list(paused, &[paused]);
     site.world[paused].paused = false;
-    within(&mut site, SECOND, |site| events(site, paused, "in") == 2);
+    within(&mut site, 2 * SECOND, |site| events(site, paused, "in") == 2);
 }
 
 #[test]

@@ -32,7 +32,10 @@ fn recorded_beats_keep_no_dead_gateway_in_and_bring_none_back_after_restarts() {
     replay(&mut site, &recorded);
     within(&mut site, 1700 * MS, |site| site.are_the_cluster(&others));
 
-    others.into_iter().for_each(|host| site.restart(host, |_| {}));
+    for host in others {
+        site.restart(host, |_| {});
+        run(&mut site, 10 * MS);
+    }
     replay(&mut site, &recorded);
     run(&mut site, 5 * SECOND);
     assert!(site.are_the_cluster(&others));
