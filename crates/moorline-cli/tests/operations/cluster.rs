@@ -69,3 +69,22 @@ fn a_list_that_lacks_the_gateway_is_refused() {
     let error = site.fail("gateway --listen 127.0.0.1:0 --secret-file keyring --id 7 --gateways list --cluster");
     assert!(error.contains("a cluster's list must have this gateway, number 7"), "{error}");
 }
+
+#[test]
+fn a_reload_refuses_a_list_that_lacks_the_gateway_as_a_start_would() {
+    let site = Site::new();
+    let gateway = start(&site, &list::<1>(&site), 0, "--cluster");
+    site.write("list", format!("1 {}\n", patience::free_address()));
+    gateway.signal(Signal::HUP);
+    let line = gateway.await_log("reload");
+    assert!(line.contains("refused") && line.contains("a cluster's list must have this gateway, number 0"), "{line}");
+}
+
+#[test]
+fn a_first_start_names_the_gateway_that_it_waits_for() {
+    let site = Site::new();
+    let addresses = list::<3>(&site);
+    let [_other, one] = [0, 1].map(|id| start(&site, &addresses, id, "--cluster"));
+    assert!(one.await_log("no cluster can form").contains("[2]"));
+    assert_eq!(["members", "awaited", "awaited_lowest"].map(|it| one.metric(&format!("cluster_{it}"))), [0, 1, 2]);
+}

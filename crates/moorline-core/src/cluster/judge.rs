@@ -135,6 +135,10 @@ impl Judge {
             _ if !may_write => return false,
             Some(line) if line.entry.peer == entry.peer && line.entry.is_enrolled == entry.is_enrolled => {
                 (line.heard_at, line.sent_at, line.has_version) = (now, sent_at, has_version);
+                if line.entry.address != entry.address {
+                    self.version += 1;
+                    (line.entry, line.version) = (entry, self.version);
+                }
             }
             _ => {
                 self.version += 1;

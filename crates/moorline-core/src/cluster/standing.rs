@@ -185,7 +185,9 @@ impl Standing {
 
     /// Call it before a new list or a batch of messages too, so that neither can cover a gap between leases.
     pub fn review(&mut self, now: Instant) {
-        let is_heard = now < self.in_force.quorum_until(self.latest(|hearing| hearing.heard_until));
+        // A twin that asked would get the place at each judge that restarts, and so be in every view without being in.
+        let has_place = |it: &Hearing| if it.has_twin_of(self.own) { Instant::default() } else { it.heard_until };
+        let is_heard = now < self.in_force.quorum_until(self.latest(has_place));
         match self.phase {
             Phase::In if self.lease().is_some_and(|(_, until)| now >= until) => self.end_term(Phase::Out),
             Phase::Entering if !is_heard => self.end_term(Phase::Out),

@@ -2,6 +2,8 @@
 
 use crate::*;
 use moorline_core::Metric;
+use moorline_core::keys::{FleetKeys, Identity};
+use moorline_sim::world::Datagram;
 
 fn terms_ended(site: &Site, hosts: &[HostId]) -> u64 {
     hosts.iter().map(|&host| site.terms_ended(host)).sum()
@@ -258,4 +260,63 @@ fn a_gateway_stays_in_and_can_enter_while_either_of_its_sockets_is_full() {
         site.restart(hosts[0], |_| {});
         within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&hosts));
     }
+}
+
+#[test]
+fn a_twin_that_waits_gets_onto_no_roll_when_judges_restart() {
+    let (mut site, hosts) = cluster::<10>();
+    let twin = site.add(9);
+    site.set_list(twin, &[&hosts[..9], &[twin]].concat());
+    run(&mut site, 3 * SECOND);
+    for judge in &hosts[..3] {
+        // So that the twin's beat is the first.
+        site.wires.borrow_mut().cut(&[*judge], &[hosts[9]]);
+        site.restart(*judge, |_| {});
+        run(&mut site, SECOND);
+        site.wires.borrow_mut().faults.clear();
+        run(&mut site, 3 * SECOND);
+        assert!(site.are_the_cluster(&hosts));
+    }
+    assert_eq!(site.world[twin].count(Metric::ClusterAwaitedLowest), 9);
+}
+
+/// The list of these machines, of which those from `moved` on are in another subnet.
+fn list_with_new_addresses(hosts: &[HostId], moved: u8) -> std::collections::HashMap<u16, std::net::SocketAddr> {
+    hosts.iter().map(|host| (host.0.into(), (host.ip((host.0 >= moved).into(), 1), HostId::PORT).into())).collect()
+}
+
+#[test]
+fn links_are_dialled_at_the_addresses_of_a_reloaded_list() {
+    let (mut site, hosts) = cluster::<3>();
+    let list = list_with_new_addresses(&hosts, 0);
+    for host in hosts {
+        site.world[host].owns_subnets = false;
+        site.world[host].other_address = Some(list[&host.0.into()]);
+        site.world[host].endpoint.set_siblings(list.clone());
+    }
+    run(&mut site, SECOND);
+    hosts.iter().for_each(|&host| site.world[host].address = list[&host.0.into()]);
+    assert_linked(&mut site, hosts[0], hosts[1]);
+    assert_eq!(terms_ended(&site, &hosts), 0);
+}
+
+#[test]
+fn packets_are_forwarded_to_a_replacement_at_another_address_before_the_reloads() {
+    let (mut site, hosts @ [sibling, _, replaced]) = cluster();
+    let list = list_with_new_addresses(&hosts, 2);
+    site.restart(replaced, |_| {});
+    (site.world[replaced].address, site.world[replaced].owns_subnets) = (list[&2], false);
+    site.world[replaced].endpoint.set_siblings(list);
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts));
+    assert!(forwards(&mut site, sibling, replaced));
+}
+
+/// Whether a packet with an ID of `owner`'s that comes to `sibling` is passed on to it.
+pub fn forwards(site: &mut Site, sibling: HostId, owner: HostId) -> bool {
+    let keys = FleetKeys::new(&Site::first_keyring(), &Identity::Numbered(site.machine(owner).number));
+    let id = keys.mint(0, 1, 1, &mut 0, &site.world[owner].endpoint.steering(), 0).id;
+    let (packet, before) = ([&[0x40], &id[..], &[0; 40]].concat(), site.world[owner].count(Metric::EnvelopesOpened));
+    site.world.inject(0, Datagram::new(HostId(200).address(), sibling.address(), packet));
+    run(site, 10 * MS);
+    site.world[owner].count(Metric::EnvelopesOpened) > before
 }
