@@ -47,7 +47,7 @@ groups:
         expr: moorline_cluster_judges > 0 and moorline_cluster_members == 0
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.instance }} hears no majority of its judges. See docs/cluster.md." }
+        annotations: { summary: "{{ $labels.instance }} is out of the cluster. Its log says whom it waits for." }
       - alert: MoorlineJudgesDown
         expr: max(moorline_cluster_leases) < min(moorline_cluster_judges > 0)
         for: 10m
@@ -58,6 +58,11 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The gateways' lists name different judges. Give all the same list." }
+      - alert: MoorlineListPending
+        expr: max(moorline_cluster_list_pending) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The gateway list is not in force. Its judges' logs say whom they wait for." }
       - alert: MoorlineMovesFail
         expr: increase(moorline_cluster_moves_lost_total[10m]) + increase(moorline_cluster_moves_unsettled_total[10m]) > 0
         labels: { severity: warning }

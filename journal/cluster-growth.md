@@ -1,5 +1,7 @@
 # Adding or removing several gateways at once
 
+**These rules are gone.** [one-cluster.md](one-cluster.md) says what was wrong with them, and what replaced them.
+
 A push of the list that adds five machines is ordinary, and so is a firewall that keeps new machines from the old ones. With three
 old gateways the five newcomers were a majority of the new list by themselves, so there were two clusters, and every group had two
 homes. The test for it was expected to fail, and the manual said to add one gateway at a time.

@@ -101,6 +101,8 @@ goes to the address inside the beat, so a replay reflects nothing at a third par
 
 ## Lists
 
+[one-cluster.md](one-cluster.md) has since replaced the rules of this section.
+
 The judges are the eight lowest numbers on a gateway's own list. Lists that differ by one gateway give sets of judges
 that are equal, differ by one more, or differ by a swap. Majorities always meet in the first two cases. With a swap they meet only if
 the size is even: 5 + 5 > 9 for eight judges, but 3 + 3 = 6 for five. That is why it is eight, and not five or seven.
