@@ -113,12 +113,22 @@ fn nothing_is_sent_to_a_target_that_has_just_paused() {
 
     // If it pauses again as soon as it has been heard, no more than 64 records await it.
     scene.site.world[target].paused = false;
-    // Each of the two partitions has asked for one place at first.
-    assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) > 2));
+    // The partitions have asked for a few places at first.
+    let counts = |world: &moorline_sim::world::World| {
+        [(target, Metric::ClusterMovesAdopted), (source, Metric::ClusterMovesSent)]
+            .map(|(host, it)| world[host].count(it))
+    };
+    assert!(
+        scene
+            .site
+            .world
+            .run_until(SECOND, |world| matches!(counts(world), [adopted, sent] if adopted > 0 && sent > adopted))
+    );
+    let [first, _] = counts(&scene.site.world);
     scene.record().plan.targets.clear();
     scene.site.world[target].paused = true;
     run(&mut scene, 200 * MS);
-    assert_eq!([Metric::ClusterMovesAdopted, Metric::ClusterMovesSent].map(|it| scene.count(it)), [2, 2 + 64]);
+    assert_eq!(counts(&scene.site.world), [first, first + 64]);
     scene.site.world[target].paused = false;
     run(&mut scene, 100 * MS);
     assert_eq!(scene.site.world[target].endpoint.connections(), 81);
