@@ -55,7 +55,13 @@ fn a_sibling_without_the_flag_is_no_member_and_counts_no_forged_envelopes() {
     let site = Site::new();
     let addresses = list::<3>(&site);
     let outsider = start(&site, &addresses, 0, "");
-    let members = [1, 2].map(|id| start(&site, &addresses, id, "--cluster"));
+    let whole = std::fs::read(site.path("list")).unwrap();
+    site.write("list", format!("1 {}\n", addresses[1]));
+    let first = start(&site, &addresses, 1, "--cluster");
+    await_members(&[&first], 1);
+    site.write("list", whole);
+    first.signal(Signal::HUP);
+    let members = [first, start(&site, &addresses, 2, "--cluster")];
     await_members(&members.each_ref(), 2);
     assert!(outsider.metric("datagrams_dropped_total{cause=\"unroutable\"}") > 0);
     assert_eq!(outsider.metric("envelopes_dropped_total{cause=\"forged\"}"), 0);
@@ -85,6 +91,6 @@ fn a_first_start_names_the_gateway_that_it_waits_for() {
     let site = Site::new();
     let addresses = list::<3>(&site);
     let [_other, one] = [0, 1].map(|id| start(&site, &addresses, id, "--cluster"));
-    assert!(one.await_log("no cluster can form").contains("[2]"));
+    assert!(one.await_log("no cluster can form").contains("gateways={2}"));
     assert_eq!(["members", "awaited", "awaited_lowest"].map(|it| one.metric(&format!("cluster_{it}"))), [0, 1, 2]);
 }
