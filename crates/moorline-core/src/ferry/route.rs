@@ -34,7 +34,12 @@ impl Route {
         })
     }
 
-    /// The reverse. There is room only for a last hop of IPv4.
+    /// Whether a ferry has vouched for `remote`, which may then equal that of a route by UDP.
+    pub(crate) fn is_stamped(self) -> bool {
+        self.local.and_then(split).is_some()
+    }
+
+    /// The reverse of [`Self::last_hop`]. There is room only for a last hop of IPv4.
     pub(super) fn extended_to(self, player: SocketAddr) -> Option<Self> {
         let (SocketAddr::V4(ferry), IpAddr::V4(own)) = (self.remote, self.local.unwrap_or([0; 4].into())) else {
             return None;

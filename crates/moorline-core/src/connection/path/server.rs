@@ -96,7 +96,10 @@ impl PathManager {
     /// The client migrated while our close was on its way, so the close follows the client, within the amplification
     /// limit (RFC 9000 10.2.1). Returns whether it could.
     pub fn redirect_close(&mut self, cx: &mut PathContext<'_>, origin: Origin<'_>) -> bool {
-        if changes_local(self.route, *origin.route) || !self.adopt_id(cx, *origin.route, origin.kept_id, None) {
+        let is_elsewhere = changes_local(self.route, *origin.route);
+        // A client that only tries our preferred address still hears the old one (RFC 9000 9.6.2).
+        let is_in_reach = is_elsewhere && self.route.last_hop().remote == origin.route.last_hop().remote;
+        if is_in_reach || !self.adopt_id(cx, *origin.route, origin.kept_id && !is_elsewhere, None) {
             return false;
         }
         *self = Self::new(*origin.route, false);
