@@ -137,6 +137,11 @@ impl Connection {
 
     /// Asks a silent peer for an answer now, however far the PTO has backed off.
     pub fn probe_silent_peer(&mut self, now: Instant) {
+        self.hurry_routes(now);
+        self.probe_route_in_use(now);
+    }
+
+    pub(super) fn probe_route_in_use(&mut self, now: Instant) {
         self.cold.path.hurry_migration(now);
         self.retransmission().probe_within_window(now, 2);
     }

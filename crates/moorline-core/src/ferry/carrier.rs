@@ -1,17 +1,11 @@
 //! When a client's worker dials a ferry, what waits meanwhile, and when it hangs up. [`Tunnels`] makes the calls.
 
-use crate::connection::{Connection, Key};
-use crate::{Dial, Instant, MILLISECOND, Micros, Route, SECOND};
+use super::crossing::{Crossing, PATIENCE, RETRY};
+use crate::connection::Connection;
+use crate::{Dial, Instant, Micros, Route, SECOND};
 use rand::Rng;
 use std::collections::{BTreeMap, HashMap};
 
-/// The most that waits for one tunnel. Any more is lost, as in a router's queue.
-const UNSENT_MAX: usize = 64 << 10;
-/// The longest wait before a tunnel is dialled again. It doubles with each that brings nothing, up to 3.2 s.
-const REDIAL_WAIT: Micros = 100 * MILLISECOND;
-const DOUBLINGS_MAX: u32 = 5;
-/// TCP would take minutes to give up a dead ferry. This is time for several of its repeats, well within an idle timeout.
-const PATIENCE: Micros = 5 * SECOND;
 /// How often the carrier looks at who uses its tunnels. An idle phone is not woken for that.
 const REVIEW: Micros = SECOND;
 
@@ -22,6 +16,8 @@ pub struct TunnelId(pub usize);
 /// What has happened to a tunnel.
 #[derive(Debug)]
 pub enum TunnelEvent {
+    /// TCP has connected, and the other handshakes follow. Until then another tunnel is dialled every second.
+    Connected,
     /// The ferry has accepted it.
     Opened,
     /// The server has sent this.
@@ -46,32 +42,12 @@ pub trait Tunnels: Send {
     fn poll(&mut self) -> Option<(TunnelId, TunnelEvent)>;
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Tunnel {
-    Due(Instant),
-    Dialling(TunnelId),
-    Open(TunnelId),
-}
-
-/// A route by TCP. It has one connection, so that none waits behind another's lost segment or depends on its trust (P4).
-struct Crossing {
-    /// The route names only its slot, which the next dial may get.
-    user: Option<Key>,
-    tunnel: Tunnel,
-    /// For the tunnel to open.
-    waiting: Vec<Vec<u8>>,
-    /// Tunnels that have ended since the server was heard.
-    failures: u32,
-    /// Since when the ferry or the server has owed an answer.
-    unanswered_since: Instant,
-    sent_at: Instant,
-    is_last_word_ours: bool,
-}
-
 /// What a route's connection must be told.
 pub(crate) enum Notice {
-    /// The server sees another address now, and learns it only from a packet.
-    Reopened,
+    /// A tunnel is on its way, and at this pace brings an answer by then.
+    Progress(Instant),
+    /// The server sees another address now, and learns it only from a packet. It has answered none of so many.
+    Reopened(u32),
     Unreachable(String),
 }
 
@@ -97,36 +73,17 @@ impl Carrier {
     }
 
     /// `user` is the route's connection, unless that is gone.
-    pub fn send(&mut self, now: Instant, route: Route, user: Option<Key>, datagram: &[u8]) {
-        if user.is_some() && self.crossings.get(&route).is_some_and(|crossing| crossing.user != user) {
+    pub fn send(&mut self, now: Instant, route: Route, user: Option<&Connection>, datagram: &[u8]) {
+        let key = user.map(|user| user.key);
+        if key.is_some() && self.crossings.get(&route).is_some_and(|crossing| crossing.user != key) {
             self.forget(route);
         }
-        let crossing = self.crossings.entry(route).or_insert_with(|| {
-            self.next_dial = now;
-            let (tunnel, unanswered_since) = (Tunnel::Due(now), Instant::NEVER);
-            Crossing {
-                user,
-                tunnel,
-                waiting: Vec::new(),
-                failures: 0,
-                unanswered_since,
-                sent_at: now,
-                is_last_word_ours: true,
-            }
-        });
-        (crossing.sent_at, crossing.is_last_word_ours) = (now, true);
-        self.is_settled = false;
-        match crossing.tunnel {
-            _ if datagram.len() > super::DATAGRAM_SIZE_MAX => {}
-            Tunnel::Open(tunnel) if self.tunnels.unsent(tunnel) < UNSENT_MAX => {
-                self.tunnels.send(tunnel, datagram.into())
-            }
-            Tunnel::Open(_) => {}
-            _ if crossing.waiting.iter().map(Vec::len).sum::<usize>() < UNSENT_MAX => {
-                crossing.waiting.push(datagram.into())
-            }
-            _ => {}
+        let crossing = self.crossings.entry(route).or_insert_with(|| Crossing { user: key, ..Crossing::default() });
+        if user.is_some_and(|user| user.hurried_at() >= crossing.sent_at || user.route() != route) {
+            crossing.dial_at = now;
         }
+        crossing.send(now, &mut *self.tunnels, datagram);
+        (self.next_dial, self.is_settled) = (self.next_dial.min(crossing.dial_at), false);
     }
 
     /// Follows a run of sends.
@@ -135,15 +92,15 @@ impl Carrier {
     }
 
     /// Dials and hangs up what is due. `user` gives a route's connection, while that is open.
-    pub fn serve<'a>(&mut self, now: Instant, user: impl Fn(Route) -> Option<&'a Connection>, rng: &mut impl Rng) {
-        if now - self.reviewed_at >= REVIEW {
+    pub fn serve<'a>(&mut self, now: Instant, user: impl Fn(Route) -> Option<&'a Connection>) {
+        let is_review = now - self.reviewed_at >= REVIEW;
+        if is_review {
             (self.reviewed_at, self.is_settled) = (now, true);
-            self.routes_where(|_| true).into_iter().for_each(|route| self.review(now, route, user(route), rng));
         }
-        if self.next_dial <= now {
-            let due = |it: &Crossing| if let Tunnel::Due(due) = it.tunnel { due } else { Instant::NEVER };
-            self.routes_where(|it| due(it) <= now).into_iter().for_each(|route| self.dial(now, route, user(route)));
-            self.next_dial = self.crossings.values().map(due).min().unwrap_or(Instant::NEVER);
+        if is_review || self.next_dial <= now {
+            let due = self.routes_where(|crossing| is_review || crossing.dial_at <= now);
+            due.into_iter().for_each(|route| self.review(now, route, user(route)));
+            self.next_dial = self.crossings.values().map(|it| it.dial_at).min().unwrap_or(Instant::NEVER);
         }
         self.flush();
     }
@@ -155,15 +112,35 @@ impl Carrier {
         routes
     }
 
-    fn dial(&mut self, now: Instant, route: Route, user: Option<&Connection>) {
-        let crossing = self.crossings.get_mut(&route).expect("it is due");
-        let user = user.filter(|user| user.route() == route || !crossing.waiting.is_empty());
-        let Some(server) = user.and_then(Connection::ferry_dial) else { return self.forget(route) };
-        self.last_tunnel.0 += 1;
-        (crossing.tunnel, crossing.unanswered_since) = (Tunnel::Dialling(self.last_tunnel), now);
-        self.routes.insert(self.last_tunnel, route);
-        self.tunnels.dial(self.last_tunnel, route, server);
-        self.is_settled = false;
+    fn review(&mut self, now: Instant, route: Route, user: Option<&Connection>) {
+        let crossing = self.crossings.get_mut(&route).expect("it is listed");
+        let rider = user.filter(|user| user.route() == route);
+        // By a route that is not in use, a connection sends only questions. One in use may work only downwards.
+        let owed_since = rider.map_or(user.and(crossing.asked_at), Connection::ack_owed_since);
+        let is_unused = match owed_since {
+            _ if !crossing.has_tunnel() && crossing.waiting.is_empty() => now >= crossing.rests_until,
+            Some(_) => now - crossing.sent_at > PATIENCE,
+            None => now - crossing.sent_at > REVIEW,
+        };
+        if rider.is_none() && is_unused {
+            return self.forget(route);
+        }
+        let is_answered = crossing.open.is_some()
+            && crossing.heard_at >= crossing.stepped_at
+            && owed_since.is_none_or(|since| since > crossing.stepped_at);
+        let mut needless = if is_answered { crossing.on_answered() } else { Vec::new() };
+        crossing.dial_at = Instant::NEVER;
+        if let Some((user, server)) = user.zip(user.and_then(Connection::ferry_dial)) {
+            if dial_time(crossing, route, user, owed_since) <= now {
+                self.last_tunnel.0 += 1;
+                needless.extend(crossing.add_attempt(now, self.last_tunnel));
+                self.routes.insert(self.last_tunnel, route);
+                self.tunnels.dial(self.last_tunnel, route, server);
+            }
+            crossing.dial_at = dial_time(crossing, route, user, owed_since);
+        }
+        self.is_settled &= rider.is_some() && owed_since.is_none() && crossing.attempts.is_empty();
+        self.hang_up(needless);
     }
 
     /// Takes one event, and returns whether there was one.
@@ -171,86 +148,95 @@ impl Carrier {
         let Some((tunnel, event)) = self.tunnels.poll() else { return false };
         let Some(&route) = self.routes.get(&tunnel) else { return true };
         let crossing = self.crossings.get_mut(&route).expect("a tunnel ends with its crossing");
+        // A datagram may be a reset.
+        self.is_settled = false;
+        if !matches!(event, TunnelEvent::Datagram(_)) || crossing.handshakes > 0 || !crossing.attempts.is_empty() {
+            (crossing.dial_at, self.next_dial) = (now, now);
+        }
         match event {
-            TunnelEvent::Opened => {
-                (crossing.tunnel, crossing.unanswered_since) = (Tunnel::Open(tunnel), Instant::NEVER);
-                std::mem::take(&mut crossing.waiting).into_iter().for_each(|it| self.tunnels.send(tunnel, it));
-                if crossing.failures > 0 {
-                    self.notices.push((route, Notice::Reopened));
+            TunnelEvent::Connected => {
+                if let Some(attempt) = crossing.attempts.iter_mut().find(|it| it.tunnel == tunnel) {
+                    // TLS, the WebSocket and the server's answer each take as long again.
+                    let answer_due = now + 3 * (now - attempt.since);
+                    (attempt.since, attempt.is_connected) = (now, true);
+                    (crossing.stepped_at, crossing.handshakes) = (now, crossing.handshakes + 1);
+                    self.notices.extend((crossing.failures == 0).then_some((route, Notice::Progress(answer_due))));
                 }
             }
+            TunnelEvent::Opened => self.on_opened(now, route, tunnel),
             TunnelEvent::Datagram(datagram) => {
-                (crossing.failures, crossing.unanswered_since, crossing.is_last_word_ours) = (0, Instant::NEVER, false);
-                // It may be a reset.
-                self.is_settled = false;
+                (crossing.asked_at, crossing.heard_at) = (None, now);
                 self.received.push((route, datagram));
             }
-            TunnelEvent::Ended(reason) => self.end(now, route, reason, rng),
+            TunnelEvent::Ended(reason) => {
+                tracing::debug!(remote = %route.remote, reason, "a tunnel has ended");
+                // One failure says little: a balancer may have given the flow to another machine in mid-handshake.
+                if crossing.failures > 0 && crossing.open.is_none() {
+                    crossing.waiting.clear();
+                    self.notices.push((route, Notice::Unreachable(reason)));
+                }
+                crossing.on_ended(now, tunnel, rng);
+                self.hang_up([tunnel]);
+            }
         }
         true
     }
 
-    fn end(&mut self, now: Instant, route: Route, reason: String, rng: &mut impl Rng) {
-        tracing::debug!(remote = %route.remote, reason, "a tunnel has ended");
-        self.hang_up(route);
-        let crossing = self.crossings.get_mut(&route).expect("it had a tunnel");
-        // One quick failure says little: a balancer may have given the flow to another machine in mid-handshake.
-        let has_tried = crossing.failures > 0 || now - crossing.unanswered_since >= PATIENCE;
-        if has_tried && matches!(crossing.tunnel, Tunnel::Dialling(_)) {
-            crossing.waiting.clear();
-            self.notices.push((route, Notice::Unreachable(reason)));
+    fn on_opened(&mut self, now: Instant, route: Route, tunnel: TunnelId) {
+        let crossing = self.crossings.get_mut(&route).expect("it has a tunnel");
+        let Some(attempt) = crossing.attempts.iter().find(|it| it.tunnel == tunnel) else { return };
+        if std::mem::replace(&mut crossing.has_opened, true) || crossing.failures > 0 {
+            self.notices.push((route, Notice::Reopened(crossing.reopenings)));
+            crossing.reopenings += 1;
+        } else {
+            self.notices.push((route, Notice::Progress(now + (now - attempt.since))));
         }
-        let longest = REDIAL_WAIT << crossing.failures.min(DOUBLINGS_MAX);
-        let due = now + rng.random_range(longest / 10..=longest);
-        (crossing.tunnel, crossing.unanswered_since) = (Tunnel::Due(due), Instant::NEVER);
-        crossing.failures += 1;
-        self.next_dial = self.next_dial.min(due);
+        let others = crossing.take_tunnels().into_iter().filter(|&other| other != tunnel);
+        (crossing.open, crossing.stepped_at) = (Some(tunnel), now);
+        std::mem::take(&mut crossing.waiting).iter().for_each(|it| crossing.send(now, &mut *self.tunnels, it));
+        self.hang_up(others);
     }
 
-    fn hang_up(&mut self, route: Route) {
-        if let Tunnel::Dialling(tunnel) | Tunnel::Open(tunnel) = self.crossings[&route].tunnel {
+    fn hang_up(&mut self, tunnels: impl IntoIterator<Item = TunnelId>) {
+        for tunnel in tunnels {
             self.routes.remove(&tunnel);
             self.tunnels.hang_up(tunnel);
         }
     }
 
     fn forget(&mut self, route: Route) {
-        self.hang_up(route);
-        self.crossings.remove(&route);
+        let tunnels = self.crossings.remove(&route).expect("it is listed").take_tunnels();
+        self.hang_up(tunnels);
     }
 
     /// The default network's tunnels were on the old one, and what waited for them may not leave by the new (RFC 9000 9.5).
     pub fn on_network_changed(&mut self, now: Instant) {
         for route in self.routes_where(|_| true).into_iter().filter(|route| route.network().is_none()) {
-            self.hang_up(route);
-            let crossing = self.crossings.get_mut(&route).expect("it is listed");
-            (crossing.tunnel, crossing.unanswered_since) = (Tunnel::Due(now), Instant::NEVER);
-            (crossing.waiting, crossing.failures, self.next_dial) = (Vec::new(), 1, now);
-        }
-    }
-
-    /// Hangs up a tunnel that is unused or dead.
-    fn review(&mut self, now: Instant, route: Route, user: Option<&Connection>, rng: &mut impl Rng) {
-        let crossing = self.crossings.get_mut(&route).expect("it is listed");
-        let rider = user.filter(|user| user.route() == route);
-        // By a route that is not in use, a connection sends only questions.
-        let is_owed =
-            rider.map_or(user.is_some() && crossing.is_last_word_ours, |it| it.stats(now).bytes_in_flight > 0);
-        if let Tunnel::Open(_) = crossing.tunnel {
-            crossing.unanswered_since = if is_owed { crossing.unanswered_since.min(now) } else { Instant::NEVER };
-        }
-        let is_open = matches!(crossing.tunnel, Tunnel::Open(_));
-        // To give up a tunnel that is not in use loses nothing.
-        let patience = if is_open && rider.is_none() { REVIEW } else { PATIENCE } << crossing.failures.min(1);
-        self.is_settled &= rider.is_some() && crossing.unanswered_since == Instant::NEVER;
-        if rider.is_none() && now - crossing.sent_at > if is_owed { PATIENCE } else { REVIEW } {
+            let Crossing { user, sent_at, .. } = self.crossings[&route];
             self.forget(route);
-        } else if now - crossing.unanswered_since >= patience {
-            self.end(now, route, "the ferry does not answer".into(), rng);
+            self.crossings.insert(route, Crossing { user, sent_at, has_opened: true, ..Crossing::default() });
+            self.next_dial = now;
         }
     }
 
     pub fn deadline(&self) -> Instant {
         if self.is_settled { self.next_dial } else { self.next_dial.min(self.reviewed_at + REVIEW) }
     }
+}
+
+fn dial_time(crossing: &Crossing, route: Route, user: &Connection, owed_since: Option<Instant>) -> Instant {
+    let rider = Some(user).filter(|user| user.route() == route);
+    let is_hurried = owed_since.is_some() && user.hurried_at() > crossing.stepped_at.max(crossing.heard_at);
+    let (since, retry_at) = (owed_since.unwrap_or(Instant::NEVER), crossing.retry_at());
+    crossing.rests_until.max(match rider {
+        None if !crossing.has_tunnel() && crossing.waiting.is_empty() => Instant::NEVER,
+        _ if !crossing.has_tunnel() => Instant::default(),
+        // The connection has stopped asking.
+        None if crossing.sent_at <= crossing.stepped_at => Instant::NEVER,
+        _ if is_hurried && crossing.attempts.last().is_none_or(|it| !it.is_connected) => Instant::default(),
+        _ if crossing.open.is_none() => retry_at,
+        None if crossing.sent_at < since + RETRY => Instant::NEVER,
+        None => retry_at,
+        Some(rider) => retry_at.max(since + rider.tunnel_patience().map_or(PATIENCE, |it| it.max(RETRY))),
+    })
 }

@@ -4,6 +4,7 @@
 //! a [`FerryKey`] stamps each with its player's address.
 
 mod carrier;
+mod crossing;
 mod route;
 mod stamp;
 

@@ -12,7 +12,7 @@ use rand::Rng;
 
 const CHALLENGES_MAX: usize = 8;
 /// How many of our IDs a server holds beside the one in use.
-const SERVERS_SPARES: u32 = 3;
+pub(super) const SERVERS_SPARES: u32 = 3;
 
 /// A route that is not in use.
 pub(super) struct Other {

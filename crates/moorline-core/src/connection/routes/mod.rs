@@ -9,6 +9,7 @@ mod lore;
 mod naming;
 mod race;
 mod search;
+mod tunnel;
 mod upkeep;
 
 pub(crate) use lore::Lore;
@@ -77,6 +78,7 @@ pub(super) struct Routes {
     better: usize,
     /// Since when the application has not listed the network in use.
     unlisted_since: Option<Instant>,
+    hurried_at: Instant,
     hearing: Hearing,
     search: Option<Search>,
     upkeep: Upkeep,
@@ -139,10 +141,6 @@ impl Connection {
         if let Some(client) = self.client_state_mut() {
             client.routes = Some(routes);
         }
-    }
-
-    pub fn ferry_dial(&self) -> Option<&Dial> {
-        self.routes()?.dial.as_deref()
     }
 
     pub(super) fn has_route_to(&self, remote: SocketAddr) -> bool {

@@ -22,6 +22,8 @@ struct Entrant {
     route: Route,
     /// Why the system or the ferry refused its last try.
     refusal: Option<String>,
+    /// When its tunnel should bring an answer, going by its progress.
+    answer_due: Instant,
 }
 
 #[derive(Default)]
@@ -68,7 +70,9 @@ impl Race {
         if self.entrants.get(self.at + 1).is_some_and(shares_network) {
             if latest.refusal.is_some() { 0 } else { STAGGER }
         } else if self.entrants.iter().any(|it| shares_network(it) && it.refusal.is_none()) {
-            LAST_WAIT << self.doublings
+            // The next network's ClientHello would make an answer by this one worthless.
+            let hopes = self.entrants.iter().filter(|it| shares_network(it) && it.refusal.is_none());
+            hopes.map(|it| it.answer_due - self.tried_at).fold(LAST_WAIT << self.doublings, Micros::max)
         } else {
             0
         }
@@ -97,7 +101,10 @@ impl Connection {
             listed.extend(Vec::from_iter(udp.map(|route| route.by(crate::Via { port, ..route.via() }))));
         }
         if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
-            race.entrants = listed.into_iter().map(|route| Entrant { route, refusal: None }).collect();
+            race.entrants = listed
+                .into_iter()
+                .map(|route| Entrant { route, refusal: None, answer_due: Instant::default() })
+                .collect();
             match race.is_decided {
                 _ if race.entrants.is_empty() => {}
                 true => race.at = race.position(self.cold.path.route).unwrap_or(race.entrants.len() - 1),
@@ -153,6 +160,14 @@ impl Connection {
         if let Some(at) = race.position(route).filter(|&at| at != race.at) {
             race.at = at;
             self.cold.path.route = race.entrants[at].route;
+        }
+    }
+
+    pub fn on_entrant_progress(&mut self, route: Route, answer_due: Instant) {
+        if let Some(race) = self.routes_mut().and_then(|routes| routes.race.as_mut())
+            && let Some(at) = race.position(route)
+        {
+            race.entrants[at].answer_due = answer_due + STAGGER;
         }
     }
 

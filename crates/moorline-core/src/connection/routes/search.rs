@@ -81,6 +81,11 @@ impl Search {
 }
 
 impl Routes {
+    pub(super) fn hurry(&mut self, now: Instant) {
+        self.hurried_at = now;
+        self.search.iter_mut().for_each(|search| (search.probe_at, search.follow_up_at) = (now, now));
+    }
+
     /// The best route by UDP on another network. Of two IP versions it is one that has answered.
     pub(super) fn next_network(&self, in_use: Route) -> Option<usize> {
         let others = || self.others.iter();
@@ -96,6 +101,11 @@ impl Connection {
         if let Some(routes) = self.routes_mut().filter(|routes| routes.watch != watch) {
             (routes.watch, routes.hearing.settled_at) = (watch, routes.hearing.settled_at.max(now));
         }
+    }
+
+    /// The network may be back, so no route waits for its backoff, nor for TCP's.
+    pub(in crate::connection) fn hurry_routes(&mut self, now: Instant) {
+        self.routes_mut().into_iter().for_each(|routes| routes.hurry(now));
     }
 
     /// A client has opened a packet that came by this route.
@@ -150,7 +160,7 @@ impl Connection {
 
     /// A lossy path has a short PTO, since its ACKs are not thinned, and two of those in a row prove little. One very late
     /// ACK makes a long one, which must not put a search off for many seconds.
-    fn ack_patience(&self) -> Micros {
+    pub(super) fn ack_patience(&self) -> Micros {
         self.recovery.pto().clamp(STAGGER, PROBE_INTERVAL_MAX.max(2 * self.recovery.rtt.min()))
     }
 

@@ -129,20 +129,30 @@ impl Member {
     }
 
     fn stand_by(&mut self, turn: &mut Turn<'_>) -> bool {
+        let took = if let Role::Dialling(start) = self.role { turn.now() - start } else { 0 };
         self.role = Role::Standby(vec![Event::Established]);
         self.failover.state().tickets_wanted = 0;
         turn.set_timer(None);
         if let Some(current) = &self.failover.state().current {
             if current.is_silent {
                 signal(&current.connection, Signal::Probe);
-                // A connection whose network has changed needs one round trip to try the new one, and another for its answer.
-                turn.set_timer(Some(turn.now() + 2 * current.rtt.max(micros(turn.stats().rtt)) + ANSWER_SLACK));
+                turn.set_timer(Some(turn.now() + self.answer_time(current, turn, took)));
             } else {
                 self.limit_standby(turn);
             }
             return false;
         }
         self.claim(turn)
+    }
+
+    /// How long the silent connection needs to show that it lives, now that a candidate's dial `took` so long.
+    fn answer_time(&self, current: &Current, turn: &Turn<'_>, took: Micros) -> Micros {
+        let (rtt, new) = (current.rtt.max(micros(turn.stats().rtt)), turn.route());
+        let is_apart = current.route.is_some_and(|old| old.is_tcp() || new.is_tcp() || old.network() != new.network());
+        // It may first have to open a tunnel as the candidate has, or to find the candidate's route.
+        let detour = if is_apart { took.min(micros(self.failover.0.config.dial_timeout)).max(4 * rtt) } else { 0 };
+        // A connection whose network has changed needs one round trip to try the new one, and another for its answer.
+        detour + 2 * rtt + ANSWER_SLACK
     }
 
     /// Its server takes a candidate for a client that neither speaks nor acknowledges, and may lose patience just as it
@@ -239,6 +249,7 @@ impl Member {
     fn on_silent(&self, turn: &Turn<'_>, since: Instant) {
         let mut state = self.failover.state();
         state.current.iter_mut().for_each(|it| (it.rtt, it.is_silent) = (micros(turn.stats().rtt), true));
+        state.current.iter_mut().for_each(|it| it.route = Some(turn.route()));
         if !turn.is_closing() {
             // One that a drain's notice has made ready may be in the same tunnel. Only a new handshake rules that out.
             self.failover.dismiss(state.candidate.take());

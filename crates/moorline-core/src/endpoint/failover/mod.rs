@@ -95,6 +95,8 @@ struct Current {
     connection: ConnectionRef,
     /// As it was when the connection fell silent.
     rtt: Micros,
+    /// Its route when it fell silent.
+    route: Option<crate::Route>,
     has_yielded: bool,
     is_silent: bool,
     /// Its server has given notice.
@@ -103,7 +105,7 @@ struct Current {
 
 impl Current {
     fn new(connection: ConnectionRef) -> Self {
-        Self { connection, rtt: 0, has_yielded: false, is_silent: false, is_draining: false }
+        Self { connection, rtt: 0, route: None, has_yielded: false, is_silent: false, is_draining: false }
     }
 }
 

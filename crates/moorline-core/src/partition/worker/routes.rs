@@ -66,7 +66,7 @@ impl Carriers {
         ours.move_routes_to(share, Route::is_tcp);
         if let Some(tunnels) = &mut self.tunnels {
             for (route, transmit) in share.routed() {
-                let user = partition.connections.get(route.via().port).map(|connection| connection.key);
+                let user = partition.connections.get(route.via().port);
                 transmit.datagrams().for_each(|datagram| tunnels.send(now, route, user, datagram));
             }
             tunnels.flush();
@@ -100,13 +100,16 @@ impl Carriers {
         }
         let Some(tunnels) = &mut self.tunnels else { return has_told };
         let Partition { connections, cx, .. } = partition;
-        tunnels.serve(now, |route| connections.get(route.via().port).filter(|it| !it.has_ended()), &mut cx.rng);
+        tunnels.serve(now, |route| connections.get(route.via().port).filter(|it| !it.has_ended()));
         for (route, notice) in std::mem::take(&mut tunnels.notices) {
             if connections.get(route.via().port).is_some_and(|connection| !connection.has_ended()) {
                 has_told = true;
                 connections.with(cx, route.via().port, |connection, cx| match notice {
-                    Notice::Reopened if connection.route() == route => connection.probe_silent_peer(cx.now),
-                    Notice::Reopened => {}
+                    Notice::Progress(answer_due) => connection.on_entrant_progress(route, answer_due),
+                    Notice::Reopened(unanswered) if connection.route() == route => {
+                        connection.on_tunnel_reopened(cx.now, unanswered);
+                    }
+                    Notice::Reopened(_) => {}
                     Notice::Unreachable(reason) => connection.on_initial_refused(cx, route, reason),
                 });
             }
