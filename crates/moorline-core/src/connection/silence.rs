@@ -132,6 +132,9 @@ impl Connection {
 
     pub(super) fn tell_silence(&mut self, cx: &mut Context) {
         self.idle.set_silence_told(true);
+        if !self.is_confirmed() {
+            self.judge_first_route(cx);
+        }
         self.notify(cx, Event::Silent);
     }
 

@@ -62,6 +62,15 @@ impl Connection {
         }
     }
 
+    /// Follows a silence, and the handshake's confirmation. A firewall may pass every handshake and nothing after it.
+    pub(in crate::connection) fn judge_first_route(&self, cx: &Context) {
+        if self.is_confirmed() {
+            cx.host.lore().forget_loser(self.cold.path.route);
+        } else if self.established {
+            cx.host.lore().note_loser(cx.now, self.cold.path.route);
+        }
+    }
+
     /// Has later dials to this server avoid this connection's flow. All that share the flow count as one miss.
     pub fn shun_flow(&self, cx: &Context) {
         if let Some(flow) = self.routes().and_then(|routes| routes.flow.as_ref()) {
@@ -78,6 +87,9 @@ impl Connection {
         let is_unanswered = matches!(error, ConnectionError::TimedOut | ConnectionError::HandshakeTimedOut);
         if is_unanswered || error.refused() == Some(Refused::Draining) {
             self.shun_flow(cx);
+        }
+        if is_unanswered && self.routes().is_some() && !self.is_confirmed() {
+            self.judge_first_route(cx);
         }
     }
 

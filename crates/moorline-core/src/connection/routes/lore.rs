@@ -14,6 +14,13 @@ pub(crate) struct Lore {
     servers: HashMap<Target, Server>,
     /// One for each network, with the time since which its kind has won there.
     winners: Vec<(Route, Instant)>,
+    /// The kinds that have fallen silent just after a handshake, when a connection cannot move yet, and when each did.
+    losers: Vec<(Route, Instant)>,
+}
+
+/// What a network passes or blocks, whatever the server.
+fn kind(route: Route) -> impl PartialEq {
+    (route.network(), route.is_tcp(), route.remote.is_ipv4())
 }
 
 #[derive(Clone, Default)]
@@ -37,7 +44,6 @@ impl Lore {
     }
 
     pub(super) fn note_winner(&mut self, now: Instant, route: Route) {
-        let kind = |route: Route| (route.network(), route.is_tcp(), route.remote.is_ipv4());
         self.winners.retain(|&(_, since)| now - since < WINNER_LIFE);
         if self.winners.iter().all(|&(winner, _)| kind(winner) != kind(route)) {
             self.forget_winner(route.network());
@@ -45,7 +51,28 @@ impl Lore {
         }
     }
 
-    pub fn forget_winner(&mut self, network: Option<Network>) {
+    pub(super) fn note_loser(&mut self, now: Instant, route: Route) {
+        self.forget_loser(route);
+        self.losers.retain(|&(_, since)| now - since < WINNER_LIFE);
+        self.losers.push((route, now));
+    }
+
+    pub(super) fn forget_loser(&mut self, route: Route) {
+        self.losers.retain(|&(loser, _)| kind(loser) != kind(route));
+    }
+
+    pub(super) fn lost_at(&self, now: Instant, route: Route) -> Option<Instant> {
+        let loser = self.losers.iter().find(|&&(loser, since)| kind(loser) == kind(route) && now - since < WINNER_LIFE);
+        loser.map(|&(_, since)| since)
+    }
+
+    /// The system's default network is another one now.
+    pub fn forget_default_network(&mut self) {
+        self.forget_winner(None);
+        self.losers.retain(|(loser, _)| loser.network().is_some());
+    }
+
+    pub(super) fn forget_winner(&mut self, network: Option<Network>) {
         self.winners.retain(|(winner, _)| winner.network() != network);
     }
 

@@ -24,6 +24,8 @@ struct Entrant {
     refusal: Option<String>,
     /// When its tunnel should bring an answer, going by its progress.
     answer_due: Instant,
+    /// When its kind last failed just after a handshake. It would win again, so it waits as another network does.
+    lost_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -65,7 +67,8 @@ impl Race {
     fn wait(&self) -> Micros {
         let latest = &self.entrants[self.at];
         let shares_network = |other: &Entrant| {
-            other.route.network() == latest.route.network() && self.is_spare(other) == self.is_spare(latest)
+            (other.route.network(), other.lost_at) == (latest.route.network(), latest.lost_at)
+                && self.is_spare(other) == self.is_spare(latest)
         };
         if self.entrants.get(self.at + 1).is_some_and(shares_network) {
             if latest.refusal.is_some() { 0 } else { STAGGER }
@@ -95,6 +98,8 @@ impl Connection {
             listed.extend(pairs.flat_map(|pair| self.routes_on(cx, network, routes.port, pair)));
             listed[first..].sort_by_key(|route| race.winners.iter().all(|winner| kind(winner) != kind(route)));
         }
+        let lost_at = |route| cx.host.lore().lost_at(cx.now, route);
+        listed.sort_by_cached_key(|&route| lost_at(route));
         race.spare_port.take_if(|port| *port == routes.port);
         if let Some(port) = race.spare_port {
             let udp = listed.iter().filter(|route| !route.is_tcp());
@@ -103,7 +108,7 @@ impl Connection {
         if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
             race.entrants = listed
                 .into_iter()
-                .map(|route| Entrant { route, refusal: None, answer_due: Instant::default() })
+                .map(|route| Entrant { route, refusal: None, answer_due: Instant::default(), lost_at: lost_at(route) })
                 .collect();
             match race.is_decided {
                 _ if race.entrants.is_empty() => {}
