@@ -11,6 +11,7 @@ mod race;
 mod search;
 mod tunnel;
 mod upkeep;
+mod width;
 
 pub(crate) use lore::Lore;
 pub use search::Watch;
@@ -24,6 +25,7 @@ use race::Race;
 use search::{Hearing, Search};
 use std::net::SocketAddr;
 use upkeep::Upkeep;
+use width::Width;
 
 /// Each route's head start over the next (RFC 8305 5).
 const STAGGER: Micros = 250 * MILLISECOND;
@@ -80,6 +82,7 @@ pub(super) struct Routes {
     unlisted_since: Option<Instant>,
     hurried_at: Instant,
     hearing: Hearing,
+    width: Width,
     search: Option<Search>,
     upkeep: Upkeep,
     challenges: Vec<Challenge>,
@@ -224,7 +227,7 @@ impl Connection {
             }
             Some(routes) if !routes.others.is_empty() && self.may_migrate() => {
                 let moves = routes.found.map_or(Instant::NEVER, |found| found.move_at);
-                moves.min(self.search_deadline(routes)).min(routes.upkeep_deadline())
+                moves.min(self.search_deadline(routes)).min(routes.upkeep_deadline()).min(self.width_deadline(routes))
             }
             _ => Instant::NEVER,
         }
@@ -239,6 +242,7 @@ impl Connection {
                 return connection.try_next_entrant(cx, race);
             }
             connection.list_routes(cx, routes);
+            connection.check_width(cx, routes);
             connection.search(cx, routes, out);
             match routes.found.filter(|found| found.move_at <= cx.now) {
                 Some(found) => connection.move_to_route(cx, routes, found),
@@ -256,6 +260,7 @@ impl Connection {
             self.space.received.report_all(cx.now);
             routes.upkeep.on_move(cx.now, is_return);
             routes.hearing.on_move(cx.now, left, rtt);
+            routes.width = Width::default();
             routes.note_winner(cx, route);
         }
         (routes.search, routes.found, routes.challenges) = (None, None, Vec::new());

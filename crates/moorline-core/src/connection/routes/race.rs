@@ -41,6 +41,8 @@ pub(super) struct Race {
     tried_at: Instant,
     doublings: u32,
     is_decided: bool,
+    /// Some of the server's answer has been lost.
+    has_gap: bool,
     /// The most that the answer can have taken.
     rtt: Micros,
 }
@@ -127,13 +129,24 @@ impl Connection {
         match &self.cold.handshake {
             Some(handshake) if has_choice && !self.established && !handshake.tls.is_at_pool() => {
                 match race.is_decided {
-                    true => self.last_heard().max(race.tried_at) + (STALL << race.doublings).max(3 * race.rtt),
+                    true => self.stalled_since(race) + (STALL << race.doublings).max(3 * race.rtt),
                     false if is_spare_next => (race.tried_at + race.wait()).max(race.spare_at.unwrap_or_default()),
                     false => race.tried_at + race.wait(),
                 }
             }
             _ => Instant::NEVER,
         }
+    }
+
+    /// A server whose hook is slow acknowledges each probe, and loses nothing. It would be as slow by any other route.
+    fn stalled_since(&self, race: &Race) -> Instant {
+        let is_at_work = !race.has_gap && self.space(Level::Handshake).is_none();
+        let owed_since = if is_at_work { self.unacknowledged_since() } else { Instant::default() };
+        self.last_heard().max(race.tried_at).max(owed_since)
+    }
+
+    pub(super) fn note_gap_in_handshake(&mut self, missing: u64) {
+        self.routes_mut().into_iter().flat_map(|routes| &mut routes.race).for_each(|race| race.has_gap |= missing > 0);
     }
 
     pub(super) fn try_next_entrant(&mut self, cx: &mut Context, race: &mut Race) {
@@ -145,6 +158,7 @@ impl Connection {
     fn try_entrant(&mut self, cx: &mut Context, race: &mut Race, at: usize) {
         let start = self.cold.handshake.as_ref().map_or(cx.now, |handshake| handshake.start);
         (race.at, race.tried_at, race.entrants[at].refusal) = (at, cx.now.max(start), None);
+        race.has_gap = false;
         race.spare_at.get_or_insert(race.tried_at + PORT_PATIENCE);
         let left = std::mem::replace(&mut self.cold.path.route, race.entrants[at].route);
         self.cold.path.former_socket = None;

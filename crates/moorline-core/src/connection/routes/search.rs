@@ -6,7 +6,7 @@
 use super::asking::Other;
 use super::{Found, Routes, STAGGER};
 use crate::connection::path::covers;
-use crate::connection::receive::has_frame;
+use crate::connection::receive::{Arrival, has_frame};
 use crate::connection::recovery::PROBE_INTERVAL_MAX;
 use crate::connection::{Connection, Context};
 use crate::wire::Frame;
@@ -108,18 +108,32 @@ impl Connection {
         self.routes_mut().into_iter().for_each(|routes| routes.hurry(now));
     }
 
-    /// A client has opened a packet that came by this route.
+    /// A client has opened a packet, after a gap of so many.
     #[inline(never)]
-    pub(in crate::connection) fn on_heard_by(&mut self, cx: &Context, route: Route, frames: &[u8]) {
-        let now = cx.now;
+    pub(in crate::connection) fn on_heard_by(
+        &mut self,
+        cx: &Context,
+        arrival: Arrival<'_>,
+        missing: u64,
+        frames: &[u8],
+    ) {
+        let (now, route) = (cx.now, *arrival.route);
         if !self.established {
             self.on_dial_answered(cx, route);
+            self.note_gap_in_handshake(missing);
         }
-        if self.routes().is_none_or(|routes| routes.watch.is_none()) {
+        if self.routes().is_none_or(|routes| routes.watch.is_none() && routes.others.is_empty()) {
             return;
         }
         let is_in_use = self.cold.path.is_on(route) || covers(route, self.cold.path.route);
-        let Some(Routes { hearing, search, .. }) = self.routes_mut() else { return };
+        let Some(Routes { hearing, search, width, watch, .. }) = self.routes_mut() else { return };
+        if is_in_use {
+            let is_response = || has_frame(frames, |frame| matches!(frame, Frame::PathResponse(_)));
+            width.on_heard(now, arrival.size, missing, is_response);
+        }
+        if watch.is_none() {
+            return;
+        }
         if is_in_use {
             // A lone ACK between two ticks must not put off the question after the second.
             if search.is_some() || has_frame(frames, |frame| !matches!(frame, Frame::Ack(_))) {
@@ -146,7 +160,7 @@ impl Connection {
 
     fn ack_missing_since(&self, routes: &Routes) -> Instant {
         let remembered = routes.search.as_ref().map_or(Instant::NEVER, |search| search.unacknowledged_since);
-        self.unacknowledged_since().min(remembered)
+        self.unacknowledged_since().min(remembered).min(routes.width.failed_at.unwrap_or(Instant::NEVER))
     }
 
     /// Since when something has been missing on the route in use.
