@@ -1,6 +1,6 @@
 //! One of a failover's connections: first a candidate, and then perhaps the application's.
 
-use super::order::is_hopeless;
+use super::order::{is_hopeless, is_unanswered};
 use super::{Current, FailoverRef, State};
 use crate::connection::{Application, Connection, Context, Event, Target};
 use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
@@ -48,6 +48,8 @@ pub(super) struct Member {
     /// As dialled, or the one of a name's that was tried last. The route changes with a preferred address.
     address: SocketAddr,
     role: Role,
+    /// How long its handshake may take, while this end is there for it.
+    limit: Micros,
 }
 
 fn signal(connection: &ConnectionRef, signal: Signal) {
@@ -55,9 +57,22 @@ fn signal(connection: &ConnectionRef, signal: Signal) {
     _ = connection.message(Box::new(signal));
 }
 
+/// Whether the idle timeout of either end explains it.
+fn is_expiry(error: &ConnectionError) -> bool {
+    match error {
+        ConnectionError::PeerFailed(error) => error.code == Code::NO_ERROR,
+        error => matches!(error, ConnectionError::TimedOut | ConnectionError::Reset),
+    }
+}
+
+/// Whether this end is just back from an absence of at least that `span`.
+fn was_away(cx: &Context, span: Micros) -> bool {
+    cx.now - cx.was_late.end < span && cx.was_late.end - cx.was_late.start >= span
+}
+
 impl Member {
     pub fn new(failover: FailoverRef, target: Target) -> Self {
-        Self { failover, address: target.address, target, role: Role::Dialling(Instant::default()) }
+        Self { failover, address: target.address, target, role: Role::Dialling(Instant::default()), limit: 0 }
     }
 
     pub fn limit_handshake(candidate: &ConnectionRef, wait: Micros, limit: Micros) {
@@ -80,6 +95,10 @@ impl Member {
         }
         match (event, &mut self.role) {
             (Event::Established, _) => return self.stand_by(turn),
+            // A name's answer or a tunnel may have waited for this end, and the server has then not even been asked.
+            (Event::Timer, Role::Dialling(_)) if turn.now() < turn.cx.resumed_at + self.limit => {
+                turn.set_timer(Some(turn.cx.resumed_at + self.limit));
+            }
             (Event::Timer, Role::Dialling(_)) => {
                 self.role = Role::Overdue;
                 turn.connection.shun_flow(turn.cx);
@@ -88,7 +107,7 @@ impl Member {
             (Event::Timer, _) => return self.claim(turn),
             (Event::Message(message), role) => match (message.downcast_ref(), role) {
                 (Some(&Signal::Limit { wait, limit }), Role::Dialling(start)) => {
-                    *start = turn.now() + wait;
+                    (*start, self.limit) = (turn.now() + wait, limit);
                     turn.set_timer(Some(*start + limit));
                 }
                 (Some(Signal::Review), &mut Role::Dialling(start)) if turn.now() < start => {
@@ -98,6 +117,9 @@ impl Member {
                 _ => {}
             },
             (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &turn.connection.dial_timeout_error()),
+            (Event::Closed(error), Role::Dialling(_)) if is_unanswered(error) && was_away(turn.cx, self.limit) => {
+                self.on_dial_overslept(turn, error);
+            }
             (Event::Closed(error), _) => self.on_dial_failed(turn, error),
             (Event::Confirmed, Role::Standby(held)) => held.push(Event::Confirmed),
             (Event::Draining, Role::Standby(held)) => held.push(Event::Draining),
@@ -181,6 +203,17 @@ impl Member {
             return true;
         }
         false
+    }
+
+    /// The handshake's own timeout has passed in this end's absence, so the same server gets one more dial.
+    fn on_dial_overslept(&mut self, turn: &Turn<'_>, error: &ConnectionError) {
+        if let Some(mut state) = Self::state_as_candidate(&self.failover, turn)
+            && state.order.take_second_dial()
+        {
+            (self.role, state.candidate) = (Role::Ended, None);
+            return self.failover.dial(state, 0);
+        }
+        self.on_dial_failed(turn, error);
     }
 
     fn on_dial_failed(&mut self, turn: &Turn<'_>, error: &ConnectionError) {
@@ -282,7 +315,7 @@ impl Member {
         }
     }
 
-    fn on_ended(&mut self, now: Instant, error: &ConnectionError) {
+    fn on_ended(&mut self, now: Instant, error: &ConnectionError, has_overslept: bool) {
         let Role::InUse { since, is_confirmed, is_left, .. } = self.role else {
             return;
         };
@@ -304,6 +337,9 @@ impl Member {
             None if was_rejected => self.dial_after_failure(state, error),
             None => {
                 let wait = state.order.on_lost(now - since);
+                if has_overslept && is_expiry(error) {
+                    state.order.begin_at_home();
+                }
                 self.failover.dial(state, wait);
             }
         }
@@ -347,7 +383,7 @@ impl Application for Member {
         let taken = application.on_event(connection, cx, event);
         self.note_close(connection);
         if let Some(error) = ending {
-            self.on_ended(cx.now, error);
+            self.on_ended(cx.now, error, connection.has_overslept(cx));
         }
         taken
     }

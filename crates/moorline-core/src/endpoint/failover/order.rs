@@ -38,6 +38,7 @@ struct Round {
     hopeless: usize,
     /// Of the address at hand.
     overloads: u8,
+    has_had_second_dial: bool,
 }
 
 impl Order {
@@ -114,6 +115,16 @@ impl Order {
         if age >= LASTING { 0 } else { wait }
     }
 
+    /// The loss was this end's doing, so the client's partners are still there.
+    pub fn begin_at_home(&mut self) {
+        self.begin_at(self.home().unwrap_or(0));
+    }
+
+    /// True once for each address in a round, so that a client whose every frame is long still gets past a dead server.
+    pub fn take_second_dial(&mut self) -> bool {
+        !std::mem::replace(&mut self.round.has_had_second_dial, true)
+    }
+
     /// The silence was not the server's fault, so it adds nothing to the next wait.
     pub fn on_heard(&mut self) {
         self.backoff = self.backoff_min;
@@ -129,7 +140,7 @@ impl Order {
             round.overloads += 1;
             return Some(self.draw_wait());
         }
-        (round.failed, round.overloads) = (round.failed + 1, 0);
+        (round.failed, round.overloads, round.has_had_second_dial) = (round.failed + 1, 0, false);
         round.unanswered += usize::from(is_unanswered(error));
         round.hopeless += usize::from(is_hopeless(error));
         if round.failed < count {
@@ -153,7 +164,7 @@ impl Order {
     }
 }
 
-fn is_unanswered(error: &ConnectionError) -> bool {
+pub(super) fn is_unanswered(error: &ConnectionError) -> bool {
     matches!(
         error,
         ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut | ConnectionError::Unreachable { .. }
