@@ -69,7 +69,7 @@ impl Connection {
     /// ever, if the server has disabled migration.
     pub fn on_network_changed(&mut self, cx: &mut Context, former: Option<FormerSocket>) {
         if self.cold.path.route.network().is_some() {
-            return;
+            return self.renew_route(cx);
         }
         let had_via = self.cold.path.route.has_via();
         self.leave_spare_port(cx);
@@ -79,6 +79,19 @@ impl Connection {
             return self.review_routes(cx);
         }
         self.cold.path.former_socket = self.cold.path.former_socket.or(former.filter(|_| !had_via));
+        self.migrate_in_place(cx);
+    }
+
+    /// The route in use has another socket, or its interface may have another address. Only a packet tells the server.
+    pub fn renew_route(&mut self, cx: &mut Context) {
+        if self.established && !self.has_ended() {
+            self.hurry_routes(cx.now);
+            self.migrate_in_place(cx);
+            self.owes_ping = true;
+        }
+    }
+
+    fn migrate_in_place(&mut self, cx: &mut Context) {
         let asks = self.cold.handshake.is_some() || self.may_migrate();
         if asks {
             self.migrate(cx, None);

@@ -208,6 +208,10 @@ impl Connection {
         let to_same = listed.iter_mut().filter(|it| !it.is_tcp() && it.remote.is_ipv4() == in_use.remote.is_ipv4());
         to_same.for_each(|route| route.remote = in_use.remote);
 
+        if routes.unlisted_since.is_some() && place(in_use).is_some() {
+            routes.hurry(cx.now);
+            self.renew_route(cx);
+        }
         routes.unlisted_since = place(in_use).is_none().then(|| routes.unlisted_since.unwrap_or(cx.now));
         routes.better = listed.partition_point(|&route| rank(route) < rank(in_use));
         if !listed.iter().eq(routes.others.iter().map(|other| &other.route)) {
@@ -260,7 +264,7 @@ impl Connection {
             self.space.received.report_all(cx.now);
             routes.upkeep.on_move(cx.now, is_return);
             routes.hearing.on_move(cx.now, left, rtt);
-            routes.width = Width::default();
+            (routes.width, routes.unlisted_since) = (Width::default(), None);
             routes.note_winner(cx, route);
         }
         (routes.search, routes.found, routes.challenges) = (None, None, Vec::new());

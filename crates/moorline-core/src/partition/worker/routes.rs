@@ -3,6 +3,7 @@
 //! Each is opened by the first datagram for it. Connections choose the routes.
 
 use super::socket::SocketIo;
+use crate::connection::Connection;
 use crate::driver::{BATCH, Datapath};
 use crate::ferry::{Carrier, Notice};
 use crate::wire::{Header, LongType};
@@ -94,9 +95,18 @@ impl Carriers {
                 via.port == 0 && networks.contains(&via.network)
                     || partition.connections.iter().any(|connection| connection.route().via() == via)
             };
+            let broken = Vec::from_iter(self.sockets().filter(|it| it.breakage().is_some()).map(|it| it.via));
             self.close(io, |socket, sent_at| {
-                socket.breakage().is_some() || now - sent_at >= LINGER && !is_needed(socket.via)
+                broken.contains(&socket.via) || now - sent_at >= LINGER && !is_needed(socket.via)
             });
+            let Partition { connections, cx, .. } = partition;
+            for via in broken {
+                let riders = connections.iter().filter(|it| it.route().via() == via);
+                for slot in Vec::from_iter(riders.map(|it| it.key.slot)) {
+                    connections.with(cx, slot, Connection::renew_route);
+                    has_told = true;
+                }
+            }
         }
         let Some(tunnels) = &mut self.tunnels else { return has_told };
         let Partition { connections, cx, .. } = partition;
