@@ -11,6 +11,7 @@ use crate::{Ecn, Instant, Micros, Outbox, Route, wire};
 use rand::Rng;
 
 const CHALLENGES_MAX: usize = 8;
+const PROBES_MAX: usize = 16;
 /// How many of our IDs a server holds beside the one in use.
 pub(super) const SERVERS_SPARES: u32 = 3;
 
@@ -19,8 +20,8 @@ pub(super) struct Other {
     pub route: Route,
     /// The sequence number of the server's ID that is set aside for it.
     pub id: Option<u64>,
-    /// The DCID of its probes, until one is answered.
-    probe: Option<[u8; 8]>,
+    /// The DCID and the time of each probe since the last that was answered.
+    probes: Vec<([u8; 8], Instant)>,
     pub probed_at: Instant,
     challenged_at: Instant,
     /// How many probes in a row it has answered.
@@ -32,7 +33,15 @@ pub(super) struct Other {
 impl Other {
     pub fn new(route: Route) -> Self {
         let (probed_at, challenged_at) = Default::default();
-        Self { route, id: None, probe: None, probed_at, challenged_at, answers: 0, rtt: 0 }
+        Self { route, id: None, probes: Vec::new(), probed_at, challenged_at, answers: 0, rtt: 0 }
+    }
+
+    /// Returns whether Version Negotiation with this source ID answers one of its probes.
+    fn take_answer(&mut self, now: Instant, source: &[u8]) -> bool {
+        let Some(at) = self.probes.iter().position(|(id, _)| id == source) else { return false };
+        (self.answers, self.rtt) = (self.answers.saturating_add(1), now - self.probes[at].1);
+        self.probes.drain(..=at);
+        true
     }
 }
 
@@ -48,6 +57,17 @@ impl Routes {
         self.challenges.iter().any(|challenge| challenge.is_return)
     }
 
+    /// Whether a return's challenge may still be answered, going by its own route's round trip.
+    pub(super) fn awaits_return(&self, now: Instant) -> bool {
+        let rtt = |route| self.others.iter().find(|other| other.route == route).map_or(0, |other| other.rtt);
+        self.challenges.iter().any(|it| it.is_return && now - it.sent < 2 * rtt(it.route))
+    }
+
+    /// Whether it leads to one of several addresses of the other IP version, of which most are other servers'.
+    fn is_guess(&self, route: Route) -> bool {
+        self.addresses.iter().filter(|it| it.is_ipv4() == route.remote.is_ipv4()).count() > 1
+    }
+
     pub(super) fn other_mut(&mut self, route: Route) -> Option<&mut Other> {
         self.others.iter_mut().find(|other| other.route == route)
     }
@@ -55,11 +75,13 @@ impl Routes {
 
 impl Connection {
     pub(super) fn probe_route(&mut self, cx: &mut Context, other: &mut Other, out: &mut Outbox) {
-        if other.probe.is_some() {
+        if other.probes.first().is_some_and(|&(_, sent)| cx.now - sent >= 2 * other.rtt) {
             (other.answers, other.rtt) = (0, 0);
         }
         other.probed_at = cx.now;
-        let destination = *other.probe.get_or_insert_with(|| cx.rng.random());
+        let destination = cx.rng.random();
+        other.probes.drain(..other.probes.len().saturating_sub(PROBES_MAX - 1));
+        other.probes.push((destination, cx.now));
         self.send_reachability_probe(cx, other.route, destination, out);
     }
 
@@ -79,9 +101,8 @@ impl Connection {
     /// Version Negotiation has come with this source ID.
     pub(in crate::connection) fn on_route_reachable(&mut self, cx: &mut Context, source: &[u8]) {
         self.with_routes(|connection, routes| {
-            let mut all = routes.others.iter_mut().chain(routes.new_port.as_deref_mut()).enumerate();
-            let Some((at, other)) = all.find(|(_, other)| other.probe.is_some_and(|id| id == source)) else { return };
-            (other.probe, other.answers, other.rtt) = (None, other.answers.saturating_add(1), cx.now - other.probed_at);
+            let mut all = routes.others.iter_mut().chain(routes.new_port.as_deref_mut());
+            let Some(at) = all.position(|other| other.take_answer(cx.now, source)) else { return };
             if at == routes.others.len() || routes.found.is_some() {
                 return;
             }
@@ -100,7 +121,9 @@ impl Connection {
 
     /// The routes that answer alternate at a search's challenges, since the fastest may lead to another server.
     fn is_next(&self, routes: &Routes, other: &Other) -> bool {
-        let may_go = |it: &Other| it.answers > 0 && (it.id.is_some() || self.cold.ids.peer.unused() > 0);
+        // Guesses leave the last ID for a route that is known to lead to this server.
+        let has_id = |it: &Other| it.id.is_some() || self.cold.ids.peer.unused() > routes.is_guess(it.route).into();
+        let may_go = |it: &Other| it.answers > 0 && has_id(it);
         may_go(other) && routes.others.iter().all(|it| !may_go(it) || it.challenged_at >= other.challenged_at)
     }
 

@@ -63,7 +63,7 @@ struct Found {
 
 #[derive(Default)]
 pub(super) struct Routes {
-    /// The server's. After the handshake: the one that won the race, and one of the other IP version.
+    /// The server's. After the handshake: the one that won the race, and those of the other IP version.
     addresses: Vec<SocketAddr>,
     /// The [`Via::port`] of the UDP routes.
     port: u32,
@@ -92,6 +92,12 @@ pub(super) struct Routes {
 }
 
 impl Routes {
+    /// The server has answered at this address, so the others of its IP version are other servers'.
+    fn settle_address(&mut self, proved: SocketAddr) {
+        self.addresses.retain(|it| it.is_ipv4() != proved.is_ipv4());
+        self.addresses.insert(0, proved);
+    }
+
     fn add_addresses(&mut self, addresses: &[SocketAddr]) {
         for address in addresses {
             if !self.addresses.contains(address) {
@@ -185,10 +191,7 @@ impl Connection {
             return self.list_entrants(cx, routes, &networks);
         }
         if routes.race.take().is_some() {
-            // The other may be another server's address, which then answers no challenge.
-            let winner = self.cold.path.route.remote;
-            let other = routes.addresses.iter().copied().find(|it| it.is_ipv4() != winner.is_ipv4());
-            routes.addresses = [winner].into_iter().chain(other).collect();
+            routes.settle_address(self.cold.path.route.remote);
         }
         self.list_others(cx, routes, &networks);
     }
@@ -266,6 +269,9 @@ impl Connection {
             routes.hearing.on_move(cx.now, left, rtt);
             (routes.width, routes.unlisted_since) = (Width::default(), None);
             routes.note_winner(cx, route);
+            if routes.addresses.contains(&route.remote) {
+                routes.settle_address(route.remote);
+            }
         }
         (routes.search, routes.found, routes.challenges) = (None, None, Vec::new());
         self.list_routes(cx, routes);

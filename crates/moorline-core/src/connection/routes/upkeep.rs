@@ -67,7 +67,9 @@ impl Routes {
 impl Connection {
     pub(super) fn keep_up(&mut self, cx: &mut Context, routes: &mut Routes, out: &mut Outbox) {
         if routes.probe_deadline() <= cx.now {
-            self.stop_asking(cx, routes, true);
+            if !routes.awaits_return(cx.now) {
+                self.stop_asking(cx, routes, true);
+            }
             let better = &mut routes.others[..routes.better];
             let is_promising = better.iter().any(|other| other.answers > 0);
             let interval = if is_promising { 0 } else { (cx.now - routes.upkeep.began) / 4 };
