@@ -1,12 +1,16 @@
 //! A phone with two networks, and a server with two addresses. The ferry's seeds play TCP.
 
+mod absence;
+mod evidence;
+mod ferry;
+mod tunnels;
+
 use crate::harness::*;
 use moorline_core::ferry::{TunnelEvent, TunnelId, Tunnels};
 use moorline_core::{Dial, Network, Watch};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const WIFI: Network = Network::unmetered(1);
@@ -317,12 +321,12 @@ fn a_long_watch_is_no_slower_than_none() {
     }
 }
 
-/// Counts the dials of tunnels, which never open.
-struct DeadFerry(Arc<AtomicUsize>);
+/// Lists the tunnels that are being dialled, which never open.
+struct DeadFerry(Arc<Mutex<Vec<TunnelId>>>);
 
 impl Tunnels for DeadFerry {
-    fn dial(&mut self, _: TunnelId, _: moorline_core::Route, _: &Dial) {
-        self.0.fetch_add(1, Relaxed);
+    fn dial(&mut self, tunnel: TunnelId, _: moorline_core::Route, _: &Dial) {
+        self.0.lock().unwrap().push(tunnel);
     }
 
     fn send(&mut self, _: TunnelId, _: Vec<u8>) {}
@@ -331,7 +335,9 @@ impl Tunnels for DeadFerry {
         0
     }
 
-    fn hang_up(&mut self, _: TunnelId) {}
+    fn hang_up(&mut self, tunnel: TunnelId) {
+        self.0.lock().unwrap().retain(|&other| other != tunnel);
+    }
 
     fn poll(&mut self) -> Option<(TunnelId, TunnelEvent)> {
         None
@@ -340,17 +346,19 @@ impl Tunnels for DeadFerry {
 
 #[test]
 fn a_dial_does_not_inherit_the_tunnel_of_the_last_one() {
-    let (mut world, tunnels) = (World::pair(|_| {}), Arc::<AtomicUsize>::default());
+    let (mut world, tunnels) = (World::pair(|_| {}), Arc::<Mutex<Vec<_>>>::default());
     let now = world.now;
     world[CLIENT].configure_workers(now, |worker| worker.with_tunnels(Box::new(DeadFerry(tunnels.clone())), false));
-    for dials in 1..=3 {
+    for _ in 0..3 {
+        let old = tunnels.lock().unwrap().clone();
         let mut dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
         let mut transport = moorline_core::TransportConfig::default();
         transport.handshake_timeout = Duration::from_secs(2);
         dial.transport = Some(transport.into());
         let client = world.dial_through(CLIENT, dial, |recorder| recorder);
         world.run_for(RTT);
-        assert_eq!(tunnels.load(Relaxed), dials);
+        let new = tunnels.lock().unwrap().clone();
+        assert!(new.len() == 1 && !old.contains(&new[0]), "{new:?} after {old:?}");
         world.expect(3 * SECOND, |_| client.error().is_some());
     }
 }

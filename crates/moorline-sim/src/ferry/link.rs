@@ -19,8 +19,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub(super) const FLEET: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), HostId::PORT);
 pub(super) const FLEET_V6: SocketAddr = to_ipv6(FLEET);
 pub(super) const ONE_WAY: Micros = 20 * MS;
-/// Those of TCP, TLS and the WebSocket.
-const HANDSHAKES: Micros = 3 * 2 * ONE_WAY;
 /// Linux's least retransmission timeout.
 const RTO: Micros = 200 * MS;
 /// What a ferry's UDP socket and TCP hold.
@@ -35,9 +33,9 @@ struct Way {
 }
 
 impl Way {
-    /// The bytes that are not yet on their way.
-    fn waiting(&self, now: Instant) -> usize {
-        self.queue.iter().rev().take_while(|(at, _)| *at > now + ONE_WAY).map(|(_, bytes)| bytes.len()).sum()
+    /// The bytes that are not yet on their way. `soonest` is when one that left now would arrive.
+    fn waiting(&self, soonest: Instant) -> usize {
+        self.queue.iter().rev().take_while(|(at, _)| *at > soonest).map(|(_, bytes)| bytes.len()).sum()
     }
 }
 
@@ -45,10 +43,15 @@ struct Link {
     player: SocketAddr,
     /// The ferry's, towards its gateway.
     socket: SocketAddr,
+    /// TCP's handshake takes a round trip, and those of TLS and the WebSocket two more.
+    connects_at: Option<Instant>,
     opens_at: Option<Instant>,
     /// Up and down.
     ways: [Way; 2],
     stalled_until: Instant,
+    /// How many of TCP's repeats in a row have been lost.
+    repeats: u32,
+    is_deaf: bool,
     is_hung_up: bool,
 }
 
@@ -66,6 +69,11 @@ pub(super) struct Links {
     /// The share of TCP's segments that are lost.
     pub loss: f64,
     pub bytes_per_ms: u64,
+    pub one_way: Micros,
+    /// Whether TCP doubles its wait with each repeat.
+    pub backs_off: bool,
+    /// Whether each tunnel ends once it has passed on its first datagrams.
+    pub is_short_lived: bool,
     rng: StdRng,
     open: BTreeMap<(HostId, TunnelId), Link>,
     events: BTreeMap<HostId, VecDeque<(TunnelId, TunnelEvent)>>,
@@ -80,7 +88,7 @@ impl Links {
     fn enter(&mut self, name: (HostId, TunnelId), way: usize, bytes: Vec<u8>) {
         let Some(way) = self.open.get_mut(&name).map(|link| &mut link.ways[way]) else { return };
         let repair = if self.rng.random_bool(self.loss) { self.rng.random_range(2 * ONE_WAY..=RTO) } else { 0 };
-        way.free_at = (self.now + ONE_WAY + repair).max(way.free_at + bytes.len() as u64 * MS / self.bytes_per_ms);
+        way.free_at = (self.now + self.one_way + repair).max(way.free_at + bytes.len() as u64 * MS / self.bytes_per_ms);
         way.queue.push_back((way.free_at, bytes));
     }
 
@@ -97,18 +105,30 @@ impl Links {
         links.for_each(|link| link.stalled_until = link.stalled_until.max(until));
     }
 
+    /// The present tunnels carry nothing more upwards.
+    pub fn deafen(&mut self) {
+        self.open.values_mut().for_each(|link| link.is_deaf = true);
+    }
+
     /// Returns what the ferries send now, and the phones that are to be woken.
     pub fn advance(&mut self, now: Instant) -> (Vec<Datagram>, Vec<HostId>) {
         let (mut sent, has_come) = (Vec::new(), |it: &mut (Instant, Vec<u8>)| it.0 <= now);
         self.now = now;
         for (&(phone, tunnel), link) in self.open.iter_mut().filter(|(_, link)| link.stalled_until <= now) {
             if place_of(link.player).is_some_and(|it| !self.conditions[&it].passes_tcp(link.player.is_ipv6())) {
-                link.stalled_until = now + RTO;
+                link.stalled_until = now + (RTO << link.repeats);
+                link.repeats += u32::from(self.backs_off);
                 continue;
             }
+            link.repeats = 0;
             let events = self.events.entry(phone).or_default();
+            let before = sent.len();
+            events.extend(link.connects_at.take_if(|at| *at <= now).map(|_| (tunnel, TunnelEvent::Connected)));
             events.extend(link.opens_at.take_if(|at| *at <= now).map(|_| (tunnel, TunnelEvent::Opened)));
             while let Some((_, mut bytes)) = link.ways[0].queue.pop_front_if(has_come) {
+                if link.is_deaf {
+                    continue;
+                }
                 self.key.iter().for_each(|key| key.stamp(&mut bytes, link.player));
                 sent.push(Datagram {
                     via: HostId::owning(link.socket.ip()),
@@ -117,6 +137,10 @@ impl Links {
             }
             while let Some((_, bytes)) = link.ways[1].queue.pop_front_if(has_come) {
                 events.push_back((tunnel, TunnelEvent::Datagram(bytes)));
+            }
+            if self.is_short_lived && sent.len() > before {
+                (link.ways, link.is_hung_up) = (Default::default(), true);
+                events.push_back((tunnel, TunnelEvent::Ended("reset".into())));
             }
         }
         self.open.retain(|_, link| !link.is_hung_up || !link.ways[0].queue.is_empty() && link.stalled_until <= now);
@@ -140,6 +164,9 @@ impl SharedLinks {
             key,
             loss,
             bytes_per_ms,
+            one_way: ONE_WAY,
+            backs_off: false,
+            is_short_lived: false,
             rng,
             open,
             events,
@@ -167,8 +194,10 @@ impl Tunnels for PhoneTunnels {
         let [player, socket] =
             [self.1.ip(network as u16, 1), host.ip(0, 1)].map(|ip| SocketAddr::new(ip, links.last_port));
         let player = if route.remote.is_ipv6() { to_ipv6(player) } else { player };
-        let ((ways, stalled_until, is_hung_up), opens_at) = (Default::default(), Some(links.now + HANDSHAKES));
-        links.open.insert((self.1, tunnel), Link { player, socket, opens_at, ways, stalled_until, is_hung_up });
+        let [connects_at, opens_at] = [2, 6].map(|ways| Some(links.now + ways * links.one_way));
+        let (ways, stalled_until, repeats, is_deaf, is_hung_up) = Default::default();
+        let link = Link { player, socket, connects_at, opens_at, ways, stalled_until, repeats, is_deaf, is_hung_up };
+        links.open.insert((self.1, tunnel), link);
     }
 
     fn send(&mut self, tunnel: TunnelId, datagram: Vec<u8>) {
@@ -178,7 +207,8 @@ impl Tunnels for PhoneTunnels {
 
     fn unsent(&self, tunnel: TunnelId) -> usize {
         let links = self.0.lock();
-        let waiting = links.open.get(&(self.1, tunnel)).map_or(0, |link| link.ways[0].waiting(links.now));
+        let waiting =
+            links.open.get(&(self.1, tunnel)).map_or(0, |link| link.ways[0].waiting(links.now + links.one_way));
         waiting.saturating_sub(ferry::TCP_UNSENT_MAX as usize)
     }
 
@@ -205,11 +235,11 @@ impl Network for Udp {
         };
         if let Some((&place, &condition)) = place_of(peer).and_then(|place| links.conditions.get_key_value(&place)) {
             links.used.insert(place);
-            if condition.passes_udp(from.is_ipv6(), via.is_some()) {
-                deliver(ONE_WAY, Datagram { from, to, via, ..datagram });
+            if condition.passes_udp(&datagram, from.is_ipv6(), via.is_some()) {
+                deliver(links.one_way, Datagram { from, to, via, ..datagram });
             }
         } else if let Some((&name, link)) = links.open.iter().find(|(_, link)| link.socket == peer)
-            && link.ways[1].waiting(now) < FERRY_HOLDS
+            && link.ways[1].waiting(now + links.one_way) < FERRY_HOLDS
             && datagram.bytes.len() <= ferry::DATAGRAM_SIZE_MAX
         {
             links.enter(name, 1, datagram.bytes);

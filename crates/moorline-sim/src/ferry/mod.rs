@@ -4,6 +4,7 @@
 //! addresses that gateways see, and on the choice of routes.
 
 mod app;
+mod hardships;
 mod link;
 mod networks;
 
@@ -236,6 +237,7 @@ impl Run {
                 _ => 6 * SECOND,
             })?;
         }
+        self.play_hardships()?;
         self.finish()
     }
 

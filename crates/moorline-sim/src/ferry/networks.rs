@@ -1,6 +1,6 @@
 //! The state of each phone's networks. A network's ID is a subnet of its phone, and 0 is the default one.
 
-use crate::world::HostId;
+use crate::world::{Datagram, HostId};
 use moorline_core::Network;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -17,6 +17,10 @@ pub(super) enum Condition {
     Dead,
     OnlyUp,
     OnlyDown,
+    /// It passes TCP, and of UDP only what is smaller than QUIC needs.
+    Narrow,
+    /// It passes TCP, and of UDP only long headers.
+    OnlyHandshakes,
 }
 
 impl Condition {
@@ -24,11 +28,18 @@ impl Condition {
     pub const BROKEN: [Self; 3] = [Self::Dead, Self::OnlyUp, Self::OnlyDown];
 
     pub fn passes_tcp(self, is_ipv6: bool) -> bool {
-        Self::USABLE.contains(&self) && self != if is_ipv6 { Self::OnlyIpv4 } else { Self::OnlyIpv6 }
+        !Self::BROKEN.contains(&self) && self != if is_ipv6 { Self::OnlyIpv4 } else { Self::OnlyIpv6 }
     }
 
-    pub fn passes_udp(self, is_ipv6: bool, is_up: bool) -> bool {
-        self.passes_tcp(is_ipv6) && self != Self::BlocksUdp || self == if is_up { Self::OnlyUp } else { Self::OnlyDown }
+    pub fn passes_udp(self, datagram: &Datagram, is_ipv6: bool, is_up: bool) -> bool {
+        match self {
+            Self::BlocksUdp => false,
+            Self::OnlyUp => is_up,
+            Self::OnlyDown => !is_up,
+            Self::Narrow => datagram.bytes.len() < 1000,
+            Self::OnlyHandshakes => datagram.is_long(),
+            _ => self.passes_tcp(is_ipv6),
+        }
     }
 }
 

@@ -1,0 +1,131 @@
+//! A route is kept or given up for what it answers, however long that takes.
+
+use super::*;
+use moorline_core::keys::Identity;
+
+#[test]
+fn a_move_is_told_although_the_server_is_heard_before_any_challenge_gets_through() {
+    let mut world = two_networks();
+    let ((client, _), mut moved_at) = (world.connect(), None);
+    world.turn(&client, |turn| turn.allow_metered(true));
+    world.set_link(move |it| {
+        // Only a challenge by the route in use has a PING beside it.
+        let validates = is_up(it) && it.has(is_challenge) && it.has(|frame| frame == Frame::Ping);
+        let is_lost = is_on(it, WIFI) || validates && it.sent < *moved_at.get_or_insert(it.sent) + 3 * SECOND;
+        if is_lost { Fate::Lose } else { Fate::Pass }
+    });
+    world.upload(&client, 100);
+    world.run_for(5 * SECOND);
+    let told = client.log().paths.pop();
+    assert_eq!(told.and_then(|route| route.network()), Some(CELLULAR));
+}
+
+#[test]
+fn wifi_that_drops_large_datagrams_is_left() {
+    for watch in [None, Some(WATCH)] {
+        for (sender, ways) in [(1, &[false, true][..]), (1, &[false]), (0, &[false, true]), (0, &[true])] {
+            let mut game = Match::new(watch);
+            let is_lost = move |it: &Datagram| it.bytes.len() > 1172 && ways.contains(&is_up(it));
+            set_wifi(&mut game.world, move |it| if is_lost(it) { Fate::Lose } else { Fate::Pass });
+            let stream = game.world.upload(&game.ends[sender], 200_000);
+            game.play(6 * SECOND);
+            assert_eq!(game.ends[1 - sender].read_len(stream), 200_000, "{watch:?} {sender} {ways:?}");
+            game.play(20 * SECOND);
+            assert_eq!(game.moves(), [CELLULAR]);
+        }
+    }
+}
+
+#[test]
+fn a_connection_returns_to_a_better_network_however_slow_that_is() {
+    for one_way in [300, 450, 700].map(|it| it * MS) {
+        let mut world = two_networks();
+        set_wifi(&mut world, |_| Fate::Lose);
+        let (client, _) = world.connect();
+        set_wifi(&mut world, move |_| Fate::Delay(one_way));
+        world.run_for(15 * SECOND);
+        assert_eq!(world.turn(&client, |turn| turn.route().network()), Some(WIFI), "{one_way}");
+    }
+}
+
+#[test]
+fn a_listener_follows_when_a_socket_that_it_shares_is_replaced() {
+    let mut game = Match::new(None);
+    let (listener, server) = game.world.connect();
+    // The next socket then has another port.
+    let now = game.world.now;
+    game.world[CLIENT].rebind(now);
+    game.play(3 * SECOND);
+    let old = game.world.turn(&server, |turn| turn.route().remote);
+    game.world.lose(move |it| it.to == old);
+    game.world[CLIENT].datagram_size_max = 0;
+    game.play(SECOND);
+    game.world[CLIENT].datagram_size_max = usize::MAX;
+    let stream = game.world.upload(&server, 100);
+    game.world.expect_whole(2 * SECOND, &listener, stream, 100);
+}
+
+#[test]
+fn a_listener_shows_the_new_address_of_a_listed_network_under_a_new_id() {
+    for is_relisted in [true, false] {
+        let mut world = two_networks();
+        let (client, server) = world.connect();
+        let last = world.wire.iter().rfind(|it| is_up(it)).unwrap().clone();
+        let (old, new) = (last.from, SocketAddr::new(CLIENT.ip(1, 2), last.from.port()));
+        world.set_link(move |it| {
+            match (it.from == old, it.to == new) {
+                (true, _) => it.from = new,
+                (_, true) => it.to = old,
+                _ => return Fate::Lose,
+            }
+            Fate::Pass
+        });
+        world.wire.clear();
+        if is_relisted {
+            world[CLIENT].endpoint.set_networks(&[CELLULAR]).unwrap();
+            world.run_for(SECOND);
+            world[CLIENT].endpoint.set_networks(&[WIFI, CELLULAR]).unwrap();
+        } else {
+            let now = world.now;
+            world[CLIENT].rebind(now);
+        }
+        let stream = world.upload(&server, 100);
+        world.expect_whole(SECOND, &client, stream, 100);
+        assert!(world.wire.iter().all(|it| it.bytes[1..9] != last.bytes[1..9]));
+    }
+}
+
+#[test]
+fn a_connection_finds_its_server_among_the_addresses_of_the_other_ip_version() {
+    let mut world = World::pair(|_| {});
+    let stranger = world.add_server(|setup| setup.identity = Identity::Numbered(2));
+    let [v6, dead] = ["[2001:db8::1]:443", "192.0.2.1:443"].map(|it| it.parse().unwrap());
+    let (v4, stranger) = (world[SERVER].address, world[stranger].address);
+    (world[CLIENT].has_ipv6, world[CLIENT].sees_local_address) = (true, false);
+    world.set_link(move |it| {
+        (it.from, it.to) = (if it.from == v4 { v6 } else { it.from }, if it.to == v6 { v4 } else { it.to });
+        Fate::Pass
+    });
+    let (client, _) = dial(&mut world, &[v6, dead, stranger, v4]);
+    world.quieten();
+    world.lose(move |it| it.to == v6);
+    let (stream, server) = (world.upload(&client, 100), world[SERVER].accepted().remove(0));
+    world.expect_whole(2 * SECOND, &server, stream, 100);
+}
+
+#[test]
+fn a_dial_with_several_routes_waits_for_a_server_whose_hook_is_slow() {
+    for hook in [3, 4, 8].map(|it| it * SECOND) {
+        let mut world = World::new();
+        let (chain, key) = (world.credentials.chain.clone(), world.credentials.key.clone_key());
+        let key = rustls::sign::CertifiedKey::from_der(chain, key, &rustls::crypto::aws_lc_rs::default_provider());
+        let resolver = Arc::new(rustls::sign::SingleCertAndKey::from(key.unwrap()));
+        let tls = world.credentials.server().resolver(resolver).build().unwrap();
+        let pool = world.threads().tls_pool(hook);
+        world.add_server(|setup| (setup.server.as_mut().unwrap().0, setup.tls_pool) = (tls, Some(pool)));
+        world.add_client(|_| {});
+        world[CLIENT].endpoint.set_networks(&[WIFI, CELLULAR]).unwrap();
+        let client = world.dial();
+        world.expect(hook + 3 * RTT, |_| client.log().established);
+    }
+}
