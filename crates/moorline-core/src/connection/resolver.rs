@@ -17,7 +17,8 @@ impl<F: Fn(Lookup) + Send + Sync + 'static> Resolver for F {
     }
 }
 
-pub(crate) type Reply = Box<dyn FnOnce(Result<Vec<SocketAddr>, String>) + Send>;
+/// It is told too whether the answer is whole.
+pub(crate) type Reply = Box<dyn Fn(Result<Vec<SocketAddr>, String>, bool) + Send>;
 
 /// A question for a [`Resolver`]. Dropping it unanswered is a failure.
 pub struct Lookup {
@@ -40,9 +41,17 @@ impl Lookup {
         });
     }
 
+    /// Lets the dial begin with some addresses, while its answer is still to come.
+    #[doc(hidden)]
+    pub fn answer_in_part(&self, addresses: Vec<SocketAddr>) {
+        if let Some(reply) = self.reply.as_ref().filter(|_| !addresses.is_empty()) {
+            reply(Ok(interleave(addresses)), false);
+        }
+    }
+
     fn reply(&mut self, answer: Result<Vec<SocketAddr>, String>) {
         if let Some(reply) = self.reply.take() {
-            reply(answer);
+            reply(answer, true);
         }
     }
 }

@@ -56,10 +56,10 @@ impl Connection {
         self.guarded(cx, |_, _| resolver.look_up(lookup));
     }
 
-    pub fn on_lookup_answered(&mut self, cx: &mut Context, answer: Result<Vec<SocketAddr>, String>) {
+    pub fn on_lookup_answered(&mut self, cx: &mut Context, answer: Result<Vec<SocketAddr>, String>, is_whole: bool) {
         self.with_routes(|connection, routes| {
             let Some(naming) = routes.naming.as_mut().filter(|_| !connection.has_ended()) else { return };
-            naming.answered += 1;
+            naming.answered += usize::from(is_whole);
             if let Err(reason) = &answer {
                 (naming.failure, naming.next_at) = (Some(reason.clone()), cx.now);
             }
