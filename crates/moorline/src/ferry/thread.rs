@@ -117,9 +117,8 @@ impl Server {
                 match (command, self.tunnels.get_mut(&id)) {
                     (Command::Dial(plan), _) => _ = self.tunnels.insert(id, Tunnel::new(*plan)),
                     (Command::Send(datagram), Some(tunnel)) => tunnel.queue(datagram),
-                    (Command::Stepped(outcome), Some(tunnel)) => match outcome.map(|stage| tunnel.on_stepped(stage)) {
-                        Ok(true) => self.reports.add(id, TunnelEvent::Opened),
-                        Ok(false) => {}
+                    (Command::Stepped(outcome), Some(tunnel)) => match outcome {
+                        Ok(stage) => tunnel.on_stepped(stage, &mut |event| self.reports.add(id, event)),
                         Err(error) => self.end(id, &error),
                     },
                     (Command::Send(_) | Command::Stepped(_), None) => {}

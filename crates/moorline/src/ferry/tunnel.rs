@@ -49,11 +49,12 @@ pub(super) struct Tunnel {
     /// The bytes that the WebSocket has had since it was last flushed.
     unflushed: usize,
     may_read: bool,
+    is_connected: bool,
 }
 
 impl Tunnel {
     pub fn new(plan: Plan) -> Self {
-        Self { plan, stage: Stage::Planned, queued: Vec::new(), unflushed: 0, may_read: false }
+        Self { plan, stage: Stage::Planned, queued: Vec::new(), unflushed: 0, may_read: false, is_connected: false }
     }
 
     pub fn ferry(&self) -> SocketAddr {
@@ -77,12 +78,16 @@ impl Tunnel {
         None
     }
 
-    /// Returns whether the tunnel has opened.
-    pub fn on_stepped(&mut self, stage: Stage) -> bool {
+    pub fn on_stepped(&mut self, stage: Stage, report: &mut dyn FnMut(TunnelEvent)) {
         let is_open = matches!(stage, Stage::Open(_));
+        if !matches!(stage, Stage::Opening(Handshake::Connecting(..))) && !mem::replace(&mut self.is_connected, true) {
+            report(TunnelEvent::Connected);
+        }
         self.stage = stage;
         self.may_read |= is_open;
-        is_open
+        if is_open {
+            report(TunnelEvent::Opened);
+        }
     }
 
     /// Does what the socket allows, and returns whether there may be more to read.
