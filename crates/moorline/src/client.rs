@@ -229,7 +229,8 @@ impl Client {
     ///
     /// A connection leaves a network that falls silent or is no longer listed, and returns to a better one that works. See
     /// [`set_watch`](crate::Turn::set_watch) and [`allow_metered`](crate::Turn::allow_metered). It takes up to 8 networks,
-    /// and needs a client that stays bound to a wildcard address. [`Self::rebind`] does not move a connection that is on one of them.
+    /// and needs a client that stays bound to a wildcard address. [`Self::rebind`] does not move a connection off one of them. That
+    /// call, like listing its network again, has it show the server its present address there.
     pub fn set_networks(&self, networks: &[Network]) -> io::Result<()> {
         let invalid = |error| io::Error::new(io::ErrorKind::InvalidInput, error);
         if !networks.is_empty() && !self.local_addr().ip().is_unspecified() {
