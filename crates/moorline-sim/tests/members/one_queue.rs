@@ -161,3 +161,20 @@ fn a_backlog_crosses_the_link_once_although_its_home_is_short_of_memory() {
     let sent = stage.site.world[stage.gateways[1]].count(Metric::ClusterLinkBytesSent);
     assert!(sent < BACKLOG as u64 * 5 / 4, "{sent}");
 }
+
+#[test]
+fn a_member_that_comes_back_again_and_again_does_not_multiply_its_unconfirmed_messages() {
+    let mut stage = Stage::new();
+    let (mover, listener) = (stage.member(1), stage.member(2));
+    stage.pause_home(true);
+    assert!(mover.say(&[b'.'; 50_000]));
+    for target in [2, 1].repeat(6) {
+        mover.cue(move |turn, _| turn.move_to_gateway(target));
+        stage.run(50 * MS);
+    }
+    let held = stage.count(Metric::ClusterUnconfirmedBytes);
+    assert!(stage.count(Metric::ClusterMovesAdopted) >= 2 && held < 4 * 50_000, "{held}");
+    stage.pause_home(false);
+    stage.run(SECOND);
+    assert_eq!((listener.heard().len(), mover.ending()), (50_000, None));
+}

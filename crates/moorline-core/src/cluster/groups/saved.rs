@@ -137,6 +137,7 @@ impl Cluster {
             };
             if owed.is_some() || seat.handle != Handle::Gone {
                 may_move &= !seat.has_unsent();
+                may_move &= !replica.has_second_copy(index);
                 may_move &= owed.is_none() || !replica.is_bound_to_queue(index);
                 let (ticket, at) = (seat.sender, replica.save_place(seat, owed.as_deref(), &mut held.saved));
                 at.zip(way.clone()).into_iter().for_each(|(at, way)| replica.keep_place(ticket, at, way));

@@ -5,7 +5,8 @@
 mod tests;
 
 use super::{Replica, Tie};
-use crate::cluster::groups::frame::{Frame, Mark};
+use crate::cluster::groups::frame::{Entry, Frame, Mark};
+use crate::cluster::groups::seat::SeatIndex;
 use crate::cluster::groups::way::Way;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +34,13 @@ impl Replica {
 
     pub(super) fn keeps_places(&self) -> bool {
         self.movers.as_ref().is_some_and(|movers| !movers.gone.is_empty())
+    }
+
+    /// Whether the member has come back to entries that it left here. Each further return would add a copy.
+    pub fn has_second_copy(&self, index: SeatIndex) -> bool {
+        let holders = |sender| self.awaiting.range((sender, 0)..=(sender, SeatIndex::MAX));
+        Entry::all_in(&self.seats[index as usize].unconfirmed)
+            .any(|entry| holders(entry.sender).any(|&(_, holder)| holder != index))
     }
 
     pub fn keep_place(&mut self, ticket: u64, at: Mark, way: Arc<Way>) {
