@@ -193,9 +193,10 @@ fn a_narrow_path_is_given_up_although_stops_fill_every_packet_ahead_of_the_lost_
     world.upload(&client, 800);
     world.run_for(4 * RTT);
     world.turn(&client, move |turn| streams.into_iter().for_each(|stream| turn.stop(stream, 1 << 40)));
-    for _ in 0..33 {
+    for _ in 0..33 * SECOND / RTT {
         world[raw].send(&[Frame::Ping]);
-        world.run_for(SECOND);
+        world[raw].acknowledge(Level::OneRtt);
+        world.run_for(RTT);
     }
     assert_eq!(client.failure(), Some(Code::NO_VIABLE_PATH));
 }
