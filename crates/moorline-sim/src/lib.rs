@@ -7,6 +7,7 @@
 //!   judge what they saw against the five promises.
 //! - [`run_crowd`] overloads one gateway with hundreds of phones, and judges their delays.
 //! - [`run_room`] plays one group whose members publish, stall and move, and judges each of them.
+//! - [`run_knot`] makes a connection's last calls in any order, to a peer that reads only on its own terms.
 //! - [`run_cluster`] puts a [`cluster`] of gateways through faults, and judges who is in and their links.
 //! - [`run_moves`] moves phones between a cluster's gateways, and judges their bytes, packet numbers and resets.
 //! - [`run_groups`] plays rooms that span a cluster, and judges what each member hears.
@@ -23,6 +24,7 @@ pub mod cluster;
 mod crowd;
 mod ferry;
 pub mod grid;
+mod knots;
 mod panics;
 mod room;
 mod run;
@@ -35,5 +37,6 @@ pub use cluster::moves::run_moves;
 pub use cluster::run_cluster;
 pub use crowd::run_crowd;
 pub use ferry::run_ferry;
+pub use knots::run_knot;
 pub use room::run_room;
 pub use run::{Report, run_seed};

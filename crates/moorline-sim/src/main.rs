@@ -2,7 +2,8 @@
 
 use clap::{ArgGroup, Parser};
 use moorline_sim::{
-    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_moves, run_room, run_seed,
+    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
+    run_seed,
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -44,6 +45,9 @@ struct Arguments {
     /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     ferry: bool,
+    /// Plays knots: last calls in any order, to a peer that reads only once it can write or has an outcome
+    #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves", "groups", "ferry"])]
+    knots: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -68,6 +72,7 @@ fn main() -> ExitCode {
         Arguments { one_fault: true, .. } => |seed, _| moorline_sim::cluster::groups::run_one_fault(seed),
         Arguments { groups: true, .. } => |seed, _| run_groups(seed),
         Arguments { ferry: true, .. } => |seed, _| run_ferry(seed),
+        Arguments { knots: true, .. } => |seed, _| run_knot(seed),
         _ => run_seed,
     };
     let passed = match (arguments.seed, arguments.seeds) {
