@@ -412,6 +412,8 @@ schema! {
         15 excused: u64,
         /// It begins with a layer's prefix. If it is reset, `ending` is about that prefix, and RESET_STREAM follows its ACK.
         16 is_prefixed: bool,
+        /// The messages behind `largest_post` that no later one is as large as.
+        17 runners_up: Vec<Range>,
     }
 
     message StreamReset<'a> { 1 code: u64, 2 error: SendError<'a>, }

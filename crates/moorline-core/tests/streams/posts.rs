@@ -173,6 +173,8 @@ fn once_the_largest_message_has_left_the_next_largest_takes_its_place_beside_the
     let stream = world.open(&server);
     let post = move |turn: &mut Turn<'_>, len| turn.post(stream, &vec![0; len]);
     world.turn(&server, move |turn| [50_000, 1000, 10_000, 9000].map(|len| post(turn, len).unwrap()));
+    let (now, partition) = (world.now, server.connection.partition().unwrap());
+    assert_eq!(world[SERVER].partition(partition).reload_all(now).len(), 1);
     world[raw].send(&[Frame::MaxStreamData { stream, limit: 61_000 }]);
     world.quieten();
     assert_eq!(world[raw].stream_len(stream), 61_000);

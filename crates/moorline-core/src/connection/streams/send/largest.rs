@@ -16,8 +16,12 @@ fn rest(post: &Range<u64>, accepted: u64) -> u64 {
 }
 
 impl LargestPosts {
-    pub fn new(first: Range<u64>) -> Self {
-        Self { first, runners_up: None }
+    pub fn new(first: Range<u64>, runners_up: VecDeque<Range<u64>>) -> Self {
+        Self { first, runners_up: (!runners_up.is_empty()).then(|| Box::new(runners_up)) }
+    }
+
+    pub fn runners_up(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.runners_up.iter().flat_map(|posts| posts.iter())
     }
 
     pub fn first(&self) -> &Range<u64> {
@@ -36,7 +40,7 @@ impl LargestPosts {
     pub fn push(&mut self, post: Range<u64>, accepted: u64) {
         let len = rest(&post, accepted);
         if len >= self.rest(accepted) {
-            return *self = Self::new(post);
+            return *self = Self { first: post, runners_up: None };
         }
         let posts = self.runners_up.get_or_insert_default();
         posts.truncate(posts.partition_point(|earlier| rest(earlier, accepted) > len));
