@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use moorline_sim::{Report, run_crowd, run_room, run_seed};
+use moorline_sim::{Report, run_crowd, run_knot, run_room, run_seed};
 use rayon::prelude::*;
 use std::process::Command;
 
@@ -81,6 +81,14 @@ fn rooms_keep_every_promise_to_each_member() {
     for event in ["a full group", "judged: a member's reset", "judged: a close of a member's connection"] {
         assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no room reached {event:?}");
     }
+}
+
+#[test]
+fn no_order_of_last_calls_has_two_ends_wait_for_each_other() {
+    (0..1000).into_par_iter().for_each(|seed| {
+        let report = run_knot(seed);
+        assert_eq!(report.violation, None, "replay with `moorline-sim --knots --seed {seed}`:\n{}", report.trace);
+    });
 }
 
 /// Its room says nine tenths of what a member's window carries. A change to the transport may make the seed another run.

@@ -483,7 +483,7 @@ schema! {
         /// When the limit last rose, and when the half last made progress.
         11 raised_at: Time,
         12 progressed_at: Time,
-        /// Half windows before the window may grow. Once the reader has gone, frames that have come unread.
+        /// Half windows before the window may grow.
         13 probation: u8,
         14 reset_code: u64,
         15 stop: Stop,
@@ -493,7 +493,11 @@ schema! {
         18 unannounced_overflow: bool,
         /// The reader is offered this much before it hears of the reset.
         19 reliable_size: u64,
+        20 lift: Lift,
     }
+
+    /// The plain STOP_SENDING that follows one with a caveat. Without it the peer waits, but nothing is confirmed.
+    numbered Lift { 0 Needless, 1 Undecided, 2 Due, }
 
     /// Bytes that have been acknowledged and not read, in order or not.
     message Unread<'a> { 1 read: u64, 2 fragments: Vec<Fragment<'a>>, }

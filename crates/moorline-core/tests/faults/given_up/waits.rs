@@ -278,6 +278,10 @@ fn two_ends_that_warn_each_other_go_quiet_and_still_confirm_nothing() {
     world.run_for(SECOND);
     assert!([CLIENT, SERVER].iter().all(|&host| world.sent_by(host).any(|it| it.has(is_notice))));
     world.wire.clear();
+    // The stops go meanwhile, since nobody reads.
+    world.run_for(2 * SECOND);
+    assert!(!world.frames().any(is_notice));
+    world.wire.clear();
     world.run_for(5 * SECOND);
     assert!(world.wire.len() <= 2, "{} datagrams are more than a keep-alive and its ACK", world.wire.len());
     world.resume(&server, streams[0]);

@@ -25,6 +25,7 @@ impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
             owes_limit,
             owes_stop,
             stop,
+            lift,
             defers_credit,
         } = *self;
         let Rare { assembler, reset_code, reliable_size, stop_code, unannounced_overflow } =
@@ -46,6 +47,7 @@ impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
             reset_code: *reset_code,
             reliable_size: *reliable_size,
             stop: stop.save(cx),
+            lift: lift.save(cx),
             stop_code: *stop_code,
             owes_stop,
             unannounced_overflow: *unannounced_overflow,
@@ -72,6 +74,7 @@ impl<'a> Saved<'a, Receiving<'a>> for ReceiveHalf {
             owes_limit: form.owes_limit,
             owes_stop: form.owes_stop,
             stop: Saved::load(form.stop, cx)?,
+            lift: Saved::load(form.lift, cx)?,
             defers_credit: form.defers_credit,
         };
         [half.withheld(), half.consumed, half.highest, half.limit, VARINT_MAX].is_sorted().then_some(half)
