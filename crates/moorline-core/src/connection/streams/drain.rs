@@ -9,7 +9,7 @@ impl Stream {
     /// Until both halves have ended, and the application has read all of it and heard the outcome. A stop ends its half
     /// once it is acknowledged, since some stacks leave the reset to their application.
     fn is_unfinished(&self) -> bool {
-        !(self.send.is_over() && self.receive.wants_nothing()) || self.receive.held() > 0
+        !(self.send.is_over() && self.receive.has_ended()) || self.receive.held() > 0
     }
 }
 
