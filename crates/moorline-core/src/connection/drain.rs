@@ -26,8 +26,7 @@ impl Connection {
         // An operation that was queued may have closed it since the drain chose it.
         if self.awaits_drain() {
             let is_news = self.drain_time_left(cx.now).is_none();
-            let winding =
-                WindDown::new(cx.now, promised, deadline, self.side == Side::Server && self.peer_knows_drains);
+            let winding = WindDown::new(cx.now, promised, deadline, self.announces_drains());
             self.cold.lifecycle.wind_down(winding, CloseFrame::application(code, reason));
             if is_news && self.established {
                 self.notify(cx, Event::Draining);
@@ -37,7 +36,12 @@ impl Connection {
 
     /// Its turn in the drain's last round has come, or a second drain has brought the first one's times forward.
     pub fn hasten_drain(&mut self, promised: Instant, deadline: Instant) {
-        self.cold.lifecycle.winding_down_mut().into_iter().for_each(|winding| winding.hasten(promised, deadline));
+        let tells_peer = self.announces_drains();
+        self.cold.lifecycle.winding_down_mut().into_iter().for_each(|it| it.hasten(promised, deadline, tells_peer));
+    }
+
+    fn announces_drains(&self) -> bool {
+        self.side == Side::Server && self.peer_knows_drains
     }
 
     /// Of this end's drain or the server's, whichever ends first.
@@ -53,9 +57,13 @@ impl Connection {
             return Err(Code::FRAME_ENCODING_ERROR.because("DRAINING was not negotiated"));
         }
         let is_news = self.is_open() && self.drain_time_left(cx.now).is_none();
-        // The first to arrive stands, so a repeat changes nothing.
-        let until = cx.now + time_left_ms.saturating_mul(MILLISECOND);
-        self.client_state_mut().into_iter().for_each(|it| _ = it.server_drains_until.get_or_insert(Box::new(until)));
+        let (latest, wait) = (cx.now + time_left_ms.saturating_mul(MILLISECOND), longest_wait(cx));
+        // A later copy can only shorten the time. One that has merely waited less says nothing new.
+        if let Some(client) = self.client_state_mut()
+            && client.server_drains_until.as_deref().is_none_or(|&until| latest < until)
+        {
+            client.server_drains_until = Some(Box::new(Instant(latest.0.saturating_sub(wait))));
+        }
         if is_news {
             self.shun_flow(cx);
             self.notify(cx, Event::Draining);
@@ -103,4 +111,10 @@ impl Connection {
     fn fix_members_verdict(&mut self, cx: &Context) {
         self.streams.has_discarded |= cx.host.has_member(self.key);
     }
+}
+
+/// How long the packet at hand can have waited for this end. No socket measures that for one from a tunnel.
+fn longest_wait(cx: &Context) -> Micros {
+    let follows_stall = cx.has_just_resumed() && cx.was_late.end == cx.resumed_at;
+    cx.own_delay.max(if follows_stall { cx.now - cx.was_late.start } else { 0 })
 }

@@ -320,3 +320,46 @@ fn the_ack_beside_a_close_does_not_confirm_a_packet_that_never_came() {
     assert!(matches!(server.read_end(stream), None | Some(Err(_))));
     assert!(matches!(client.send_end(stream), None | Some(Err(_))));
 }
+
+/// The handles defer credit, and keep a stream until its reader has been given the end.
+#[test]
+fn a_drain_does_not_wait_for_a_stream_that_has_ended_both_ways_and_is_only_kept() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = unfinished(&mut world, &client);
+    world.turn(&server, move |turn| turn.defer_credit(stream));
+    world.write(&client, stream, pattern(10), true);
+    drain(&mut world, 1000, 10);
+    world.run_for(2 * SECOND);
+    assert_eq!(client.error(), None, "ten bytes are unread");
+    server.connection.return_credit(stream, 10).unwrap();
+    world.expect(2 * RTT, |_| is_closed(&client));
+}
+
+#[test]
+fn a_notice_that_waited_through_the_phones_pause_promises_no_more_than_the_server_did() {
+    let (mut world, client, server) = World::connected(|_| {});
+    unfinished(&mut world, &client);
+    world.turn(&client, |turn| turn.ping());
+    world[CLIENT].paused = true;
+    drain(&mut world, 1000, 10);
+    world.run_for(4 * SECOND);
+    world[CLIENT].paused = false;
+    world.quieten();
+    let (phones, servers) = (promised(&client), promised(&server));
+    assert!(phones <= servers + RTT && phones + SECOND >= servers, "{phones:?} against {servers:?}");
+}
+
+#[test]
+fn a_phone_learns_the_time_of_a_second_drain_whenever_that_comes_and_although_a_copy_is_lost() {
+    for after_ms in [12, 15, 25, 40, 500] {
+        let (mut world, client, _) = World::connected(|_| {});
+        unfinished(&mut world, &client);
+        drain(&mut world, 1000, 60);
+        world.run_for(after_ms * MS);
+        world.treat(1, Fate::Lose, |it| it.has(|frame| matches!(frame, Frame::Draining { time_left_ms: ..=5000 })));
+        drain(&mut world, 1000, 5);
+        world.run_for(SECOND);
+        let left = world.turn(&client, |turn| turn.draining()).unwrap();
+        assert!((3500..=3850).contains(&left.as_millis()), "{left:?} after {after_ms} ms");
+    }
+}
