@@ -233,22 +233,24 @@ fn an_abort_ends_that_wait_and_confirms_nothing() {
     assert_eq!((received(&world[raw], 0), server.error()), ([RESPONSE, FAREWELL].concat(), UNCONFIRMED));
 }
 
-/// Firefox fails both halves on a stop.
+/// A peer may give up both halves at a stop.
 #[test]
-fn that_wait_stops_a_stream_late_if_the_page_may_be_reading_it() {
+fn that_wait_stops_a_stream_late_only_while_its_own_half_is_being_repaired() {
     let (mut world, raw, server) = raw_session(|_| {});
     send(&mut world, raw, 4, 0, b"\x40\x41\0", false);
     send(&mut world, raw, 14, 0, b"\x40\x54\0", false);
+    world.lose(|datagram| datagram.has(|frame| matches!(frame, Frame::Stream { data: b"last words", .. })));
     world.turn(&server, |turn| {
         turn.post(StreamId(4), b"last words").unwrap();
         turn.close(7, "done");
     });
-    for (offset, wait, stopped) in [(3, SECOND, [false, true]), (4, 7 * SECOND, [true, true])] {
-        world.run_for(wait);
+    for (offset, stopped) in [(3, [false, true]), (4, [true, true])] {
+        world.run_for(2 * SECOND);
         [4, 14].into_iter().for_each(|stream| send(&mut world, raw, stream, offset, b"x", false));
         let is_stopped =
             |id| world[raw].has_received(|frame| matches!(frame, Frame::StopSending { stream, .. } if stream.0 == id));
         assert_eq!([4, 14].map(is_stopped), stopped);
+        world.heal();
     }
 }
 
