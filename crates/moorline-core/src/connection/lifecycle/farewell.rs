@@ -17,15 +17,18 @@ pub(in crate::connection) struct Farewell {
     offset: u64,
     data: Vec<u8>,
     leaves_at: Instant,
+    /// The endpoint is going away, and cannot wait until the CONNECTION_CLOSE may follow.
+    pub(super) is_last_word: bool,
 }
 
 impl Farewell {
     pub fn new(leaves_at: Instant, stream: StreamId, offset: u64, data: Vec<u8>) -> Self {
-        Self { stream, offset, data, leaves_at }
+        Self { stream, offset, data, leaves_at, is_last_word: false }
     }
 
-    pub(super) fn goes_alone_until(&self) -> Instant {
-        self.leaves_at + PATIENCE
+    /// The closing state lasts `until` then.
+    pub(super) fn goes_alone(&self, now: Instant, until: Instant) -> bool {
+        now < self.leaves_at + PATIENCE && (now < until || self.is_last_word)
     }
 
     /// Returns whether it fitted.
@@ -61,4 +64,4 @@ impl Lifecycle {
     }
 }
 
-saved!(Farewell => Farewell<'a> { stream, offset, data, leaves_at });
+saved!(Farewell => Farewell<'a> { stream, offset, data, leaves_at } afresh { is_last_word: false });
