@@ -26,6 +26,10 @@ impl Connection {
         let shared = Arc::ptr_eq(&self.config, &cx.transport).then(|| cx.framed_transport.get_or_insert_with(framed));
         let is_alike = |config: &&mut Arc<TransportConfig>| config.framing.is_some_and(|it| std::ptr::eq(it, framing));
         self.config = shared.filter(is_alike).map_or_else(framed, |config| config.clone());
+        if !self.streams.peer_heeds_warnings {
+            self.streams.keep_credit_for_farewell();
+            self.streams.return_slots_at_once();
+        }
     }
 
     pub(super) fn control_streams(&self) -> &'static [StreamId] {

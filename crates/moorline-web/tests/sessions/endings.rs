@@ -1,5 +1,7 @@
 //! Closes and drains, both ways.
 
+mod page_limits;
+
 use crate::scene::*;
 
 /// A DATA frame with a CLOSE_WEBTRANSPORT_SESSION capsule.
