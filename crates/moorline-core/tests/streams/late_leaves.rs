@@ -123,7 +123,7 @@ fn a_close_answers_for_a_member_that_is_given_back_after_its_stream_was_stopped(
 
 /// The peer's stop is lost for a while, and crosses the member's last message or only its FIN.
 #[test]
-fn a_close_confirms_a_member_whose_stop_is_lost_only_if_its_reader_had_every_byte() {
+fn a_close_confirms_no_member_whose_stop_is_lost() {
     for (has_last_message, outage) in [false, true].into_iter().flat_map(|it| [0, 5, 30, 300].map(|ms| (it, ms * MS))) {
         let (mut world, client, server) = World::connected(|_| {});
         let stream = world.open(&server);
@@ -141,7 +141,6 @@ fn a_close_confirms_a_member_whose_stop_is_lost_only_if_its_reader_had_every_byt
         world.heal();
         world.expect(5 * SECOND, |_| server.error().is_some());
         assert_eq!(client.read_len(stream), 5);
-        let is_confirmed = server.error() == Some(ConnectionError::Closed { delivered: true });
-        assert_eq!(is_confirmed, !has_last_message, "after {outage}");
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }), "after {outage}");
     }
 }
