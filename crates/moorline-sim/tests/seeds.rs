@@ -106,7 +106,6 @@ fn what_a_gateway_owes_a_phone_whose_close_it_missed_is_freed_by_the_idle_timeou
 /// A window is cut while its flight waits in a paused gateway's socket, and a probe then gives up all that is beyond it.
 /// A change to the transport may make the seed another run.
 #[test]
-#[should_panic(expected = "P5 waste")]
 fn a_probe_does_not_have_a_quarter_of_a_late_flight_sent_again() {
     run_and_pass(vec![179_947_897_700_437]);
 }

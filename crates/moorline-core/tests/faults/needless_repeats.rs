@@ -53,3 +53,27 @@ fn a_flight_that_is_acknowledged_after_a_migration_gave_it_up_is_not_repaired() 
     let is_needless = |frame| matches!(frame, Frame::Stream { offset, .. } if offset < before as u64);
     assert_eq!(world.frames().filter(|&frame| is_needless(frame)).count(), 0);
 }
+
+/// The peer reports one loss, and then pauses.
+#[test]
+fn probes_do_not_give_up_a_flight_that_a_loss_has_left_beyond_the_window() {
+    let (mut world, raw, server) = World::with_raw_client(
+        |config| config.transport.congestion_control = moorline_core::CongestionControl::Cubic,
+        |setup| (setup.parameters.initial_max_data, setup.parameters.initial_max_stream_data_uni) = (1 << 30, 1 << 30),
+    );
+    world.upload(&server, 20 << 20);
+    while world.stats(&server).congestion_window < 400_000 {
+        world.run_for(RTT);
+    }
+    world[raw].acks = false;
+    let newest = world[raw].received.iter().flat_map(|it| &it.packets).map(|it| it.number).max().unwrap();
+    world.run_for(3 * RTT / 2);
+    world[raw].send_ack(std::iter::once(newest + 2..newest + 6));
+    world.run_for(RTT);
+    let before = world.stats(&server);
+    assert!(before.bytes_in_flight > before.congestion_window + 100_000, "{before:?}");
+    world.run_for(8 * SECOND);
+    let given_up = before.bytes_in_flight.saturating_sub(world.stats(&server).bytes_in_flight);
+    assert!(given_up < 10_000, "{given_up} bytes were given up");
+    assert!(world.now - world.sent_by(SERVER).last().unwrap().sent <= 1500 * MS, "it has stopped probing");
+}

@@ -129,7 +129,12 @@ impl Recovery {
     /// Only a PTO's own probes may pass the window (RFC 9002 7). Others need room, or take the place of packets that
     /// a PTO has found overdue, which may count as lost (6.2.4).
     pub fn may_probe_within_window(&self) -> bool {
-        self.is_backed_off() || self.window_is_open()
+        self.window_is_open() || (self.is_backed_off() && !self.has_window_shrunk_under_flight())
+    }
+
+    /// More is beyond the window than the PTOs can have added. To make room would give up a flight that may only be late.
+    pub fn has_window_shrunk_under_flight(&self) -> bool {
+        self.in_flight > self.window() + 2 * (u64::from(self.pto_count) + 1) * u64::from(self.mtu.size)
     }
 
     /// Abandons the newest packets until the window has room for `datagrams` more.
