@@ -160,3 +160,19 @@ fn datagrams_that_a_closing_end_drops_are_counted() {
     world.quieten();
     assert_eq!((server.log().datagrams.len(), world[SERVER].count(Metric::UnreliableUnread)), (0, 20));
 }
+
+/// Nothing acknowledges a close, so the ACK beside it is never repeated once the closing period is over.
+#[test]
+#[should_panic(expected = "its sender was not told")]
+fn a_stream_that_was_read_whole_is_confirmed_although_an_outage_covers_its_readers_close() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let gateway = world[SERVER].address;
+    world.lose(move |datagram| datagram.from == gateway);
+    let stream = world.upload(&client, 100);
+    world.expect_whole(RTT, &server, stream, 100);
+    server.connection.close(0, "").unwrap();
+    world.run_for(SECOND);
+    world.heal();
+    world.expect(5 * SECOND, |_| client.error().is_some());
+    assert_eq!(client.send_end(stream), Some(Ok(())), "its sender was not told");
+}
