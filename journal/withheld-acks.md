@@ -12,6 +12,8 @@ wherever no warning would do. A review found four faults in that, on real proces
 
 Two rules follow from them. A private meaning holds only where it was negotiated. And what this end waits for must not depend on an ACK that it withholds.
 
+[Waits over a stop](waits-over-a-stop.md) has the timers that came later.
+
 ## The options
 
 | Option | Outcome |

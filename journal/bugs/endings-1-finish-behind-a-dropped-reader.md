@@ -6,6 +6,6 @@
 
 **Fix.** The credit follows from the stream's state wherever its sending half changes, which covers a member that leaves its group too.
 
-**Test.** `a_finish_just_behind_a_dropped_reader_is_delivered_to_an_echo_that_has_run_out_of_credit`.
+**Test.** `a_finish_just_behind_a_dropped_reader_is_delivered_to_an_echo_that_has_run_out_of_credit`. The finder's script and its control pass.
 
 **Cost.** One test of a flag when a hindered stream changes. Not timed.

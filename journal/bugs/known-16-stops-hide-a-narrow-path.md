@@ -9,6 +9,6 @@
 **Fix.** While bytes are watched, the loss of any ending or limit counts too. The watch still ends as soon as those bytes or any full packet arrive, so a wide path cannot be blamed.
 The reviewer would rather watch packets' sizes whatever they hold. That was not built.
 
-**Test.** `a_narrow_path_is_given_up_although_stops_fill_every_packet_ahead_of_the_lost_bytes`, and the seed. Its first drafts had a Moorline server, which heard nothing and timed out: a raw one keeps talking.
+**Test.** `a_narrow_path_is_given_up_although_stops_fill_every_packet_ahead_of_the_lost_bytes`, and the seed. Its first drafts had a Moorline server, which heard nothing and timed out: a raw one keeps talking. The next passed without the fix, since probes repeated the bytes until an ACK came.
 
 **Cost.** One comparison for each lost frame. Not timed.

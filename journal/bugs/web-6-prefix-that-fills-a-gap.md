@@ -6,6 +6,6 @@
 
 **Fix.** The layer is offered its bytes after every frame that is stored.
 
-**Test.** `a_prefix_that_fills_a_gap_is_never_among_the_unread_bytes`.
+**Test.** `a_prefix_that_fills_a_gap_is_never_among_the_unread_bytes`. The finder's script and its control pass.
 
 **Cost.** One look-up for each frame of a session that comes out of order, and such a stream's first 16 bytes are offered apart from the rest. Not timed.
