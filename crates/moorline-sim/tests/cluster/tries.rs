@@ -37,7 +37,6 @@ fn tries_that_a_handler_asks_for_gain_nothing_on_the_receive_rate() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn a_connection_that_chooses_its_own_gateway_does_not_leave_by_an_earlier_invitation() {
     // Stops after so many events, or at the one in which the phone leaves, and says after how many.
     let play = |events_max: u64| {

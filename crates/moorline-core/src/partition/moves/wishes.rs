@@ -39,10 +39,9 @@ pub(super) struct Wish {
 
 impl Partition {
     pub(in crate::partition) fn on_wish(&mut self, key: Key, gateway: u16) {
-        self.moves().inspect(|moves| moves.ledger().leanings.choose(key, gateway));
         // A handler's choice may be this gateway, or one that takes nobody.
         let moves = self.moves().filter(|_| self.endpoint.evacuation().is_none());
-        if let Some(gateway) = moves.and_then(|moves| moves.ledger().leanings.of(key).choice) {
+        if moves.is_some_and(|moves| moves.ledger().leanings.of(key).choice == Some(gateway)) {
             self.wish(key, Some(gateway), Cause::Handler);
         }
     }
@@ -76,8 +75,8 @@ impl Partition {
         wishes.retain(|&name, wish| match directory.owner(name.key()) {
             Some(owner) if lasts(wish) => {
                 if owner != self.cx.partition {
-                    if wish.cause == Cause::Handler {
-                        _ = directory.send(owner, Mail::MoveToGateway(name.key(), wish.target.unwrap_or_default()));
+                    if let (Cause::Handler, Some(gateway)) = (wish.cause, wish.target) {
+                        _ = directory.send(owner, Mail::MoveToGateway(name.key(), gateway));
                     }
                 } else if !std::mem::replace(&mut wish.is_queued, true) {
                     untried.entry(wish.target).or_default().push_back(name);
