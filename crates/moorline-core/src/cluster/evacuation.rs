@@ -15,7 +15,7 @@ const QUIET: Micros = SECOND;
 pub(crate) struct Evacuation {
     pub period: Micros,
     per_second: u32,
-    code: u64,
+    pub code: u64,
     progress: Mutex<Option<Progress>>,
 }
 

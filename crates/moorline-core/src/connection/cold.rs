@@ -3,6 +3,7 @@
 //! A packet asks one flag whether any of that is pending, and otherwise neither loads this part nor runs its code. No caller
 //! has to keep the flag in step: every mutable access raises it, and the guard lowers it when it finds nothing pending.
 
+use super::Passage;
 use super::handshake::{ClientState, Handshake, PostHandshake};
 use super::ids::ConnectionIds;
 use super::lifecycle::Lifecycle;
@@ -11,6 +12,7 @@ use super::peer::Peer;
 use super::receive_rate::ReceiveRate;
 use crate::cpu::usual::rare;
 use std::mem::offset_of;
+use std::num::NonZeroU16;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -47,8 +49,10 @@ pub(crate) struct Cold {
     compacts_after: Option<u8>,
     /// See `queued_close.rs`. It takes no room here.
     pub(super) close_awaits_queue: bool,
-    /// The partition that it should move to. It takes no room here.
-    destination: Option<u16>,
+    /// It takes no room here.
+    passage: Option<Passage>,
+    /// One more than the partition that it should move to. It takes no room here.
+    destination: Option<NonZeroU16>,
     parts: Parts,
 }
 
@@ -57,7 +61,14 @@ impl Cold {
     pub const HOT_LEN: usize = offset_of!(Self, parts.ids) + ConnectionIds::HOT_LEN;
 
     pub fn new(parts: Parts) -> Self {
-        Self { is_pending: true, compacts_after: None, destination: None, close_awaits_queue: false, parts }
+        Self {
+            is_pending: true,
+            compacts_after: None,
+            passage: None,
+            destination: None,
+            close_awaits_queue: false,
+            parts,
+        }
     }
 
     /// If not, all its parts are at rest.
@@ -73,12 +84,14 @@ impl Cold {
     }
 
     pub fn destination(&self) -> Option<u16> {
-        self.destination
+        self.destination.map(|it| it.get() - 1)
     }
 
     pub fn replace_destination(&mut self, partition: Option<u16>) -> Option<u16> {
         self.is_pending = true;
-        std::mem::replace(&mut self.destination, partition)
+        let last = self.destination();
+        self.destination = partition.and_then(|it| NonZeroU16::new(it.saturating_add(1)));
+        last
     }
 
     pub fn compacts_after(&self) -> Option<u64> {
@@ -90,8 +103,19 @@ impl Cold {
         (self.is_pending, self.compacts_after) = (true, packet.and_then(|number| number.try_into().ok()));
     }
 
+    pub fn passage(&self) -> Option<Passage> {
+        self.passage
+    }
+
+    pub fn set_passage(&mut self, passage: Option<Passage>) {
+        (self.is_pending, self.passage) = (true, passage);
+    }
+
     pub fn settle(&mut self) {
-        self.is_pending = self.compacts_after.is_some() || self.destination.is_some() || !self.parts.is_at_rest();
+        self.is_pending = self.passage.is_some()
+            || self.compacts_after.is_some()
+            || self.destination.is_some()
+            || !self.parts.is_at_rest();
     }
 }
 

@@ -132,8 +132,8 @@ pub enum ConnectionError {
     /// It goes on in a successor or on another gateway. Only the handles are told so, and the peer notices nothing.
     #[error("the connection has moved to another process")]
     Moved,
-    /// It was [sent to another gateway](crate::Turn::move_to_gateway), which has not said that it has it. Its handler was
-    /// restored here only for its last calls, and may have been restored there too.
+    /// It was [sent to another gateway](crate::Turn::move_to_gateway), and that process or this one ended before the answer. Its
+    /// handler was restored here only for its last calls, and may have been restored there too.
     #[error("the connection's move to another gateway had no answer")]
     MoveUnanswered,
 }

@@ -83,13 +83,12 @@ impl Away {
         })
     }
 
-    /// `None` if the connection may not go.
-    pub fn begin(listener: &Weak<Watched<Arrivals>>, has_unread: bool) -> Option<Self> {
-        let arrivals = listener.upgrade()?;
-        let mut arrivals = arrivals.lock();
-        (!arrivals.is_stopped && (arrivals.moves_unread || !has_unread)).then(|| {
+    /// `None` if a connection that came back might not be accepted.
+    pub fn leaving(listener: &Arc<Watched<Arrivals>>) -> Option<Self> {
+        let mut arrivals = listener.lock();
+        (!arrivals.is_stopped).then(|| {
             arrivals.away += 1;
-            Self(listener.clone())
+            Self(Arc::downgrade(listener))
         })
     }
 }

@@ -7,8 +7,8 @@ use crate::*;
 use bytes::Buf;
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
@@ -31,7 +31,7 @@ fn refusing(id: u16) -> ListenerOptions {
 }
 
 impl Scene {
-    async fn new(options: fn(u16) -> ListenerOptions) -> (Self, Connection) {
+    async fn new(options: impl Fn(u16) -> ListenerOptions) -> (Self, Connection) {
         let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
         let listeners = [0, 1, 2].map(|id| {
             let builder = server().own_threads(true).keyring(Keyring::single([1; 32])).restart_hints(false);
@@ -253,4 +253,131 @@ async fn none_moves_to_a_listener_that_has_never_accepted_or_whose_backlog_is_fu
     let _newcomer = scene.accept(1).await;
     connection.move_to_gateway(1);
     scene.stream(&scene.accept(1).await).await;
+}
+
+#[tokio::test]
+async fn an_unread_fin_keeps_a_connection() {
+    let (scene, connection) = Scene::new(carrying).await;
+    let [(mut upload, _answer), (send, mut recv)] = scene.stream(&connection).await;
+    recv.read_u16().await.unwrap();
+    upload.finish().unwrap();
+    let mut parked = (send, recv).park("");
+    patiently(parked.readable(1)).await;
+    scene.expect_stay(&connection).await;
+    let (send, mut recv) = parked.resume().await.unwrap();
+    assert_eq!(recv.recv().await, Ok(None));
+    let _parked = (send, recv).park("");
+    connection.move_to_gateway(1);
+    scene.accept(1).await;
+}
+
+/// Returns what the source and the target accept, when the source shuts down while the target decides. The phone has
+/// sent a datagram that is unread, and its stream is parked with what was read.
+async fn move_unanswered() -> (Scene, [Connection; 2]) {
+    let (is_deciding, may_decide) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+    let (scene, connection) = Scene::new(|id| {
+        let (is_deciding, may_decide) = (is_deciding.clone(), may_decide.clone());
+        carrying(id).admit(move |_, _| {
+            if id == 1 {
+                _ = is_deciding.set(());
+                may_decide.wait();
+            }
+            Admission::Accept
+        })
+    })
+    .await;
+    scene.phone.send_datagram("input".into()).unwrap();
+    let [_phone, (send, mut recv)] = scene.stream(&connection).await;
+    recv.read_u16().await.unwrap();
+    let _parked = (send, recv).park("ab");
+    scene.attend(1);
+    connection.move_to_gateway(1);
+    until(async || is_deciding.get().is_some()).await;
+    scene.listeners[0].endpoint().shut_down();
+    let given_back = scene.accept(0).await;
+    let reason = given_back.close_reason();
+    may_decide.set(()).unwrap();
+    assert_eq!(reason, Some(ConnectionError::MoveUnanswered));
+    let adopted = scene.accept(1).await;
+    (scene, [given_back, adopted])
+}
+
+#[tokio::test]
+async fn no_datagram_is_read_twice_after_an_unanswered_move() {
+    let (_scene, [given_back, _]) = move_unanswered().await;
+    assert_eq!(patiently(given_back.recv_datagram()).await, Err(ConnectionError::MoveUnanswered));
+}
+
+/// Open: journal/bugs/moves-15-unanswered-move-stores-twice.md.
+#[tokio::test]
+#[should_panic(expected = "both gateways would store it")]
+async fn no_parked_state_is_resumed_twice_after_an_unanswered_move() {
+    let (_scene, connections) = move_unanswered().await;
+    let mut resumed = 0;
+    for connection in connections {
+        resumed += usize::from(patiently(connection.accept_bi()).await.is_ok_and(|(_, recv)| recv.saved() == "ab"));
+    }
+    assert!(resumed < 2, "both gateways would store it");
+}
+
+#[tokio::test]
+async fn an_evacuation_after_a_stop_moves_a_connection_or_leaves_its_state_to_its_task() {
+    for is_refused in [false, true] {
+        let (scene, connection) = Scene::new(if is_refused { refusing } else { carrying }).await;
+        let [(mut upload, _answer), (send, mut recv)] = scene.stream(&connection).await;
+        recv.read_u16().await.unwrap();
+        let parked = (send, recv).park("ab");
+        [1, 2].into_iter().for_each(|gateway| scene.attend(gateway));
+        let source = &scene.listeners[0];
+        source.stop();
+        assert_eq!(source.accept().await, Err(Stopped));
+        source.endpoint().evacuate(100, Duration::from_secs(20), 0);
+        let resumed = patiently(parked.when_readable(1)).await.map(drop);
+        assert_eq!(source.endpoint().total(Metric::ClusterMovesSent), 1);
+        assert_eq!((resumed.is_ok(), source.try_accept()), (is_refused, Err(Stopped)));
+        if is_refused {
+            assert!(matches!(patiently(scene.phone.closed()).await, ConnectionError::PeerClosed { code: 0, .. }));
+        } else {
+            let moved = tokio::select! { it = scene.accept(1) => it, it = scene.accept(2) => it };
+            upload.send_last(&b"cd"[..]).await.unwrap();
+            let (_send, mut recv) = moved.accept_bi().await.unwrap();
+            assert_eq!(patiently(recv.recv_to_end(9)).await.unwrap(), b"cd");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_evacuation_moves_a_phone_whose_requests_always_overlap() {
+    async fn serve(connection: Connection) {
+        while let Ok((mut send, mut recv)) = connection.accept_bi().await {
+            tokio::spawn(async move {
+                let request = recv.recv_to_end(9).await?;
+                sleep(Duration::from_millis(150)).await;
+                anyhow::Ok(send.send_last(&request[..]).await?)
+            });
+        }
+    }
+    let (scene, connection) = Scene::new(carrying).await;
+    tokio::spawn(serve(connection));
+    for listener in scene.listeners.clone() {
+        tokio::spawn(async move {
+            while let Ok(connection) = listener.accept().await {
+                tokio::spawn(serve(connection));
+            }
+        });
+    }
+    let (source, mut answers) = (scene.listeners[0].endpoint(), Vec::new());
+    while source.total(Metric::ClusterMovesSent) == 0 {
+        assert!(source.is_accepting() || source.connections() == 0, "the phone is being drained");
+        let (mut send, recv) = patiently(scene.phone.open_bi()).await.unwrap();
+        send.send_last(answers.len().to_string().as_bytes()).await.unwrap();
+        answers.push(recv);
+        if answers.len() == 10 {
+            source.evacuate(100, Duration::from_secs(40), 0);
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+    for (number, mut answer) in answers.into_iter().enumerate() {
+        assert_eq!(patiently(answer.recv_to_end(9)).await.unwrap(), number.to_string().as_bytes());
+    }
 }

@@ -2,9 +2,9 @@
 
 use super::leanings::Leaning;
 use super::{Message, Record};
-use crate::Instant;
 use crate::cluster::{Link, Peer, Term};
-use crate::connection::Key;
+use crate::connection::{Key, Seal};
+use crate::{ConnectionError, Instant};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A connection whose record has been sent, and not answered.
@@ -19,12 +19,17 @@ pub(crate) struct Departure {
     pub reserved: Key,
     pub(super) leaning: Leaning,
     /// Its handler's [`Consent`](crate::connection::Consent), which must not be dropped under the ledger's lock.
-    pub(super) seal: Option<Box<dyn Send>>,
+    pub(super) seal: Option<Seal>,
     /// The link on which its answer was last asked for.
     pub(super) link: Link,
 }
 
 impl Departure {
+    /// Returns whether its application has taken that as the connection's end, and is not to be restored.
+    pub fn ends_with(&self, error: &ConnectionError) -> bool {
+        self.seal.as_ref().is_some_and(|seal| seal(error))
+    }
+
     pub fn record(&self) -> Record<'_> {
         let Some(Message::Record { record, .. }) = Message::decode(&self.message) else { unreachable!("we wrote it") };
         record

@@ -29,7 +29,7 @@ pub(crate) use message::{Message, Record};
 pub(crate) use names::{Name, OldName, Place};
 
 use super::{Cluster, ClusterUser, Event, Link, Peer, Purpose, Term, View, lock};
-use crate::connection::Key;
+use crate::connection::{Key, Seal};
 use crate::endpoint::Mail;
 use crate::{Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros};
 use answers::{Answers, Departures};
@@ -438,7 +438,7 @@ impl Ledger {
     }
 
     /// For the record that has just been sent.
-    pub fn keep_seal(&mut self, link: &Link, seal: Option<Box<dyn Send>>) {
+    pub fn keep_seal(&mut self, link: &Link, seal: Option<Seal>) {
         let last = (link.gateway(), self.departures.next_number - 1);
         self.departures.awaited.entry(last).and_modify(|it| it.seal = seal);
     }

@@ -91,7 +91,7 @@ impl Partition {
         key: Key,
         record: &Record<'_>,
         clock: Clock,
-        is_fit: impl FnOnce(&Self, &Connection) -> bool,
+        is_fit: impl FnOnce(&Self, &mut Connection) -> bool,
     ) -> Option<Box<Connection>> {
         let writer = (record.version == VERSION).then(|| Writer { clock, ..Writer::local() })?;
         let (mut connection, is_understood) =
@@ -100,7 +100,7 @@ impl Partition {
                 Loaded::NotUnderstood(connection) => (connection, false),
             };
         connection.accounting.has_changed_gateway = true;
-        if !(is_understood && is_fit(self, &connection) && self.restore_with_places(&mut connection, record)) {
+        if !(is_understood && is_fit(self, &mut connection) && self.restore_with_places(&mut connection, record)) {
             self.cx.stated_allowance = None;
             connection.leave_tables(&mut self.cx);
             _ = catch_unwind(AssertUnwindSafe(|| drop(connection)));
@@ -113,7 +113,7 @@ impl Partition {
     fn restore_with_places(&mut self, connection: &mut Connection, record: &Record<'_>) -> bool {
         let Some(cluster) = self.endpoint.cluster() else { return false };
         let is_restored = cluster.restore_places(&self.endpoint, connection.key, record.places).is_some()
-            && connection.restore_application(&mut self.cx, record.application);
+            && (connection.has_application() || connection.restore_application(&mut self.cx, record.application));
         cluster.settle_places(connection);
         is_restored
     }

@@ -3,10 +3,10 @@
 use super::wishes::Cause;
 use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
-use crate::connection::{Consent, Key};
+use crate::connection::{Connection, Consent, Key, Passage};
 use crate::endpoint::LastCall;
 use crate::snapshot::{Clock, VERSION};
-use crate::{Code, ConnectionError, Incoming, Metric, Partition, micros};
+use crate::{Code, ConnectionError, Handler, Incoming, Metric, Partition, StreamId, Turn, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -23,6 +23,15 @@ pub(super) struct Attempt<'a> {
     pub pass: u64,
     /// It follows [`Partition::publish_unread`].
     pub has_read: bool,
+}
+
+/// The handler of a connection whose application has had its end already.
+struct Nobody;
+
+impl Handler for Nobody {
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, _: &[u8], _: bool) -> usize {
+        0
+    }
 }
 
 impl Partition {
@@ -113,7 +122,8 @@ impl Partition {
             endpoint.directory().release(reserved);
             return None;
         }
-        ledger.keep_seal(link, seal);
+        // Another partition may read the answer before the handler has been told.
+        ledger.keep_seal(link, seal.clone());
         drop(ledger);
 
         self.cx.metrics.count(Metric::ClusterMovesSent);
@@ -134,7 +144,12 @@ impl Partition {
         let mut record = departure.record();
         record.moves += 1;
         record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
-        let loaded = self.load_arrival(self.claim_slot(&departure), &record, Clock::Shared);
+        let (key, unwanted) = (self.claim_slot(&departure), Code::NO_ERROR.because("the server is draining"));
+        let loaded = if departure.ends_with(&ConnectionError::Failed(unwanted)) {
+            self.load_to_close(key, &record)
+        } else {
+            self.load_arrival(key, &record, Clock::Shared)
+        };
         let Some(connection) = loaded else {
             moves.ledger().forget_record(&record);
             let error = Code::INTERNAL_ERROR.because("the connection could not be restored after a refused move");
@@ -143,6 +158,18 @@ impl Partition {
         cluster.release_places(record.places);
         moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));
         self.lodge(connection, record.allowance);
+    }
+
+    /// Only its peer has yet to be told.
+    fn load_to_close(&mut self, key: Key, record: &Record<'_>) -> Option<Box<Connection>> {
+        let mut connection = self.load_record(key, record, Clock::Shared, |this, connection| {
+            connection.set_application(Box::new(Nobody));
+            this.cx.keys.stage(connection.config_in_use()).is_some()
+        })?;
+        connection.on_changed_gateway(&mut self.cx);
+        let code = self.endpoint.evacuation().map_or(0, |it| it.code);
+        connection.abort(&mut self.cx, code, "the server is draining");
+        Some(connection)
     }
 
     /// The slot was reserved by the partition that the connection left.
@@ -161,7 +188,12 @@ impl Partition {
         self.cx.metrics.count(Metric::ClusterMovesLost);
         self.endpoint.cluster().into_iter().for_each(|cluster| cluster.release_places(departure.record().places));
         let key = self.claim_slot(departure);
-        match self.load_record(key, &departure.record(), Clock::Shared, |_, _| true) {
+        let prepare = |_: &Self, connection: &mut Connection| {
+            connection.cold.set_passage((error == ConnectionError::MoveUnanswered).then_some(Passage::Unanswered));
+            departure.ends_with(&error).then(|| connection.set_application(Box::new(Nobody)));
+            true
+        };
+        match self.load_record(key, &departure.record(), Clock::Shared, prepare) {
             Some(mut connection) => {
                 let places = departure.record().places;
                 self.endpoint.cluster().into_iter().for_each(|cluster| cluster.leave_places_behind(key, places));
