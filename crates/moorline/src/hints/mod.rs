@@ -9,6 +9,7 @@
 //! A connection keeps its slot in a take-over, so the successor goes on writing the same file.
 
 mod erased;
+mod lent_ids;
 mod record;
 mod recorder;
 mod store;
@@ -24,6 +25,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, SystemTime};
 use store::Store;
 
 /// A server that stops in good order has told its peers, so dropping this deletes its file.
@@ -31,6 +33,8 @@ pub(crate) struct Hints {
     recorder: Arc<Recorder>,
     file_name: String,
     erased: Erased,
+    /// For how long this server must send no reset.
+    pub ids_are_lent_for: Duration,
     /// While a server is taking over, the file is its predecessor's, and the disk thread waits for this.
     committed: Option<Sender<()>>,
 }
@@ -52,6 +56,7 @@ impl Hints {
         network: Option<String>,
         gateway: Option<u16>,
         workers: usize,
+        lends_ids_for: Option<Duration>,
     ) -> io::Result<(Self, Vec<Replay>)> {
         let (mut store, (found, inheritance)) = (store(directory, address, network, gateway)?, channel());
         let file_name = store.own_name().to_owned();
@@ -60,9 +65,15 @@ impl Hints {
             Task::Check => store.check(),
             Task::Inherit => {
                 let hints = store.inherit();
-                found.send(hints.as_ref().map(|hints| (hints.clone(), store.read_erased())).unwrap_or_default()).ok();
+                let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+                let (note, lent_for) = lent_ids::follow(&store.read_lent_ids(), lends_ids_for, unix_s);
+                found
+                    .send(
+                        hints.as_ref().map(|hints| (hints.clone(), store.read_erased(), lent_for)).unwrap_or_default(),
+                    )
+                    .ok();
                 // At once, so that a directory without room is named at the start.
-                hints.and_then(|_| store.own_file()).map(drop)
+                hints.and_then(|_| store.write_lent_ids(&note)).and_then(|()| store.own_file()).map(drop)
             }
             Task::Write { bytes, offset } => store.write_at(bytes, offset),
             Task::WriteErased(text) => store.write_erased(text),
@@ -72,9 +83,18 @@ impl Hints {
             }
             Task::DeleteOwn => store.delete_own(),
         })?);
-        let Ok((hints, erased)) = inheritance.recv_timeout(PATIENCE) else {
+        let Ok((hints, erased, ids_are_lent_for)) = inheritance.recv_timeout(PATIENCE) else {
             recorder.report_no_answer();
-            return Ok((Self { recorder, file_name, erased: Erased::default(), committed: None }, Vec::new()));
+            return Ok((
+                Self {
+                    recorder,
+                    file_name,
+                    erased: Erased::default(),
+                    ids_are_lent_for: Duration::ZERO,
+                    committed: None,
+                },
+                Vec::new(),
+            ));
         };
         let replaying = Arc::new(recorder.clone());
         let share = |worker| {
@@ -85,7 +105,10 @@ impl Hints {
             })
         };
         let replays = (0..workers).map(share).collect();
-        Ok((Self { recorder, file_name, erased: Erased::new(erased, &hints), committed: None }, replays))
+        Ok((
+            Self { recorder, file_name, erased: Erased::new(erased, &hints), ids_are_lent_for, committed: None },
+            replays,
+        ))
     }
 
     /// The secrets to start with: those `listed`, less the retired ones that the last server had erased.
@@ -117,7 +140,13 @@ impl Hints {
                 Task::DeleteOwn => store.delete_own(),
             })
         })?;
-        Ok(Self { recorder: Arc::new(recorder), file_name, erased: Erased::default(), committed: Some(committed) })
+        Ok(Self {
+            recorder: Arc::new(recorder),
+            file_name,
+            erased: Erased::default(),
+            ids_are_lent_for: Duration::ZERO,
+            committed: Some(committed),
+        })
     }
 
     pub fn commit(&mut self) {

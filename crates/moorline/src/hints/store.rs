@@ -2,6 +2,7 @@
 
 use super::record::{Hint, RECORD_LEN};
 use crate::sys;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::iter;
@@ -11,6 +12,8 @@ use std::time::{Duration, SystemTime};
 /// A connection ID has 24 bits for its slot.
 const SLOTS: usize = 1 << 24;
 const EXTENSION: &str = ".hints";
+const ERASED: &str = "erased-secrets";
+const LENT_IDS: &str = "lent-ids";
 /// Another address's unlocked file is deleted after this long, since its server is not coming back.
 pub(super) const ABANDONED_AFTER: Duration = Duration::from_secs(86_400);
 
@@ -32,8 +35,8 @@ pub(super) struct Store {
     own: Option<(PathBuf, File)>,
     /// How this process left its file.
     stamp: Option<Stamp>,
-    /// What the file of erased secrets should say.
-    erased: String,
+    /// What the small files beside it should say.
+    notes: BTreeMap<&'static str, String>,
 }
 
 impl Store {
@@ -49,7 +52,7 @@ impl Store {
             inherited: Vec::new(),
             own: None,
             stamp: None,
-            erased: String::new(),
+            notes: BTreeMap::new(),
         }
     }
 
@@ -94,25 +97,41 @@ impl Store {
         self.inherited.drain(..).for_each(|path| _ = fs::remove_file(path));
     }
 
-    /// Its name outlasts the process and the network stack.
-    fn erased_path(&self) -> PathBuf {
-        self.directory.join(format!("{}erased-secrets", self.prefix))
+    /// A note's name outlasts the process and the network stack.
+    fn note_path(&self, note: &str) -> PathBuf {
+        self.directory.join(format!("{}{note}", self.prefix))
     }
 
-    pub fn read_erased(&self) -> String {
-        let path = Some(self.erased_path()).filter(|path| path.is_file());
+    fn read_note(&self, note: &str) -> String {
+        let path = Some(self.note_path(note)).filter(|path| path.is_file());
         path.and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default()
     }
 
     /// With no text there is no file.
-    pub fn write_erased(&mut self, text: &str) -> io::Result<()> {
-        self.erased = text.into();
-        let path = self.erased_path();
+    fn write_note(&mut self, note: &'static str, text: &str) -> io::Result<()> {
+        self.notes.insert(note, text.into());
+        let path = self.note_path(note);
         if text.is_empty() {
             return if path.is_file() { fs::remove_file(path) } else { Ok(()) };
         }
         sys::make_private_dir(&self.directory)?;
         sys::private_file().write(true).create(true).truncate(true).open(path)?.write_all(text.as_bytes())
+    }
+
+    pub fn read_erased(&self) -> String {
+        self.read_note(ERASED)
+    }
+
+    pub fn write_erased(&mut self, text: &str) -> io::Result<()> {
+        self.write_note(ERASED, text)
+    }
+
+    pub fn read_lent_ids(&self) -> String {
+        self.read_note(LENT_IDS)
+    }
+
+    pub fn write_lent_ids(&mut self, text: &str) -> io::Result<()> {
+        self.write_note(LENT_IDS, text)
     }
 
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -125,8 +144,9 @@ impl Store {
 
     pub fn check(&mut self) -> io::Result<()> {
         self.check_hints()?;
-        let is_lost = !self.erased.is_empty() && self.read_erased() != self.erased;
-        if is_lost { self.write_erased(&self.erased.clone()) } else { Ok(()) }
+        let mut lost = self.notes.clone();
+        lost.retain(|note, text| !text.is_empty() && self.read_note(note) != *text);
+        lost.into_iter().try_for_each(|(note, text)| self.write_note(note, &text))
     }
 
     /// Puts the file back if it has been deleted or replaced, as by a cleaner or from a backup. It is still open, so

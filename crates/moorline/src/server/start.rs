@@ -10,7 +10,7 @@ use crate::take_over::{self, Bequest, Estate};
 use crate::tcp_listeners::TcpListeners;
 use crate::tls_pool::ThreadPool;
 use crate::worker_pool::WorkerPool;
-use moorline_core::driver::{EndpointSetup, Replay, SendStealing, Worker};
+use moorline_core::driver::{EndpointSetup, Partition, Replay, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring, Secret};
 use moorline_core::{ConfigError, Endpoint, Service};
 use moorline_io::{Io, Local, SocketOptions};
@@ -80,8 +80,9 @@ impl ServerBuilder {
         let tcp_listeners = TcpListeners::bind(&self.tcp_addresses)?;
         let hands_over = self.hooks.on_handed_over.is_some() && has_port_to_pass;
         let estate = hands_over.then(|| Estate::of(&datapaths, address, options));
-        let hints =
-            self.hints_dir().map(|it| Hints::open(&it, address, network, self.gateway_id, self.settings.workers));
+        let (workers, idle_timeout) = (self.settings.workers, self.settings.config.transport.idle_timeout);
+        let lends_for = (!self.shared_addresses.is_empty()).then(|| Partition::ids_are_lent_for(idle_timeout));
+        let hints = self.hints_dir().map(|it| Hints::open(&it, address, network, self.gateway_id, workers, lends_for));
         let (hints, replays) = hints.transpose().map_err(failed)?.unzip();
 
         let parts = Parts { address, datapaths, hints, replays: replays.unwrap_or_default(), service: service.clone() };
@@ -139,7 +140,14 @@ impl ServerBuilder {
         };
         adjust(&mut setup)?;
         let taps = setup.taps.clone();
-        let (endpoint, partitions) = Endpoint::new(setup)?;
+        let (endpoint, mut partitions) = Endpoint::new(setup)?;
+        if let Some(span) = hints.as_ref().map(|it| it.ids_are_lent_for).filter(|span| !span.is_zero()) {
+            tracing::warn!(
+                "no reset is sent for {span:?}: connections that the last server moved away may use its IDs"
+            );
+            let until = sys::now() + span;
+            partitions.iter_mut().for_each(|partition| partition.hold_resets_until(until));
+        }
         steer.into_iter().for_each(|steer| steer(&endpoint.steering()));
         if let Some(siblings) = &self.siblings {
             endpoint.set_siblings(siblings.clone());

@@ -1,5 +1,6 @@
 //! Moves between servers on real sockets and threads. The simulator has the faults.
 
+use super::faulty::Faults;
 use super::support::*;
 use crate::*;
 use std::collections::HashMap;
@@ -119,4 +120,31 @@ fn a_connection_goes_to_and_fro_and_outlives_the_server_that_accepted_it() {
 fn shared_addresses_need_a_cluster() {
     let error = server().shared_addresses([ANY_PORT.ip()]).socket_options(ANY_PORT).map(drop).unwrap_err();
     assert!(error.to_string().contains("shared addresses need a cluster"), "{error}");
+}
+
+#[test]
+fn a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that_has_moved() {
+    let (state, wanted) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU16::new(0)));
+    let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
+    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, list[&0].port()));
+    let first = || server().workers(1).keyring(Keyring::single([1; 32])).gateway_id(0).state_dir(state.path());
+    let source = first().cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]).shared_port(443);
+    let source = source.serve(address, Roamer(wanted.clone())).unwrap();
+    let others = [1, 2].map(|id| serve(server(), id, &list, &wanted));
+    eventually(|| others.iter().chain([&source]).all(|it| it.cluster_members() == Some(vec![0, 1, 2])));
+    let (mut client, signal, port) = (client(), Faults::default(), Arc::new(AtomicU16::new(address.port())));
+    client.settings.decorate = signal.decorator();
+    let client = client.bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    phone.expect_echo(10);
+
+    // It has no signal, and so keeps the IDs of its source.
+    signal.change(|plan| plan.black_hole = true);
+    source.evacuate(100, Duration::from_secs(60));
+    drop(source);
+    let next = first().siblings(list.clone()).serve(address, echo).unwrap();
+    signal.change(|plan| plan.black_hole = false);
+    phone.expect_echo(10);
+    assert_eq!(next.endpoint().total(Metric::ResetsSent), 0);
+    port.store(0, Relaxed);
 }

@@ -26,7 +26,7 @@ mod search;
 
 pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
-pub(crate) use names::{Name, OldName, Place};
+pub(crate) use names::{Name, OldName, Place, remembered_for};
 
 use super::{Cluster, ClusterUser, Event, Link, Peer, Purpose, Term, View, lock};
 use crate::connection::{Key, Seal};

@@ -65,7 +65,7 @@ struct Entry {
 
 /// How long a name is remembered that may be kept for `left`. The rest is for clocks' rates, and for the time that
 /// records spend on links, which nobody counts.
-pub(super) fn remembered_for(left: Micros) -> Micros {
+pub(crate) fn remembered_for(left: Micros) -> Micros {
     left + left / 8 + 30 * SECOND
 }
 

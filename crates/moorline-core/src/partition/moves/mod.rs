@@ -6,13 +6,14 @@ mod evacuation;
 mod wishes;
 
 use super::Partition;
-use crate::cluster::moves::{Message, Moves, Name, Note, Place};
+use crate::cluster::moves::{Message, Moves, Name, Note, Place, remembered_for};
 use crate::cluster::{Cluster, Event, Link};
 use crate::connection::Key;
 use crate::endpoint::Mail;
 use crate::keys::IdContents;
 use crate::{Incoming, Instant, MILLISECOND, Metric, Micros, SECOND, micros};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// Less than the time by which a gateway is out before its judges say so.
 const REVIEW_EVERY: Micros = 50 * MILLISECOND;
@@ -28,6 +29,7 @@ pub(super) struct Moving {
     /// For those that may go anywhere, since the last review, and not answered.
     places_asked: usize,
     next_review: Instant,
+    holds_resets_until: Instant,
     inviting: evacuation::Pace,
     /// The invitations that go together, and when.
     invitations: Option<(Vec<Name>, Instant)>,
@@ -52,6 +54,11 @@ impl MoveSteps {
     };
 }
 
+/// How long a connection may keep an old ID. A peer that is silent for that long has timed out.
+fn name_lifetime(idle_timeout: Duration) -> Micros {
+    2 * micros(idle_timeout) + 10 * SECOND
+}
+
 impl Partition {
     pub(super) fn in_cluster(&mut self, work: impl FnOnce(&MoveSteps, &mut Self)) {
         if let Some(cluster) = &self.cluster {
@@ -73,9 +80,18 @@ impl Partition {
         Name::of(self.cx.keys.gateway(), key)
     }
 
-    /// How long a connection may keep an old ID. A peer that is silent for that long has timed out.
     fn name_lifetime(&self) -> Micros {
-        2 * micros(self.cx.transport.idle_timeout) + 10 * SECOND
+        name_lifetime(self.cx.transport.idle_timeout)
+    }
+
+    /// For how long after a server with shared addresses has ended, connections that have left it may still use its IDs.
+    pub fn ids_are_lent_for(idle_timeout: Duration) -> Duration {
+        Duration::from_micros(remembered_for(name_lifetime(idle_timeout)))
+    }
+
+    /// For a server that follows such a one within that time, and has no shared address. It cannot ask which IDs are in use.
+    pub fn hold_resets_until(&mut self, until: Instant) {
+        self.moving.holds_resets_until = until;
     }
 
     pub(super) fn moves_deadline(&self) -> Instant {
@@ -213,11 +229,14 @@ impl Partition {
 
     /// Whether this process has yet to learn which of its number's IDs are in use elsewhere.
     pub(super) fn holds_resets(&self) -> bool {
-        self.moves().is_some_and(|moves| moves.ledger().holds_resets())
+        self.cx.now < self.moving.holds_resets_until || self.moves().is_some_and(|moves| moves.ledger().holds_resets())
     }
 
     /// Whether a connection that had this key here may have moved, and still use its IDs.
     pub(super) fn may_have_moved(&self, key: Key) -> bool {
+        if self.cx.now < self.moving.holds_resets_until {
+            return true;
+        }
         let ledger = self.moves().map(Moves::ledger);
         ledger.is_some_and(|ledger| ledger.holds_resets() || ledger.places.find(self.name_of(key)).is_some())
     }
