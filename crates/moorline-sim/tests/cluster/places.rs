@@ -235,3 +235,13 @@ fn no_connection_moves_to_a_machine_that_lacks_its_shared_address() {
     run(&mut scene, SECOND);
     assert_eq!((held_by(&scene, &phones, last), scene.count(Metric::ClusterMovesSent)), (20, 20));
 }
+
+#[test]
+fn an_evacuation_does_not_wait_for_the_gateway_that_a_handler_has_just_chosen() {
+    let (mut scene, [leaving, full, last], phones) = scene_with(1, |_, _| {});
+    scene.record().plan.overloaded.push(full);
+    ask_for(&mut scene, full);
+    evacuate(&scene, leaving, 25);
+    run(&mut scene, SECOND);
+    assert_eq!(scene.holder(phones[0]), Some(last));
+}

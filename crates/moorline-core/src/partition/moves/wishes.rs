@@ -68,6 +68,7 @@ impl Partition {
         let now = self.cx.now;
         let lasts = |wish: &Wish| match wish.until {
             _ if self.endpoint.drain_code().is_some() => false,
+            _ if wish.cause == Cause::Handler && self.endpoint.evacuation().is_some() => false,
             Some(until) => now < until,
             None => wish.target.is_none_or(|gateway| moves.ledger().prospect(cluster, gateway, now).is_some()),
         };
