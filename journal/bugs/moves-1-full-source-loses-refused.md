@@ -10,4 +10,6 @@
 
 **Test.** `a_full_source_keeps_the_place_of_a_connection_that_is_refused`, which failed before.
 
+**Its script** kept 600 of 600 phones through 8,608 refusals. With grants it has no refusal.
+
 **Cost.** For an instant `connections` can pass the limit by one for each worker. Not timed.

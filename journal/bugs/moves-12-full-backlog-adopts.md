@@ -10,4 +10,6 @@
 
 **Test.** `no_connection_follows_its_packets_to_a_gateway_that_has_no_room`, which failed before, and `none_moves_to_a_listener_that_has_never_accepted_or_whose_backlog_is_full`.
 
+**Its script** had no adoption, and no unanswered phone.
+
 **Cost.** Each batch of moves waits a round trip for its grant, as it did for the sign of life before. Not timed.

@@ -10,4 +10,6 @@
 
 **Test.** `no_connection_follows_its_packets_to_a_gateway_that_has_no_room` had 109 refusals before. `a_connection_that_is_refused_again_and_again_follows_its_packets_ever_more_seldom` failed too.
 
+**Its script** had no refusal, and every tick came within 1.0 s.
+
 **Cost.** A connection that was refused by chance is forwarded for 2 s more.

@@ -10,4 +10,6 @@
 
 **Test.** `a_member_with_no_shared_address_does_not_hold_an_evacuation_up`, which failed before.
 
+**Its script** exited after 1.1 s.
+
 **Cost.** None.

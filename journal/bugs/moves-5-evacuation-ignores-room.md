@@ -10,4 +10,6 @@
 
 **Test.** `an_evacuation_takes_the_busier_sibling_if_the_other_is_full_or_refuses_or_is_cut_off`, which moved 2 of 60 before.
 
+**Its script** moved 100 of 100 in 1 s.
+
 **Cost.** Each batch of moves waits a round trip for its grant, as it did for the sign of life before. Not timed.

@@ -10,4 +10,6 @@
 
 **Test.** `packets_that_land_on_a_sibling_do_not_lift_the_receive_rate` and `tries_that_a_handler_asks_for_gain_nothing_on_the_receive_rate`, which failed before.
 
+**Its script** read 10,000 bytes a second from each phone.
+
 **Cost.** A phone that stays over its limit does not follow its packets, and after an evacuation it waits out what it was let through.

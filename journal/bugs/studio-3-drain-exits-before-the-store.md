@@ -10,4 +10,6 @@
 
 **Test.** `neither_a_drain_nor_an_evacuation_returns_while_a_task_holds_confirmed_bytes`, which failed before.
 
+**Its script** stored 20 of 20, and left after 2.0 s.
+
 **Cost.** A program that keeps a stream of an ended connection while it awaits the drain now waits for itself. The log says so from the deadline on.

@@ -10,4 +10,6 @@
 
 **Test.** `neither_a_drain_nor_an_evacuation_returns_while_a_task_holds_confirmed_bytes`, `a_drain_after_a_hand_over_waits_for_what_stayed_even_past_its_deadline`, `a_gateway_outstays_its_deadline_for_a_home_that_is_slow_or_cut_off` and `a_drain_hands_the_logs_over` failed before. `a_gateway_that_is_stopped_with_unconfirmed_messages_fails_and_says_so` has the exit status.
 
+**Its script** stored all 1,740 requests, and left 0.4 s after its deadline. That of `known-2` had no breach in 14,148 messages.
+
 **Cost.** The calls can return after their deadline, and a gateway that is cut off stays a minute longer.

@@ -10,4 +10,6 @@
 
 **Test.** `none_moves_to_a_listener_that_has_never_accepted_or_whose_backlog_is_full`.
 
+**Its script** left no phone on the game server.
+
 **Cost.** Each batch of moves waits a round trip for its grant, as it did for the sign of life before. Not timed.
