@@ -36,7 +36,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::TlsAcceptor;
 use tunnel::Tunnel;
 
 /// The step of a drain, and the rest after a failed `accept`.
@@ -48,7 +48,7 @@ pub struct Ferry(Arc<Shared>);
 
 struct Shared {
     config: Config,
-    tls: watch::Sender<Arc<ServerConfig>>,
+    tls: watch::Sender<TlsAcceptor>,
     places: Places,
     metrics: Metrics,
     /// How long the drain is to take, once there is one.
@@ -62,7 +62,7 @@ impl Ferry {
     pub fn new(config: Config, tls: &ServerTls) -> Result<Self, ConfigError> {
         Ok(Self(Arc::new(Shared {
             config: config.checked()?,
-            tls: watch::Sender::new(tls.for_tcp()?.into()),
+            tls: watch::Sender::new(Arc::new(tls.for_tcp()?).into()),
             places: Places::default(),
             metrics: Metrics::default(),
             drain: watch::Sender::new(None),
@@ -72,7 +72,7 @@ impl Ferry {
 
     /// Gives new tunnels another certificate.
     pub fn set_tls(&self, tls: &ServerTls) -> Result<(), ConfigError> {
-        self.0.tls.send_replace(tls.for_tcp()?.into());
+        self.0.tls.send_replace(Arc::new(tls.for_tcp()?).into());
         Ok(())
     }
 

@@ -1,11 +1,11 @@
-//! How many tunnels there are, in all and from each address, and whose turn it is to have a hello answered.
+//! How many tunnels there are, in all and from each address, and whose turn it is to take a step of a handshake.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The hellos that are answered at once. A resolver mostly waits, so there can be more than there are cores.
+/// The steps that are taken at once. A resolver mostly waits, so there can be more than there are cores.
 const TURNS: usize = 32;
 /// One address leaves most of them to the others.
 const TURNS_PER_ADDRESS: usize = TURNS / 8;

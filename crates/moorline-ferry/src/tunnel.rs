@@ -12,9 +12,10 @@ use socket2::SockRef;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
 use tokio::net::{TcpStream, UdpSocket};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
 use tokio_tungstenite::tungstenite::http::StatusCode;
@@ -30,6 +31,16 @@ const WAITING_MAX: usize = 64 << 10;
 const BATCH: usize = 11;
 /// RFC 9000 17. Without it, a datagram would pose as a sibling's or a ferry's.
 const FIXED_BIT: u8 = 0x40;
+
+/// Tells a tunnel's task that its handshake can take another step.
+#[derive(Default)]
+struct News(Notify);
+
+impl Wake for News {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
 
 pub struct Tunnel {
     shared: Arc<Shared>,
@@ -111,16 +122,22 @@ impl Tunnel {
         accept_hdr_async_with_config(stream, answer, Some(config)).await
     }
 
-    /// The answer to a hello calls the resolver and signs, so it is made on a thread that carries no tunnel (P4).
+    /// Any step may call the resolver and sign, so each is taken by turns, on a thread that carries no tunnel (P4).
     async fn shake_hands(&self, stream: Metered) -> io::Result<TlsStream<Metered>> {
-        let hello = LazyConfigAcceptor::new(Default::default(), stream).await?;
-        let turns = (OptionFuture::from(self.place.as_ref().map(Place::turn)).await, self.seat.turn().await);
-        let config = self.shared.tls.borrow().clone();
-        let answer = move || {
-            let _turns = turns;
-            hello.into_stream(config)
-        };
-        tokio::task::spawn_blocking(answer).await?.await
+        let (mut handshake, news) = (Box::pin(self.shared.tls.borrow().accept(stream)), Arc::<News>::default());
+        loop {
+            let turns = (OptionFuture::from(self.place.as_ref().map(Place::turn)).await, self.seat.turn().await);
+            let waker = Waker::from(news.clone());
+            let step = move || {
+                let _turns = turns;
+                (handshake.as_mut().poll(&mut Context::from_waker(&waker)), handshake)
+            };
+            handshake = match tokio::task::spawn_blocking(step).await? {
+                (Poll::Ready(outcome), _) => return outcome,
+                (Poll::Pending, handshake) => handshake,
+            };
+            news.0.notified().await;
+        }
     }
 
     fn judge(&mut self, request: &Request) -> Result<(), StatusCode> {

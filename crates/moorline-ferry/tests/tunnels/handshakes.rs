@@ -5,6 +5,7 @@ use super::*;
 use moorline::tls::crypto_provider;
 use moorline::{Client, ClientTls};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::{DigitallySignedStruct, Error, SignatureScheme, sign};
@@ -123,6 +124,36 @@ fn a_strangers_dials_that_wait_in_the_resolver_hold_up_no_tunnel_and_no_other_ad
 }
 
 #[test]
+fn nor_do_second_hellos_after_a_hello_retry_request() {
+    block_on(async {
+        let (gateway, hook) = (gateway(), Arc::<Hook>::default());
+        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        running.ferry.set_tls(&resolving(hook.clone())).unwrap();
+        let phone = phone(&running);
+        let (ours, theirs) = connect(&phone, &gateway).await;
+        // The first key share is one that a ferry does not take.
+        let mut provider = aws_lc_rs::default_provider();
+        provider.kx_groups = vec![aws_lc_rs::kx_group::SECP384R1, aws_lc_rs::kx_group::X25519];
+        let config = rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+        let config =
+            Arc::new(config.unwrap().with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth());
+        let mut strangers = [(); 4].map(|()| {
+            let mut session = rustls::ClientConnection::new(config.clone(), "a".try_into().unwrap()).unwrap();
+            let mut stream = std::net::TcpStream::connect(running.address).unwrap();
+            session.write_tls(&mut stream).unwrap();
+            while !session.wants_write() {
+                assert!(session.read_tls(&mut stream).unwrap() > 0);
+                session.process_new_packets().unwrap();
+            }
+            (session, stream)
+        });
+        hook.is_slow.store(true, SeqCst);
+        strangers.iter_mut().for_each(|(session, stream)| _ = session.write_tls(stream).unwrap());
+        hook.assert_allows(assert_carries(&ours, &theirs, 100_000)).await;
+    });
+}
+
+#[test]
 fn a_dial_that_waits_in_the_verifier_holds_up_no_other_tunnel_of_its_phone() {
     block_on(async {
         let (gateway, hook) = (gateway(), Arc::new(Hook { is_slow: true.into(), ..Hook::default() }));
@@ -156,7 +187,7 @@ fn assert_refuses_a_tangle(tls: ClientTls) {
         let tangle = certified([IDENTITY.cert.der().clone()].into_iter().chain(issuers).collect());
         running.ferry.set_tls(&resolving(Arc::new(sign::SingleCertAndKey::from(tangle)))).unwrap();
         let phone = phone_with(tls, &running);
-        let error = phone.connect(gateway.local_addr(), "localhost").await.unwrap_err().to_string();
+        let error = format!("{:?}", phone.connect(gateway.local_addr(), "localhost").await);
         assert!(error.contains("ordered in too many ways"), "the chain was searched: {error}");
     });
 }
