@@ -59,7 +59,9 @@ impl Roles {
     /// A stream that the application stops or discards ahead of its prefix has no further event, and so leaves here.
     fn make_room(&mut self, turn: &Turn<'_>) {
         if self.0.len() == self.0.capacity() {
-            self.0.retain(|&mut (id, _)| id.direction() == Direction::Unidirectional || turn.has_reader(id));
+            self.0.retain(|&mut (id, role)| {
+                role == Role::Early || id.direction() == Direction::Unidirectional || turn.has_reader(id)
+            });
         }
     }
 
@@ -89,7 +91,9 @@ impl Session {
         if stream == FIRST_STREAM {
             turn.compact_once_answered();
         }
-        self.roles.make_room(turn);
+        if matches!(self.stage, Stage::Open(_)) {
+            self.roles.make_room(turn);
+        }
         self.roles.set(stream, Role::Unknown(Prefix::default()));
         match stream.direction() {
             Direction::Bidirectional => self.announce(turn, stream),

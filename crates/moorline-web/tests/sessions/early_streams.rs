@@ -93,6 +93,19 @@ fn reliable_bytes_are_offered_however_closely_the_request_follows_their_reset() 
 }
 
 #[test]
+fn and_if_new_streams_open_in_the_packet_of_that_reset() {
+    for has_request in [false, true] {
+        let (mut world, raw) = scene();
+        send(&mut world, raw, 2, 0, GREETING, false);
+        send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", false);
+        let frame = |stream, data| Frame::Stream { stream: StreamId(stream), offset: 0, data, fin: false };
+        world[raw].send(&[reset_at(4), frame(40, b"\x40\x41\0"), frame(0, CONNECT)][..2 + usize::from(has_request)]);
+        send(&mut world, raw, 0, 0, CONNECT, false);
+        assert_eq!(heard(4), ["opened", "ahoy", "Reset(7), reliable"]);
+    }
+}
+
+#[test]
 fn streams_that_came_ahead_of_the_request_pass_a_deploy() {
     let (mut world, raw) = scene();
     send(&mut world, raw, 2, 0, GREETING, false);
