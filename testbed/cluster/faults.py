@@ -38,8 +38,10 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--plant-lies", action="store_true", help="also check that each rule can fail")
     parser.add_argument("--list", action="store_true", help="only print the scenarios")
     flags = parser.parse_args()
-    if unknown := set(flags.scenarios) - set(scenarios.ALL):
-        parser.error(f"no such scenario: {', '.join(unknown)}")
+    known = [name for name in scenarios.ALL if not (flags.handles and name in scenarios.WITH_PREVIOUS)]
+    if unknown := set(flags.scenarios) - set(known):
+        parser.error(f"no such scenario for this server: {', '.join(unknown)}")
+    flags.scenarios = flags.scenarios or known
     return flags
 
 
@@ -93,14 +95,14 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
 def main() -> None:
     flags = parse_flags()
     if flags.list:
-        print(*scenarios.ALL)
+        print(*flags.scenarios)
         return
     network.isolate()
     numbers = list(range(1, flags.gateways + 1))
     network.build(numbers)
     devices.build()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    if failed := [name for name in flags.scenarios or scenarios.ALL if not play(name, flags, numbers)]:
+    if failed := [name for name in flags.scenarios if not play(name, flags, numbers)]:
         sys.exit(f"failed: {', '.join(failed)}")
 
 

@@ -52,6 +52,7 @@ class Lab(contextlib.ExitStack):
     def __init__(self, moorline: Path, gateway: list[str], numbers: list[int], directory: Path) -> None:
         super().__init__()
         self.moorline, self.gateway, self.directory = moorline, gateway, directory
+        self.previous = moorline.with_name("moorline-previous")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.ferries: dict[int, subprocess.Popen[bytes]] = {}
         self.harms: list[dict[str, object]] = []
@@ -61,6 +62,10 @@ class Lab(contextlib.ExitStack):
         self.certificate_hash = self.run("cert --browser").split()[-1]
         self.run("keys ferry ferry.key")
         self.run("keys create keyring")
+
+    def install(self, moorline: Path) -> None:
+        """For the gateways and ferries that start from now on."""
+        self.moorline, self.gateway = moorline, [str(moorline), *self.gateway[1:]]
 
     def write_list(self, numbers: list[int]) -> None:
         """A gateway reads it when it starts, and at SIGHUP."""

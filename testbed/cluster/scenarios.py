@@ -10,7 +10,9 @@ from lab import Lab
 Scenario = Callable[[Lab, list[int]], None]
 ALL: dict[str, Scenario] = {}
 # A cluster refuses take-overs, so these have one gateway.
-ALONE = ["take_overs"]
+ALONE = ["take_overs", "release_take_overs"]
+# These also start the release before this one, whose only gateway is the program's.
+WITH_PREVIOUS = ["releases", "release_take_overs"]
 
 
 def scenario(play: Scenario) -> Scenario:
@@ -282,6 +284,25 @@ def take_overs(lab: Lab, drawn: list[int]) -> None:
         with lab.harm("tunnels"):
             lab.stop_ferries(SIGKILL, *drawn)
             lab.start_ferry(*drawn)
+
+
+@scenario
+def releases(lab: Lab, drawn: list[int]) -> None:
+    """A rolling restart back to the release before, and then forward again. Neither may cost anything."""
+    for program in [lab.previous, lab.moorline]:
+        lab.install(program)
+        for number in drawn:
+            replace(lab, number)
+
+
+@scenario
+def release_take_overs(lab: Lab, drawn: list[int]) -> None:
+    """The same by take-overs, with loss."""
+    with lab.dropping("meta l4proto udp numgen random mod 100 < 2"):
+        for program in [lab.previous, lab.moorline] * 4:
+            lab.install(program)
+            lab.take_over(*drawn)
+            sleep(1.5)
 
 
 @scenario
