@@ -266,7 +266,7 @@ FAULTS = {
     "cutoff": lambda n: cut(pick([0.5, 1.1, 2, 4, 9]), [n], others(n), pick(["both", "both", "in", "out"])),
     "unplug": lambda n: cut(pick([0.5, 1.1, 2, 4, 9]), [n], [0] + others(n)),
     "pair": lambda n: cut(pick([0.5, 2, 4, 9]), [n], [pick(others(n))], pick(["both", "in"])),
-    "split": lambda n: (lambda two: cut(pick([1.2, 3, 9]), two, others(*two)))(some(2)),
+    "split": lambda n: cut(pick([1.2, 3, 9]), two := some(2), others(*two)),
     "rehash": lambda n: (withdrawn.add(n), sleep(1.2), withdrawn.remove(n)),
     "roll": lambda n: roll(),
     "relist": relist,

@@ -13,7 +13,7 @@ struct Phone {
     failover: Option<moorline::Failover>,
     sends: HashMap<String, SendStream>,
     recvs: HashMap<String, RecvStream>,
-    heard: HashMap<String, Arc<Mutex<(Vec<u8>, String)>>>,
+    heard: HashMap<String, Heard>,
 }
 
 fn unhex(text: &str) -> Vec<u8> {
@@ -141,3 +141,6 @@ async fn main() -> Result<()> {
     }
     Ok(())
 }
+
+/// A stream's bytes so far, and its end.
+type Heard = Arc<Mutex<(Vec<u8>, String)>>;
