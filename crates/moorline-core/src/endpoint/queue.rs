@@ -49,13 +49,13 @@ pub(crate) trait Queued {
     /// Whether this adds nothing to an `earlier` one. Only control operations are asked.
     fn repeats(&self, earlier: &Self) -> bool;
 
-    /// Whether it follows its connection to another process.
+    /// Whether it is still taken once its connection has passed to another process, and sent there.
     fn follows(&self) -> bool {
         false
     }
 
-    /// Whether it is only meant for a connection that stays.
-    fn may_lapse(&self) -> bool {
+    /// Whether it ends a stream or the connection gracefully.
+    fn is_ending(&self) -> bool {
         false
     }
 

@@ -44,7 +44,9 @@ impl Sorter {
             let mut record = record::take(&mut records)?;
             match record.kind {
                 _ if record.partition >= shares.len() => return Err(Unfit::Unreadable),
-                Kind::Connection | Kind::Gone | Kind::Void | Kind::Post => self.sort_by_slot(&record, shares)?,
+                Kind::Connection | Kind::Gone | Kind::Void | Kind::Post | Kind::Call => {
+                    self.sort_by_slot(&record, shares)?
+                }
                 Kind::Datagram | Kind::ScopedDatagram => shares[record.partition].extend_from_slice(record.whole),
                 Kind::Group => self.groups.push(record.body.to_vec()),
                 Kind::Chunk => self.writer.chunks.insert(record.body.try_get_u64()?, record.body),

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod batch;
+mod claim_file;
 mod control;
 mod group;
 mod line;
@@ -14,6 +15,7 @@ mod steering;
 mod tcp;
 mod watch;
 
+pub use claim_file::ClaimFile;
 pub(crate) use control::ecn_of;
 pub(crate) use group::open_group;
 pub use line::{Line, LineListener, Message};

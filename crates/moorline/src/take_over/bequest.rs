@@ -1,38 +1,37 @@
-//! The thread on which a running server answers the line: a successor, or an earlier process with something late.
+//! The thread on which a running server deals with successors, and with earlier processes' amendments.
 
+use super::claims::SharedClaims;
 use super::departure::Departure;
-use super::messages::{self, AMENDMENT, HELLO, LATE, unfit};
+use super::messages::{self, HELLO};
 use super::predecessor::Predecessor;
-use super::{late, patiently, unparker};
+use super::reception::{Reception, rest_after, turn_away};
+use super::{late, patiently};
 use crate::server::Hooks;
 use crate::succession::Succession;
 use crate::sync::lock;
 use crate::{Server, Service};
-use moorline_core::take_over::Unfit;
-use moorline_io::{Io, Line, LineListener, Port, SocketOptions};
+use moorline_io::{Io, Line, LineListener, Message, Port, SocketOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// Keeps a listener or a successor that fails from filling a core and the log.
-const AFTER_FAILED_CALL: Duration = Duration::from_millis(50);
-
 /// The sockets that pass from each server at an address to the next.
 pub(crate) struct Estate {
     pub(super) port: Port,
-    pub(super) listener: LineListener,
+    pub(super) listener: Arc<LineListener>,
+    /// From the first take-over on.
+    pub(super) claims: Option<Arc<SharedClaims>>,
 }
 
 impl Estate {
     pub fn of(datapaths: &[Box<dyn Io>], address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
         let listener = LineListener::bind(address, RandomState::new().hash_one(address))?;
-        Ok(Self { port: Port::of(datapaths, address, options)?, listener })
+        Ok(Self { port: Port::of(datapaths, address, options)?, listener: Arc::new(listener), claims: None })
     }
 }
 
@@ -49,6 +48,7 @@ pub(super) enum Call {
 pub(crate) struct Bequest {
     call: Arc<Mutex<Call>>,
     stop: UnixStream,
+    last_call: Sender<Option<(Line, Message)>>,
     /// Once it is opened.
     succession: Option<Arc<Succession>>,
     /// Until then.
@@ -66,14 +66,31 @@ impl Bequest {
         let leave_hints = server.hints.as_ref().map(|hints| hints.leaver());
         let (call, (stop, stopped)) = (Arc::new(Mutex::new(Call::Awaited)), UnixStream::pair()?);
         let (shared, (opening, opened)) = (call.clone(), channel::<(Predecessor, Hooks)>());
+        let (calls, called) = channel();
+        let last_call = calls.clone();
+        let ((open_reception, reception_opened), stopped) = (channel::<(Reception, _)>(), Arc::new(stopped));
+        let stop_reception = stopped.clone();
+        thread::Builder::new().name("reception".into()).spawn(move || {
+            if let Ok((reception, listener)) = reception_opened.recv() {
+                reception.run(&listener, &stopped);
+            }
+        })?;
         let thread = thread::Builder::new().name("hand-over".into()).spawn(move || {
             let Ok((mut predecessor, hooks)) = opened.recv() else { return };
-            let Some(departure) = await_successor(&mut predecessor, &shared, &stopped) else { return };
+            let (endpoint, is_over) = (predecessor.endpoint.clone(), predecessor.is_over.clone());
+            _ = open_reception
+                .send((Reception { endpoint, is_over, calls }, Arc::downgrade(&predecessor.estate.listener)));
+            let departure = await_successor(&mut predecessor, &shared, &called);
+            *lock(&predecessor.is_over) = true;
+            stop_reception.shutdown(std::net::Shutdown::Both).ok();
             // Its sockets would keep a successor that has crashed from starting again.
             drop(predecessor);
-            departure.run(hooks, || leave_hints.into_iter().for_each(|leave| leave()));
+            called.try_iter().flatten().for_each(|(line, first)| turn_away(&line, &first));
+            if let Some(departure) = departure {
+                departure.run(hooks, || leave_hints.into_iter().for_each(|leave| leave()));
+            }
         })?;
-        Ok(Self { call, stop, succession: None, opening: Some(opening), thread: Some(thread) })
+        Ok(Self { call, stop, last_call, succession: None, opening: Some(opening), thread: Some(thread) })
     }
 
     pub(super) fn open(mut self, predecessor: Predecessor, hooks: Hooks) -> Box<Self> {
@@ -86,42 +103,31 @@ impl Bequest {
 }
 
 /// `None` once the server is dropped.
-fn await_successor(predecessor: &mut Predecessor, call: &Mutex<Call>, stopped: &UnixStream) -> Option<Departure> {
-    let (mut quiet_until, waker) = (Instant::now(), unparker());
+fn await_successor(
+    predecessor: &mut Predecessor,
+    call: &Mutex<Call>,
+    calls: &Receiver<Option<(Line, Message)>>,
+) -> Option<Departure> {
     loop {
-        let outcome = predecessor.estate.listener.accept(stopped.as_fd()).transpose()?.map(Arc::new);
-        // A rest after each would let any user keep the backlog full.
-        if let Some(error) = outcome.as_ref().err().filter(|error| error.kind() == io::ErrorKind::PermissionDenied) {
-            if Instant::now() >= quiet_until {
-                tracing::warn!("a take-over was refused: {error}");
-                quiet_until = Instant::now() + Duration::from_secs(1);
-            }
-            continue;
-        }
-        let until = patiently();
+        let (line, first) = calls.recv().ok()??;
+        let (line, until) = (Arc::new(line), patiently());
         while predecessor.succession.is_starting() && Instant::now() < until && !matches!(*lock(call), Call::Withdrawn)
         {
             thread::sleep(Duration::from_millis(5));
         }
-        match (&mut *lock(call), &outcome) {
-            (Call::Withdrawn, _) => return None,
-            (call, Ok(line)) => *call = Call::On(line.clone()),
-            (_, Err(_)) => {}
+        match &mut *lock(call) {
+            Call::Withdrawn => return None,
+            call => *call = Call::On(line.clone()),
         }
-        let outcome = outcome.and_then(|line| {
-            let outcome = messages::receive(&line, patiently()).and_then(|first| match first.kind {
-                HELLO => predecessor.hand_over(&line, &first.body, call).map(Some),
-                LATE | AMENDMENT => late::answer(predecessor, &line, &first, &waker).map(|()| None),
-                _ => Err(unfit(Unfit::Unreadable)),
-            });
-            outcome.inspect_err(|error| messages::give_up(&line, error))
-        });
-        match outcome {
-            Ok(None) => continue,
+        let outcome = match first.kind {
+            HELLO => predecessor.hand_over(&line, &first.body, call).map(Some),
+            _ => late::amend(predecessor, &line, &first).map(|()| None),
+        };
+        match outcome.inspect_err(|error| messages::give_up(&line, error)) {
+            Ok(None) => {}
             Ok(departure) => return departure,
-            Err(error) => tracing::warn!("a take-over has failed, and this server serves on: {error}"),
+            Err(error) => rest_after(&error),
         }
-        thread::sleep(AFTER_FAILED_CALL);
     }
 }
 
@@ -133,6 +139,7 @@ impl Drop for Bequest {
         }
         self.succession.iter().for_each(|succession| succession.withdraw());
         self.opening = None;
+        _ = self.last_call.send(None);
         self.stop.shutdown(std::net::Shutdown::Both).ok();
         match (call, &self.succession, self.thread.take()) {
             // It goes on for as long as the application's tasks do.

@@ -4,15 +4,16 @@
 //! successor either: this process has let go of the address.
 
 use super::dials::Dials;
-use super::messages::{AMENDMENT, LATE};
+use super::messages::AMENDMENT;
 use super::predecessor::Predecessor;
-use super::{late, patiently, unparker};
+use super::{late, patiently};
 use crate::server::Hooks;
 use crate::succession::Succession;
 use crate::{HandedOver, Service};
 use moorline_core::Endpoint;
 use moorline_core::take_over::Late;
 use moorline_io::Line;
+use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
@@ -31,15 +32,12 @@ pub(super) struct Departure {
     listener: Vec<u8>,
     dials: Dials,
     last_calls: Receiver<()>,
-    /// How many late publications and posts the successor has confirmed.
-    confirmed: usize,
 }
 
 impl Departure {
-    /// On the thread that will run it. `dismiss` has the workers make their last calls, and hangs up once they have.
+    /// `dismiss` has the workers make their last calls, and hangs up once they have.
     pub fn begin(old: &Predecessor, line: &Line, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
         old.succession.set_departing(true);
-        old.endpoint.keep_late(unparker());
         let dials = Dials::at_commit();
         Self {
             endpoint: old.endpoint.clone(),
@@ -49,7 +47,6 @@ impl Departure {
             listener: line.name().to_vec(),
             dials,
             last_calls: dismiss(),
-            confirmed: 0,
         }
     }
 
@@ -69,14 +66,13 @@ impl Departure {
 
         // A program that stays may send on, from tasks that hold no stream.
         while !self.succession.is_withdrawn() {
-            self.send_late();
-            if self.late().waiting() == 0 { thread::park() } else { thread::sleep(LOOK_EVERY) }
+            thread::park();
         }
         self.flush();
         self.late().close();
     }
 
-    fn await_application(&mut self) {
+    fn await_application(&self) {
         self.wait_for("its handlers' last calls", |this| this.last_calls.try_recv() == Err(TryRecvError::Disconnected));
         if let Some(annex) = self.succession.annex() {
             self.wait_for("its tasks to accept and let go of the streams that stayed here", |_| {
@@ -92,14 +88,17 @@ impl Departure {
             tracing::error!("the application's changes since the freeze may be lost: {error}");
         }
         self.flush();
-        let connections = self.dials.failures();
-        if connections > 0 {
-            tracing::error!(connections, "dialled connections ended after the hand-over with bytes unacknowledged");
+        let failures = self.dials.failures();
+        if failures > 0 {
+            tracing::error!(
+                failures,
+                "dials, or streams that were dialled, failed after the hand-over, so their bytes may be lost"
+            );
         }
-        amended.is_ok() && self.late().lost() == 0 && connections == 0
+        amended.is_ok() && self.late().lost() == 0 && failures == 0
     }
 
-    fn send_amendment(&mut self) -> io::Result<()> {
+    fn send_amendment(&self) -> io::Result<()> {
         let amendment = catch_unwind(AssertUnwindSafe(|| self.service.amendment()));
         let amendment = amendment.map_err(|_| io::Error::other("it panicked as it saved them"))?;
         let mut outcome = Ok(1);
@@ -112,29 +111,15 @@ impl Departure {
         outcome.map(drop)
     }
 
-    /// What has been published or sent until now. A task that does so for ever is not waited for.
+    /// Waits for what a drain would, and for the dials. A task that publishes or sends for ever is not waited for.
     fn flush(&mut self) {
-        let (all, mut debts) = (self.confirmed + self.late().waiting(), self.dials.debts());
-        self.wait_for("room in the successor's groups", |this| this.confirmed >= all || this.late().waiting() == 0);
+        let (all, mut debts) = (self.late().accepted(), self.dials.debts());
+        self.wait_while(|this| {
+            let mut owed = this.endpoint.owed();
+            owed.late = all.saturating_sub(this.late().settled()) as usize;
+            Some(owed).filter(|owed| !owed.is_nothing())
+        });
         self.wait_for("the connections that it has dialled to deliver their bytes", |_| debts.are_settled());
-    }
-
-    fn send_late(&mut self) {
-        let mut written = Vec::new();
-        self.late().write(&mut written);
-        if written.is_empty() {
-            return;
-        }
-        match self.send(LATE, &written) {
-            Ok(count) => {
-                self.late().confirm(count);
-                self.confirmed += count;
-            }
-            Err(error) => {
-                tracing::warn!("late publications and posts cannot be sent: {error}");
-                self.late().close();
-            }
-        }
     }
 
     fn send(&self, kind: u8, items: &[u8]) -> io::Result<usize> {
@@ -145,15 +130,14 @@ impl Departure {
         self.endpoint.late().expect("they are kept from the commit on")
     }
 
-    /// Sends what is late meanwhile, since whatever is awaited may itself wait to publish.
-    fn wait_for(&mut self, what: &str, mut has_come: impl FnMut(&Self) -> bool) {
+    fn wait_for(&self, what: &str, mut has_come: impl FnMut(&Self) -> bool) {
+        self.wait_while(|this| (!has_come(this)).then_some(what));
+    }
+
+    fn wait_while<T: Display>(&self, mut awaited: impl FnMut(&Self) -> Option<T>) {
         let mut complain_at = patiently();
-        while !has_come(self) {
-            let look_at = Instant::now() + LOOK_EVERY;
-            while let Some(left) = look_at.checked_duration_since(Instant::now()) {
-                self.send_late();
-                thread::park_timeout(left);
-            }
+        while let Some(what) = awaited(self) {
+            thread::sleep(LOOK_EVERY);
             if Instant::now() >= complain_at {
                 tracing::warn!("the successor serves, and this process still waits for {what}");
                 complain_at = patiently();

@@ -1,9 +1,10 @@
 //! Rule 9: a server's port and connections pass to another process. The core has each worker's steps. Here they are put
 //! in order, by one thread in each process: `predecessor` in the old one and `successor` in the new. `messages` has
 //! what the two say, and `workers` how each reaches its own. `departure` is the old process from the commit to its
-//! exit: it sends what is `late` to the successor, and waits for its `dials`.
+//! exit: it sends what is `late` to the successor's `reception`, holds one of the `claims` meanwhile, and waits for its `dials`.
 
 mod bequest;
+mod claims;
 mod departure;
 mod dials;
 mod import;
@@ -12,6 +13,7 @@ mod messages;
 mod pauser;
 mod pieces;
 mod predecessor;
+mod reception;
 mod settling;
 mod successor;
 mod trust;
@@ -36,11 +38,15 @@ fn patiently() -> Instant {
 
 /// Ends this thread's `park`.
 fn unparker() -> Waker {
+    unparker_of(thread::current())
+}
+
+fn unparker_of(thread: Thread) -> Waker {
     struct Unparker(Thread);
     impl Wake for Unparker {
         fn wake(self: Arc<Self>) {
             self.0.unpark();
         }
     }
-    Arc::new(Unparker(thread::current())).into()
+    Arc::new(Unparker(thread)).into()
 }

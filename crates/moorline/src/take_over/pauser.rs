@@ -28,7 +28,7 @@ impl Pauser {
     /// Starts the thread, which in the freeze could take long or fail. It fails until an earlier pause has been resumed.
     /// [`Self::resume`] or [`Self::commit`] must follow.
     pub fn prepare(&mut self) -> io::Result<()> {
-        if !self.thread.as_ref().is_none_or(JoinHandle::is_finished) {
+        if self.is_in_pause() {
             return Err(io::Error::new(PASSING, "the application is still in its last pause"));
         }
         let (service, (sender, saved), (orders, order)) = (self.service.clone(), channel(), channel());
@@ -42,6 +42,11 @@ impl Pauser {
             }
         })?);
         Ok(())
+    }
+
+    /// Between two attempts: whether the last one's pause has yet to be resumed.
+    pub fn is_in_pause(&self) -> bool {
+        !self.thread.as_ref().is_none_or(JoinHandle::is_finished)
     }
 
     /// Returns what the application saved.

@@ -9,6 +9,7 @@ use moorline_io::Io;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -60,6 +61,13 @@ impl Workers {
         (0..self.len()).map(|_| self.next(&answers, deadline)).collect()
     }
 
+    /// While the result is kept, a host that steps a worker is asked to stay for its next job.
+    pub fn call_to_attention(&self) -> io::Result<Attention> {
+        let attention = Attention(self.signals.clone());
+        attention.0.iter().for_each(|signals| signals.expects_jobs.store(true, Release));
+        self.ask_all(super::patiently(), |_, _| {}).map(|_| attention)
+    }
+
     /// Has each close its sockets and then do its last job, which may never end. The receiver is disconnected once all
     /// are done.
     pub fn dismiss(&self, job: impl FnOnce(&mut Worker) + Clone + Send + 'static) -> Receiver<()> {
@@ -85,6 +93,14 @@ impl Workers {
                 Err(_) => return Err(io::Error::new(io::ErrorKind::TimedOut, "a worker did not answer in time")),
             }
         }
+    }
+}
+
+pub(super) struct Attention(Vec<Arc<Signals>>);
+
+impl Drop for Attention {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|signals| signals.expects_jobs.store(false, Release));
     }
 }
 

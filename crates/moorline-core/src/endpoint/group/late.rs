@@ -2,7 +2,8 @@
 
 use super::Group;
 use super::roster::{Index, Publisher, Roster};
-use crate::endpoint::Key;
+use crate::connection::Connection;
+use crate::endpoint::{Key, Operation};
 use crate::{Endpoint, StreamId};
 use std::task::{Context, Poll};
 
@@ -16,9 +17,57 @@ impl Endpoint {
             });
         }
     }
+
+    /// Keeps a close that has begun from ending the connection's memberships, or lets it.
+    pub(in crate::endpoint) fn prolong_memberships(&self, connection: Key, prolongs: bool) {
+        for (group, index) in self.local_seats_of(connection) {
+            group.change(|roster, _| {
+                let is_its = Group::holder(roster, index).is_some_and(|(holder, _)| holder == connection);
+                if is_its && roster.entry(index).cursor.is_some() {
+                    roster.set_awaits_end(index, prolongs);
+                }
+            });
+        }
+    }
+
+    /// Applies an [`Operation::Left`]. In a successor the member may have been given back or not, and be owed messages or not.
+    pub(in crate::endpoint) fn end_member(&self, connection: &mut Connection, stream: StreamId, fin: bool) {
+        let (name, is_open) = (Some((connection.key, stream)), !connection.has_begun_to_close());
+        let finish = |(group, index): (Group, Index)| {
+            group.change(|roster, effects| {
+                Group::holder(roster, index) == name && roster.finish_late(index, is_open, effects)
+            })
+        };
+        if fin && self.local_seats_of(connection.key).any(finish) || !is_open || !connection.streams.is_open(stream) {
+            return;
+        }
+        if fin {
+            _ = connection.streams.join_group(stream, false).or_else(|_| connection.streams.join_group(stream, true));
+            connection.streams.leave_group(stream, true);
+        } else {
+            connection.reset(stream, connection.config.dropped_code);
+        }
+    }
 }
 
 impl Group {
+    /// [`Member::finish`](super::Member::finish) in a local group. It goes by the connection's queue too if the group's
+    /// record has been written, and by that alone if an earlier process may still have something to publish.
+    pub(super) fn finish_member(&self, index: Index) -> (Key, StreamId) {
+        let is_fenced = self.0.endpoint.would_fence(self.change(|roster, _| roster.entry(index).connection));
+        let (is_saved, (connection, stream)) = self.change(|roster, effects| {
+            if is_fenced {
+                roster.set_awaits_end(index, true);
+            }
+            roster.end_at_head(index, true, effects);
+            (roster.is_saved, self.vacating(roster, index, Roster::drop_handle))
+        });
+        if is_saved || is_fenced {
+            self.tell(connection, Operation::Left { stream, fin: true, _group: Some(self.clone()) });
+        }
+        (connection, stream)
+    }
+
     /// Publishes as a task would. The sender does not get it, if that member has passed.
     pub(in crate::endpoint) fn poll_publish_late(
         &self,

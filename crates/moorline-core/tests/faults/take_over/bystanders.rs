@@ -12,7 +12,7 @@ use std::task::{Context, Waker};
 
 /// It keeps a handle on each connection, and every handler passes.
 #[derive(Clone, Default)]
-struct Feed(Arc<Mutex<Vec<ConnectionRef>>>);
+pub struct Feed(pub Arc<Mutex<Vec<ConnectionRef>>>);
 
 impl Feed {
     fn first(&self) -> ConnectionRef {

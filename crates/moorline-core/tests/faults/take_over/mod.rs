@@ -1,6 +1,8 @@
 //! Rule 9: either process is killed or paused at every step of a take-over, amid loss, moves, rotation and key updates.
 
 mod bystanders;
+mod calls;
+mod fence;
 mod gateway;
 mod left_behind;
 mod phones;
@@ -48,10 +50,13 @@ struct Scene {
     at_each_step: Box<dyn FnMut()>,
     /// The same in a freeze's last moment.
     after_last_copy: Box<dyn FnMut()>,
-    /// The same once the queues are sealed.
+    /// The same after the last records.
     before_commit: Box<dyn FnMut()>,
+    /// The successor dies in the last moment in which the old process can still serve on.
+    fails_at_commit: bool,
     /// In the last take-over.
     copied_in_freeze: usize,
+    lost_late: u64,
 }
 
 impl Scene {
@@ -73,7 +78,9 @@ impl Scene {
             at_each_step: Box::new(|| {}),
             after_last_copy: Box::new(|| {}),
             before_commit: Box::new(|| {}),
+            fails_at_commit: false,
             copied_in_freeze: 0,
+            lost_late: 0,
         };
         scene.gateway = scene.start_process(|_| {});
         scene

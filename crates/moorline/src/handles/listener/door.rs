@@ -78,7 +78,6 @@ impl Service for Door {
 
     fn pause(&self) -> Vec<u8> {
         let Some(state) = &self.options.carried else { return Vec::new() };
-        self.census.set_frozen(true);
         let saved = state.save();
         lock(&self.saved).clone_from(&saved);
         saved
@@ -98,10 +97,6 @@ impl Service for Door {
         if let (Some(state), Ok(before)) = (&self.options.carried, take_bytes(&mut amendment)) {
             state.amend(before, amendment);
         }
-    }
-
-    fn resume(&self) {
-        self.census.set_frozen(false);
     }
 
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {

@@ -2,7 +2,9 @@
 
 mod carried;
 mod endings;
+mod freezes;
 mod gate;
+mod late;
 mod members;
 mod relays;
 mod under_load;
@@ -88,7 +90,10 @@ impl Scene {
 
     /// The successor's connection, if one has passed.
     async fn try_deploy(&mut self) -> Option<Connection> {
-        self.listeners.push(self.start_successor().await.unwrap().unwrap());
+        let successor = self.start_successor().await.unwrap().unwrap();
+        // A call is passed on until the old server has heard that the successor serves.
+        until(async || self.listeners.last().unwrap().endpoint().late().is_some()).await;
+        self.listeners.push(successor);
         self.listeners.last().unwrap().try_accept().unwrap().inspect(|connection| self.passed.push(connection.clone()))
     }
 

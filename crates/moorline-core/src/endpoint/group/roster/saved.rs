@@ -82,6 +82,10 @@ impl Roster {
         Some(owed)
     }
 
+    pub fn owes_an_end(&self) -> bool {
+        self.entries.iter().any(|entry| entry.cursor.is_some() && entry.end().is_some())
+    }
+
     pub fn describe(&self, name: u64, chunks: &mut Exported, write: impl FnOnce(&schema::Group<'_>)) {
         let (head, has_segments) = (self.log.head(), self.log.len() >= SEGMENT_LEN as u64);
         let oldest = self.entries.iter().filter_map(|entry| entry.cursor).min().unwrap_or(head);
@@ -155,6 +159,18 @@ impl Roster {
             self.activate(index, effects);
         }
         unclaimed
+    }
+
+    /// Gives the member a FIN, unless its subscription has ended. While its connection `is_open`, an end without one can
+    /// only be that of a member that no handler has brought back.
+    pub fn finish_late(&mut self, index: Index, is_open: bool, effects: &mut Effects) -> bool {
+        if self.entry(index).place == super::Place::Ended {
+            return false;
+        }
+        self.set_awaits_end(index, false);
+        self.end_at_head(index, true, effects);
+        self.entry(index).rare.iter_mut().flat_map(|rare| &mut rare.end).for_each(|(_, fin)| *fin |= is_open);
+        true
     }
 
     fn restore_line(&mut self, members: &[Member], effects: &mut Effects) {

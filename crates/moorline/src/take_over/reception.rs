@@ -1,0 +1,76 @@
+//! The thread that answers the line. It takes late items itself, so that they wait for nothing but a freeze. Successors and
+//! amendments can take seconds, and go on to the thread that hands over.
+
+use super::messages::{self, AMENDMENT, HELLO, LATE, PASSING, unfit};
+use super::{late, patiently, unparker};
+use crate::sync::lock;
+use moorline_core::Endpoint;
+use moorline_core::take_over::Unfit;
+use moorline_io::{Line, LineListener, Message};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+/// Keeps a listener or a successor that fails from filling a core and the log.
+const AFTER_FAILED_CALL: Duration = Duration::from_millis(50);
+
+pub(super) struct Reception {
+    pub endpoint: Endpoint,
+    /// The server takes no more calls. Nothing late is applied while it is locked, as it is from a freeze's last round on.
+    pub is_over: Arc<Mutex<bool>>,
+    /// Each with its first message. The server's drop sends `None`.
+    pub calls: Sender<Option<(Line, Message)>>,
+}
+
+impl Reception {
+    /// Returns once `stopped` is readable. A caller that says nothing does not keep the listener open.
+    pub fn run(&self, listener: &Weak<LineListener>, stopped: &UnixStream) {
+        let (mut quiet_until, waker) = (Instant::now(), unparker());
+        while let Some(accepted) = listener.upgrade().and_then(|it| it.accept(stopped.as_fd()).transpose()) {
+            match accepted {
+                // A rest after each would let any user keep the backlog full.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    if Instant::now() >= quiet_until {
+                        tracing::warn!("a take-over was refused: {error}");
+                        quiet_until = Instant::now() + Duration::from_secs(1);
+                    }
+                }
+                accepted => {
+                    accepted.and_then(|line| self.answer(line, &waker)).unwrap_or_else(|error| rest_after(&error))
+                }
+            }
+        }
+    }
+
+    fn answer(&self, line: Line, waker: &Waker) -> io::Result<()> {
+        let first = messages::receive(&line, patiently()).and_then(|first| match first.kind {
+            HELLO | AMENDMENT => Ok(Some(first)),
+            LATE => late::take(self, &line, &first, waker).map(|()| None),
+            _ => Err(unfit(Unfit::Unreadable)),
+        });
+        if let Some(first) = first.inspect_err(|error| messages::give_up(&line, error))? {
+            match *lock(&self.is_over) {
+                true => turn_away(&line, &first),
+                false => _ = self.calls.send(Some((line, first))),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Has the caller try whoever has the listener next.
+pub(super) fn turn_away(line: &Line, first: &Message) {
+    match first.kind {
+        HELLO => messages::give_up(line, &io::Error::new(PASSING, "the server has been replaced or has stopped")),
+        _ => _ = late::confirm(line, 0),
+    }
+}
+
+pub(super) fn rest_after(error: &io::Error) {
+    tracing::warn!("a take-over has failed, and this server serves on: {error}");
+    thread::sleep(AFTER_FAILED_CALL);
+}

@@ -1,0 +1,20 @@
+//! Tasks that run into a freeze or its commit.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_save_that_waits_for_a_task_at_a_gate_does_not_keep_the_gates_shut() {
+    let (mut scene, connection) = Scene::new().await;
+    let mut first = Some(connection.clone());
+    scene.in_freeze(move || drop(first.take().map(|connection| pollster::block_on(connection.stay()))));
+    scene.deploy().await;
+}
+
+#[tokio::test]
+async fn a_send_between_the_commit_and_its_connections_end_says_that_the_server_was_replaced() {
+    let (scene, connection) = Scene::new().await;
+    let mut send = connection.open_uni().await.unwrap();
+    flush(&connection).await;
+    scene.listeners[0].endpoint().keep_late(moorline_core::take_over::VERSION, std::task::Waker::noop().clone());
+    assert_eq!(send.try_send(b"tick"), Err(SendError::Connection(replaced())));
+}
