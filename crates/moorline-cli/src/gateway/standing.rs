@@ -12,6 +12,7 @@ struct State {
     is_replaced: bool,
     successor: Option<u32>,
     is_free_to_exit: bool,
+    is_complete: bool,
 }
 
 impl Standing {
@@ -23,8 +24,13 @@ impl Standing {
         self.0.send_modify(|state| (state.is_replaced, state.successor) = (true, successor));
     }
 
-    pub fn set_free_to_exit(&self) {
-        self.0.send_modify(|state| state.is_free_to_exit = true);
+    pub fn set_free_to_exit(&self, is_complete: bool) {
+        self.0.send_modify(|state| (state.is_free_to_exit, state.is_complete) = (true, is_complete));
+    }
+
+    /// Whether it has handed over, and all that it still had to send has arrived.
+    pub fn is_complete(&self) -> bool {
+        self.0.borrow().is_complete
     }
 
     /// Its process ID, unless it is in another PID namespace.

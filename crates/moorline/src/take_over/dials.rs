@@ -31,7 +31,16 @@ impl Dialler {
     }
 
     fn failures(&self) -> u64 {
-        self.endpoint.total(Metric::EndedUndelivered)
+        use Metric::*;
+        let dials = [
+            HandshakeFailedTls,
+            HandshakeFailedAlpn,
+            HandshakeFailedProtocol,
+            HandshakeFailedPeerClosed,
+            HandshakeFailedTimeout,
+        ];
+        let connections: u64 = dials.into_iter().chain([EndedUndelivered]).map(|it| self.endpoint.total(it)).sum();
+        connections + self.endpoint.failed_sends()
     }
 }
 
@@ -56,7 +65,7 @@ impl Dials {
         Debts(workers.map(|signals| (signals.clone(), ask(signals, |worker| worker.owed(now())))).collect())
     }
 
-    /// How many connections have ended since the commit with something undelivered.
+    /// How many dials, streams and connections have failed since the commit, with something that may be undelivered.
     pub fn failures(&self) -> u64 {
         self.0.iter().map(|(dialler, before)| dialler.failures() - before).sum()
     }

@@ -10,18 +10,19 @@ pub(crate) struct Offsets(Vec<(StreamId, Option<u64>)>);
 
 impl Streams {
     pub fn offsets(&self) -> Offsets {
-        let undelivered = self.table.streams().iter().filter(|stream| stream.send.is_undelivered());
+        let undelivered = self.table.streams().iter().filter(|it| it.send.is_undelivered() || it.send.has_outcome());
         Offsets(Vec::from_iter(undelivered.map(|stream| {
             let has_offset = !stream.send.is_finishing() && stream.send.feed != Feed::Group;
             (stream.id, has_offset.then(|| stream.send.written()))
         })))
     }
 
-    /// Whether each stream has been acknowledged as far as its offset, or has been reset.
+    /// Whether each stream has been acknowledged as far as its offset, or its failure has been told and so counted.
     pub fn has_reached(&self, offsets: &Offsets) -> bool {
         offsets.0.iter().all(|&(id, offset)| {
             self.table.position(id).map(|at| &self.table.streams()[at].send).is_none_or(|send| {
-                !send.is_undelivered() || offset.is_some_and(|offset| send.written() - send.held() >= offset)
+                !send.has_outcome()
+                    && (!send.is_undelivered() || offset.is_some_and(|offset| send.written() - send.held() >= offset))
             })
         })
     }
