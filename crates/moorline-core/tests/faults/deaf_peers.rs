@@ -329,3 +329,41 @@ fn uploads_to_a_paused_application_keep_newcomers_out_and_none_is_ended() {
     let ended = admitted.iter().filter(|it| it.error().is_some()).count();
     assert!(admitted.len() < 20 && ended == 0, "{ended} of {} were ended", admitted.len());
 }
+
+#[test]
+#[should_panic(expected = "every newcomer was refused")]
+fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
+    let mut world = World::pair(|config| config.memory_budget = 200_000);
+    let mut admitted = 0;
+    for _ in 0..10 {
+        let dodger = world.connect().0;
+        let from = world[CLIENT].address;
+        world.lose(move |it| it.from == from && it.has(|frame| matches!(frame, Frame::Stream { offset: 0, .. })));
+        for _ in 0..5 {
+            let stream = world.open(&dodger);
+            world.write(&dodger, stream, pattern(32_000), false);
+        }
+        world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 150_000);
+        let newcomer = world.dial();
+        world.run_for(5 * RTT);
+        admitted += usize::from(newcomer.log().confirmed);
+        assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
+        world.turn(&dodger, |turn| turn.abort(0, ""));
+        world.run_for(RTT);
+    }
+    assert!(admitted > 0, "every newcomer was refused");
+}
+
+#[test]
+#[should_panic(expected = "the newcomer was refused")]
+fn small_half_messages_on_many_connections_cannot_keep_incoming_connections_out() {
+    let mut world = World::pair(|config| config.memory_budget = 200_000);
+    for _ in 0..20 {
+        let client = world.dial();
+        assert!(world.run_until(SECOND, |_| client.log().confirmed), "the newcomer was refused");
+        world[SERVER].accepted().pop().unwrap().log().paused = true;
+        let stream = world.open(&client);
+        world.write(&client, stream, pattern(12_000), false);
+        world.run_for(7 * SECOND);
+    }
+}

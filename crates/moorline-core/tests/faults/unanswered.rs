@@ -101,6 +101,12 @@ fn a_quiet_phone_without_keep_alives_gets_its_message_after_an_outage_of_up_to_t
 }
 
 #[test]
+#[should_panic(expected = "no message after an outage")]
+fn a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage() {
+    expect_message_after_outages(1, None, 20 * SECOND);
+}
+
+#[test]
 fn a_quiet_phone_gets_its_next_message_after_a_rebinding_and_an_outage() {
     let (mut world, client, server) = World::connected(|_| {});
     world.run_for(2 * SECOND);

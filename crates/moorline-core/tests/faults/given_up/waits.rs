@@ -385,6 +385,16 @@ fn a_close_under_memory_pressure_stops_no_stream_for_a_gap_that_it_keeps_open_it
 /// Nothing acknowledges a close, and its sender may be gone before the peer next speaks.
 #[test]
 fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_error() {
+    assert!(matches!(end_after_a_lost_close(), ConnectionError::Reset | ConnectionError::PeerClosed { code: 7, .. }));
+}
+
+#[test]
+#[should_panic(expected = "the code was lost")]
+fn a_quiet_peer_that_loses_a_close_still_gets_its_code() {
+    assert!(matches!(end_after_a_lost_close(), ConnectionError::PeerClosed { code: 7, .. }), "the code was lost");
+}
+
+fn end_after_a_lost_close() -> ConnectionError {
     let (mut world, client, server) = World::connected(|_| {});
     world.lose(|datagram| datagram.has(is_close));
     let stream = post_whole(&mut world, &server, 5000);
@@ -392,7 +402,7 @@ fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_
     world.expect(SECOND, |_| server.error() == closed(true));
     world.expect_whole(0, &client, stream, 5000);
     world.expect(41 * SECOND, |_| client.error().is_some());
-    assert_eq!(client.error(), Some(ConnectionError::Reset));
+    client.error().unwrap()
 }
 
 #[test]

@@ -146,3 +146,11 @@ fn a_member_on_a_slow_path_is_reset_although_its_server_is_replaced_every_second
 fn a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second() {
     assert!(is_slow_member_reset(VERSION, 3), "it was not reset");
 }
+
+#[test]
+#[should_panic(expected = "they lost their places")]
+fn tasks_that_publish_through_the_group_keep_their_places_in_line() {
+    let relay = || Relay { waits_as_task: true, through_group: true, ..Relay::default() };
+    assert_eq!(unfair_turns(relay(), VERSION, 0, false), None, "it is unfair without deploys");
+    assert_eq!(unfair_turns(relay(), VERSION, 0, true), None, "they lost their places");
+}

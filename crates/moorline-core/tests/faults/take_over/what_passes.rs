@@ -329,3 +329,16 @@ fn a_phone_that_is_cut_off_with_its_finished_is_served_after_deploys_or_told_if_
         assert_eq!(app.error().is_none(), is_served, "{:?}", app.error());
     }
 }
+
+#[test]
+#[should_panic(expected = "a restart took the secret on again")]
+fn a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
+        let secret = |config_id, stage| Secret { config_id, stage, bytes: [config_id; 32] };
+        setup.keyring = Keyring::new(vec![secret(0, Stage::Retired), secret(1, Stage::Minting)]).unwrap();
+    });
+    scene.world.run_for(130 * SECOND);
+    assert_eq!(scene.world[scene.gateway].endpoint.keyring().secrets().len(), 1);
+    let restarted = scene.start_process(|_| {});
+    assert!(scene.world[restarted].endpoint.keyring().secrets().len() == 1, "a restart took the secret on again");
+}
