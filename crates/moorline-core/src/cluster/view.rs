@@ -42,7 +42,7 @@ impl View {
         self.members.chunk_by(|one, next| one.gateway == next.gateway).map(|terms| terms[0].gateway)
     }
 
-    pub(super) fn has(&self, gateway: u16) -> bool {
+    pub(crate) fn has(&self, gateway: u16) -> bool {
         self.members.binary_search_by_key(&gateway, |peer| peer.gateway).is_ok()
     }
 
