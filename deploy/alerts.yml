@@ -63,6 +63,11 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The gateway list is not in force. Its judges' logs say whom they wait for." }
+      - alert: MoorlineDetours
+        expr: moorline_cluster_detours > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} reaches a sibling only through a judge. Mend the path between them." }
       - alert: MoorlineMovesFail
         expr: increase(moorline_cluster_moves_lost_total[10m]) + increase(moorline_cluster_moves_unsettled_total[10m]) > 0
         labels: { severity: warning }

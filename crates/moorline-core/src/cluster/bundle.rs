@@ -9,6 +9,7 @@
 //! ```
 
 use super::View;
+use crate::keys::is_on_detour;
 use crate::wire::{DATAGRAM_SIZE_MIN, Reader, Writer};
 use crate::{Ecn, Outbox};
 use std::net::SocketAddr;
@@ -31,12 +32,11 @@ impl Bundler {
         self.envelopes.is_empty()
     }
 
-    pub fn add(&mut self, gateway: u16, address: SocketAddr, len_max: usize, seal: impl FnOnce(&mut Writer<'_>)) {
+    pub fn add(&mut self, gateway: u16, address: SocketAddr, len_max: usize, seal: impl FnOnce(&mut [u8]) -> usize) {
         let start = self.bytes.len();
         self.bytes.resize(start + len_max, 0);
-        let mut writer = Writer::new(&mut self.bytes[start..]);
-        seal(&mut writer);
-        self.envelopes.push((gateway, address, start..start + writer.position()));
+        let len = seal(&mut self.bytes[start..]);
+        self.envelopes.push((gateway, address, start..start + len));
     }
 
     /// Each sibling's envelopes stay in order.
@@ -47,7 +47,7 @@ impl Bundler {
             let (first, mut len) = (&self.bytes[first.clone()], HEADER_LEN);
             let fitting = rest.iter().take_while(|(other, _, range)| {
                 len += LENGTH_LEN + range.len();
-                *other == gateway && len <= DATAGRAM_SIZE_MIN
+                *other == gateway && !is_on_detour(&self.bytes[range.clone()]) && len <= DATAGRAM_SIZE_MIN
             });
             let count = if view.is_some_and(|view| view.has(gateway)) { fitting.count().max(1) } else { 1 };
             let mut writer = Writer::new(out.space(first.len().max(DATAGRAM_SIZE_MIN)));

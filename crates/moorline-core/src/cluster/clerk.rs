@@ -1,6 +1,6 @@
 //! One partition's work for the whole gateway: it sends and answers beats, and publishes who is in.
 
-use super::beat::{Answer, Beat, Message, Verdict};
+use super::beat::{Answer, Beat, Message, Probe, Verdict};
 use super::judge::Judge;
 use super::standing::Standing;
 use super::{Cluster, Event, HOLD, LEASE, Peer, View, lock};
@@ -72,6 +72,7 @@ impl Clerk {
         for (message, lane) in messages {
             match message {
                 Message::Beat(beat) => self.judge(cx, now, &beat, lane, out),
+                Message::Probe(probe) => self.on_probe(cx, now, probe, out),
                 Message::Answer(answer) => self.standing.on_answer(now, answer),
             }
         }
@@ -110,7 +111,27 @@ impl Clerk {
         }
         let is_answered = self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE);
         self.cluster.pace_dials(self.standing.list().len(), is_beat, is_answered);
-        self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline());
+        for probe in self.cluster.take_probes(now, self.view.as_deref(), is_beat, || self.standing.heard_judges()) {
+            self.send_probe(cx, probe, out);
+        }
+        let next_probes = lock(&self.cluster.0.links).detours.deadline();
+        self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline()).min(next_probes);
+    }
+
+    fn on_probe(&self, cx: &Context, now: Instant, probe: Probe, out: &mut Outbox) {
+        let own = self.cluster.0.gateway;
+        if probe.stamp.incarnation == self.cluster.0.incarnation {
+            lock(&self.cluster.0.links).detours.on_echo(now, &probe);
+        } else if probe.asker != own {
+            self.send_probe(cx, Probe { is_echo: probe.is_echo || probe.target == own, ..probe }, out);
+        }
+    }
+
+    fn send_probe(&self, cx: &Context, probe: Probe, out: &mut Outbox) {
+        let end = if probe.is_echo { probe.asker } else { probe.target };
+        let next = probe.via.filter(|&via| via != self.cluster.0.gateway).unwrap_or(end);
+        let address = lock(&self.cluster.0.links).address_of(next);
+        address.into_iter().for_each(|address| send(cx, next, address, Lane::Short, &Message::Probe(probe), out));
     }
 
     fn report_waits(&mut self, cx: &Context, now: Instant) {
@@ -163,6 +184,7 @@ impl Clerk {
         cx.metrics.set(Metric::ClusterLeases, leases as u64);
         cx.metrics.set(Metric::ClusterListsDiffer, (now < self.lists_differ_until).into());
         cx.metrics.set(Metric::ClusterListPending, self.standing.is_list_pending().into());
+        cx.metrics.set(Metric::ClusterDetours, lock(&self.cluster.0.links).detours.len() as u64);
         cx.metrics.set(Metric::ClusterLinks, self.cluster.links_up() as u64);
         if last.as_ref().map(Arc::as_ptr) != self.view.as_ref().map(Arc::as_ptr) {
             self.announce(cx, last.as_deref());

@@ -1,5 +1,6 @@
 //! Links as any thread sees them: finding or dialling one, and its channels.
 
+use super::detour::Detours;
 use super::link_handler::LinkHandler;
 use super::{Cluster, Peer, Term, lock};
 use crate::keys::FleetKeys;
@@ -177,7 +178,7 @@ impl fmt::Debug for Link {
 pub(super) struct Links {
     /// Oldest first. Two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
-    dialling: BTreeMap<u16, SocketAddr>,
+    pub dialling: BTreeMap<u16, SocketAddr>,
     /// Those of them that had no time, and are queued again at the next beat.
     busy: Vec<u16>,
     /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
@@ -187,26 +188,23 @@ pub(super) struct Links {
     /// Whether enough judges have answered the last beat. Until then a dial that ends makes no room.
     are_judges_in_time: bool,
     /// How many gateways the list has. The rolls would not do: they are empty while no judge is heard.
-    listed: usize,
+    pub listed: usize,
     /// The dials that wait, by how far each number is above this gateway's. They are begun in a circle from `cursor`.
     queued: BTreeMap<u16, SocketAddr>,
     cursor: u16,
     enrolled: BTreeMap<Peer, SocketAddr>,
+    pub detours: Detours,
 }
 
 impl Links {
-    fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
+    /// By the judges' rolls. A gateway has phones before this one's list has it, and after.
+    pub fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
         let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
         self.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway).map(|(_, &address)| address)
     }
 }
 
 impl Cluster {
-    /// By the judges' rolls. A gateway has phones before this one's list has it, and after.
-    pub(crate) fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
-        lock(&self.0.links).address_of(gateway)
-    }
-
     /// The link to a sibling, which is the same until it goes down. If there is none, this dials one.
     pub fn link(&self, gateway: u16) -> Result<Link, LinkError> {
         let mut links = lock(&self.0.links);

@@ -1,12 +1,13 @@
 //! One link's connection: the proofs of the keyring, and a unidirectional stream for each channel and direction.
 
+use super::detour::DOUBT_EVERY;
 use super::link::{LinkState, Outgoing, QUEUED_MAX, Request};
 use super::{Cluster, Event, Link, Purpose, lock};
 use crate::keys::{Signature, Signed};
 use crate::wire::Reader;
 use crate::{
-    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, Refused, SECOND, Side, StreamId,
-    Turn, micros,
+    ConnectionError, Direction, Handler, Instant, MILLISECOND, Micros, ReadError, Refused, SECOND, Side, Stats,
+    StreamId, Turn, micros,
 };
 use bytes::{Buf, BufMut};
 use std::any::Any;
@@ -49,6 +50,15 @@ pub(super) struct LinkHandler {
     /// When the timer for the next probe was set, while it runs.
     waits_since: Option<Instant>,
     unanswered: u64,
+    stall: Option<Stall>,
+}
+
+/// No channel's oldest byte has been acknowledged. A path that has narrowed still carries ACKs and pings.
+struct Stall {
+    /// All that was written, less what the connection holds.
+    progress: u64,
+    packets_lost: u64,
+    probes: u64,
 }
 
 /// Each direction has its own, so a proof cannot be sent back.
@@ -72,6 +82,7 @@ impl LinkHandler {
             receiving,
             waits_since: None,
             unanswered: 0,
+            stall: None,
         }
     }
 
@@ -169,6 +180,18 @@ impl LinkHandler {
         }
     }
 
+    /// For how many probes it has stalled with losses. Without any, the sibling may only be slow.
+    fn review_stall(&mut self, connection: &mut Turn<'_>, stats: &Stats) -> u64 {
+        let written: u64 = self.sending.values().map(|&stream| connection.written(stream)).sum();
+        let progress = written.wrapping_sub(stats.held_bytes);
+        self.stall = match self.stall.take() {
+            _ if stats.bytes_in_flight == 0 => None,
+            Some(stall) if stall.progress == progress => Some(Stall { probes: stall.probes + 1, ..stall }),
+            _ => Some(Stall { progress, packets_lost: stats.packets_lost, probes: 0 }),
+        };
+        self.stall.as_ref().filter(|stall| stall.packets_lost < stats.packets_lost).map_or(0, |stall| stall.probes)
+    }
+
     fn probe_later(&mut self, connection: &mut Turn<'_>) {
         self.waits_since = Some(connection.now());
         connection.set_timer(Some(connection.now() + PROBE_EVERY));
@@ -239,9 +262,13 @@ impl Handler for LinkHandler {
         let is_waiting = is_held_up || stats.bytes_in_flight > 0;
         let is_silent = is_waiting && is_unheard;
         self.unanswered = if is_silent { self.unanswered + 1 } else { 0 };
+        let probes = self.review_stall(connection, &stats).max(self.unanswered);
+        if let Some((link, _)) = self.link.as_ref().filter(|_| probes % DOUBT_EVERY == 1) {
+            lock(&self.cluster.0.links).detours.doubt(link.gateway(), Some(stats.route.remote));
+        }
         if self.link.is_none() {
             connection.abort(0, "the peer has not proved the keyring in time");
-        } else if self.unanswered > PROBES_MAX + 2 * micros(stats.rtt) / PROBE_EVERY {
+        } else if probes > PROBES_MAX + 2 * micros(stats.rtt) / PROBE_EVERY {
             connection.abort(0, "the sibling does not answer");
         } else if is_waiting {
             if is_silent {

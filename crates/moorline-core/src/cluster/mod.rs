@@ -10,13 +10,14 @@
 //!
 //! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
 //! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
-//! each of the players' partitions.
+//! each of the players' partitions. `detour` leads their datagrams round a cut.
 
 mod beat;
 mod bench;
 pub(crate) mod bundle;
 mod census;
 mod clerk;
+mod detour;
 mod evacuation;
 pub(crate) mod groups;
 mod judge;
@@ -28,6 +29,7 @@ mod standing;
 mod view;
 mod wait;
 
+pub(crate) use detour::Detoured;
 pub use link::{Link, LinkError, Purpose};
 pub use part::ClusterSetup;
 pub(crate) use part::Part;

@@ -10,7 +10,7 @@ use crate::config::require;
 use crate::connection::Context;
 use crate::driver::{Clock, EndpointSetup};
 use crate::endpoint::Mail;
-use crate::keys::{BEAT_PREFIX, Identity, Keyring, LINK_OVERHEAD, Lane};
+use crate::keys::{BEAT_PREFIX, DETOUR_OVERHEAD, Identity, Keyring, LINK_OVERHEAD, Lane};
 use crate::partition::MoveSteps;
 use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
 use crate::{
@@ -203,11 +203,12 @@ impl Share {
     fn wrap(&mut self, cx: &Context, out: &mut Outbox) {
         for transmit in self.unwrapped.transmits() {
             out.end_gso_batch();
+            let detour = self.cluster.detour_to(transmit.route.remote);
             for datagram in transmit.datagrams() {
-                let mut writer = Writer::new(out.space(datagram.len() + LINK_OVERHEAD));
-                cx.keys.wrap_link_datagram(datagram, &mut writer);
-                let size = writer.position();
-                out.commit(transmit.route, transmit.ecn, size);
+                let space = out.space(datagram.len() + LINK_OVERHEAD + DETOUR_OVERHEAD);
+                let wrap = |writer: &mut Writer<'_>| cx.keys.wrap_link_datagram(datagram, writer);
+                let size = cx.keys.write_for_sibling(detour.map(|(gateway, _)| gateway), space, wrap);
+                out.commit(detour.map_or(transmit.route, |(_, judge)| judge.into()), transmit.ecn, size);
             }
             out.end_gso_batch();
         }

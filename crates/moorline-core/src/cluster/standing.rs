@@ -357,7 +357,7 @@ impl Standing {
     pub fn enrolled(&self) -> BTreeMap<Peer, SocketAddr> {
         let hearings = self.seats.values().flat_map(Seat::hearings).filter(|hearing| hearing.counts);
         let entries = hearings.flat_map(|hearing| hearing.roll.values()).filter(|entry| entry.is_enrolled);
-        entries.map(|entry| (entry.peer, entry.address)).collect()
+        entries.map(|entry| (entry.peer, crate::driver::canonical(entry.address))).collect()
     }
 
     /// Whether it is time for the regular ones.
@@ -413,6 +413,10 @@ impl Standing {
             has_first_list: *has_first_list,
             unheard: self.unheard.clone(),
         }
+    }
+
+    pub fn heard_judges(&self) -> Judges {
+        self.seats.iter().filter(|(_, seat)| seat.current.counts).map(|(&judge, _)| judge).collect()
     }
 
     /// How many judges it has, and how many of them it holds leases from. Of several benches, that is the one that

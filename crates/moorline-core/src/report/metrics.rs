@@ -112,6 +112,7 @@ metrics! {
     ClusterAwaited "cluster_awaited" "Gateways that it waits for, to be in or to have its list in force. Its log names them.",
     ClusterAwaitedLowest "cluster_awaited_lowest" "The lowest number among those, if there are any.",
     ClusterLinks "cluster_links" "Siblings to which it has a link.",
+    ClusterDetours "cluster_detours" "Siblings that it reaches only through a judge.",
     ClusterTermsEnded "cluster_terms_ended_total" "Times that this gateway went out of the cluster.",
     ClusterBeatsSent "cluster_beats_sent_total" "Beats sent to judges, and answers to others' beats.",
     ClusterLinkHandshakes "cluster_link_handshakes_total" "Handshakes of links completed, at either end.",

@@ -73,6 +73,7 @@ impl Run {
         let (count, is_mild) = (pick(&mut rng, &[1, 2, 3, 3, 3, 4, 5, 5, 8, 9, 12]), rng.random_ratio(1, 3));
         site.workers = pick(&mut rng, &[1, 1, 2, 4]);
         site.world.scheduling.misrouted = pick(&mut rng, &[0.0, 0.0, 0.3]);
+        site.wires.borrow_mut().has_detours = true;
         let mut numbers = Vec::from_iter(0..40);
         numbers.shuffle(&mut rng);
         let hosts = Vec::from_iter(numbers[..count + 2].iter().map(|&number| site.add(number)));

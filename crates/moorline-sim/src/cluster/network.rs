@@ -10,11 +10,17 @@ use std::collections::BTreeMap;
 const RECORDED_MAX: usize = 4096;
 /// The first byte of a link's datagram, after its handshake.
 const LINK_SHORT: u8 = 0x38;
+/// That of a datagram for a judge to pass on.
+const DETOUR: u8 = 0x3c;
 
 /// Its fields may be changed at any time.
 pub struct Wires {
     /// By sender and receiver: how much later datagrams arrive, or `None` if they never do.
     pub faults: BTreeMap<(HostId, HostId), Option<Micros>>,
+    /// By sender and receiver: the longest datagram that arrives.
+    pub narrow: BTreeMap<(HostId, HostId), usize>,
+    /// Whether probes pass through judges. If not, a cut parts two gateways altogether, as when one of them runs 0.2.0.
+    pub has_detours: bool,
     /// How much later still the links' data arrives, as in a deep overload.
     pub backlog: Micros,
     /// A machine whose socket for long headers, or else for all others, is so full that it takes nothing.
@@ -32,6 +38,8 @@ impl Wires {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             faults: BTreeMap::new(),
+            narrow: BTreeMap::new(),
+            has_detours: false,
             backlog: 0,
             flooded: None,
             loss: 0.0,
@@ -53,6 +61,11 @@ impl Wires {
     }
 }
 
+fn is_probe_for_detour(datagram: &[u8]) -> bool {
+    let (target, via) = (3..5, 5..7);
+    datagram.strip_prefix(b"\x40\xffmoorlin\x03").is_some_and(|probe| probe.get(target) != probe.get(via))
+}
+
 impl Network for Wires {
     fn carry(&mut self, _now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
         let ends = HostId::owning(datagram.from.ip()).zip(datagram.receiver());
@@ -63,7 +76,11 @@ impl Network for Wires {
         {
             return;
         }
-        let is_links = matches!(datagram.bytes.first(), Some(&LINK_SHORT));
+        let is_too_long = ends.and_then(|ends| self.narrow.get(&ends)).is_some_and(|&max| datagram.bytes.len() > max);
+        if is_too_long || !self.has_detours && is_probe_for_detour(&datagram.bytes) {
+            return;
+        }
+        let is_links = matches!(datagram.bytes.first(), Some(&(LINK_SHORT | DETOUR)));
         let extra = extra + if is_links { self.backlog } else { 0 };
         let copies = 1 + usize::from(self.rng.random_bool(self.loss)) - usize::from(self.rng.random_bool(self.loss));
         for _ in 0..copies {

@@ -57,6 +57,7 @@ pub(crate) enum Signed {
     Beat(u16),
     LinkHandshake,
     LinkProof,
+    Detour(u16),
 }
 
 impl FleetKeys {
@@ -70,11 +71,12 @@ impl FleetKeys {
         self.sign_under(signature[0], what, bytes).is_some_and(|ours| ours.ct_eq(signature).into())
     }
 
-    fn sign_under(&self, config_id: u8, what: Signed, bytes: &[u8]) -> Option<Signature> {
+    pub(super) fn sign_under(&self, config_id: u8, what: Signed, bytes: &[u8]) -> Option<Signature> {
         let (kind, to) = match what {
             Signed::Beat(to) => (0, to),
             Signed::LinkHandshake => (1, 0),
             Signed::LinkProof => (2, 0),
+            Signed::Detour(to) => (3, to),
         };
         let mut signature = [config_id; _];
         self.keys(config_id)?.cluster.sign([&[kind][..], &to.to_be_bytes(), bytes], &mut signature[1..]);

@@ -1,0 +1,119 @@
+//! Whoever is in can be reached.
+
+use crate::groups::{endings, room};
+use crate::membership::forwards;
+use crate::*;
+use moorline_core::Metric;
+use moorline_sim::cluster::groups::Plan;
+
+fn cluster<const COUNT: usize>() -> (Site, [HostId; COUNT]) {
+    let (site, hosts) = crate::cluster();
+    site.wires.borrow_mut().has_detours = true;
+    (site, hosts)
+}
+
+fn detours(site: &Site, hosts: &[HostId]) -> u64 {
+    hosts.iter().map(|&host| site.world[host].count(Metric::ClusterDetours)).sum()
+}
+
+#[track_caller]
+fn assert_delivers(site: &mut Site, from: HostId, to: HostId) {
+    let before = received(site, from, to, 0);
+    site.send(from, to, 0, 100_000).unwrap();
+    within(site, 2 * SECOND, |site| received(site, from, to, 0) > before);
+    assert_eq!(events(site, from, "a link went down"), 0);
+}
+
+#[test]
+fn a_link_goes_round_a_cut_or_a_narrow_path_and_comes_back_when_that_heals() {
+    for fault in 0..4 {
+        let (mut site, hosts @ [from, to, _]) = cluster();
+        assert_linked(&mut site, from, to);
+        match fault {
+            0 => site.wires.borrow_mut().cut(&[from], &[to]),
+            1 => site.wires.borrow_mut().cut_one_way(&[from], &[to]),
+            2 => site.wires.borrow_mut().cut_one_way(&[to], &[from]),
+            _ => _ = site.wires.borrow_mut().narrow.insert((from, to), 1200),
+        }
+        for (from, to) in [(from, to), (to, from), (from, to)] {
+            run(&mut site, 15 * SECOND);
+            assert_delivers(&mut site, from, to);
+        }
+        assert!(detours(&site, &hosts) > 0);
+        let mut wires = site.wires.borrow_mut();
+        (wires.faults, wires.narrow) = Default::default();
+        drop(wires);
+        within(&mut site, 500 * MS, |site| detours(site, &hosts) == 0);
+        assert_delivers(&mut site, to, from);
+    }
+}
+
+#[test]
+fn a_dial_finds_the_one_judge_that_hears_both_although_that_is_out() {
+    let (mut site, hosts @ [from, _, _, judge, _, _, to]) = cluster();
+    site.wires.borrow_mut().cut(&hosts[..3], &hosts[4..]);
+    site.wires.borrow_mut().cut(&[judge], &[1, 2, 4, 5].map(HostId));
+    run(&mut site, 3 * SECOND);
+    assert!(site.are_the_cluster(&[from, to]));
+    within(&mut site, 2 * SECOND, |site| site.cluster(from).link(6).is_ok());
+    assert_delivers(&mut site, from, to);
+}
+
+#[test]
+fn a_detour_takes_another_judge_when_its_own_is_cut_off_too() {
+    let (mut site, [from, to, judges @ ..]) = cluster::<7>();
+    assert_linked(&mut site, from, to);
+    for judge in judges {
+        site.wires.borrow_mut().faults.clear();
+        site.wires.borrow_mut().cut(&[from], &[to, judge]);
+        assert_delivers(&mut site, from, to);
+    }
+}
+
+#[test]
+fn a_paused_sibling_draws_no_traffic_to_the_judges() {
+    let (mut site, hosts @ [from, to, _]) = cluster();
+    assert_linked(&mut site, from, to);
+    site.send(from, to, 0, 100_000).unwrap();
+    site.world[to].paused = true;
+    assert!(!site.run_until(800 * MS, |site| detours(site, &hosts) > 0).unwrap());
+    site.world[to].paused = false;
+    assert!(!site.run_until(SECOND, |site| detours(site, &hosts) > 0).unwrap());
+}
+
+#[test]
+fn packets_are_forwarded_round_a_cut() {
+    let (mut site, [sibling, owner, _]) = cluster();
+    site.wires.borrow_mut().cut(&[sibling], &[owner]);
+    assert!(!forwards(&mut site, sibling, owner));
+    run(&mut site, 600 * MS);
+    assert!(forwards(&mut site, sibling, owner));
+}
+
+#[test]
+fn a_link_ends_if_every_path_is_too_narrow_for_it_although_its_sibling_is_heard() {
+    let (mut site, [from, to, third]) = cluster();
+    assert_linked(&mut site, from, to);
+    site.wires.borrow_mut().narrow.extend([to, third].map(|host| ((from, host), 1200)));
+    site.send(from, to, 0, 100_000).unwrap();
+    for _ in 0..35 {
+        _ = site.send(to, from, 0, 10);
+        run(&mut site, 100 * MS);
+    }
+    assert_eq!(events(&site, from, "a link went down"), 1);
+}
+
+#[test]
+fn one_cut_link_costs_no_member_and_no_new_room_even_after_a_deploy() {
+    let (mut scene, _, gateways, phones) = room();
+    scene.site.wires.borrow_mut().has_detours = true;
+    scene.restart(gateways[1]);
+    scene.run_for(10 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().cut(&[gateways[2]], &[gateways[1]]);
+    scene.site.wires.borrow_mut().cut(&[gateways[3]], &[gateways[0]]);
+    scene.record().plan = Plan { rooms: (2000..2020).collect(), streams: 12, ..Plan::default() };
+    scene.run_for(12 * SECOND).unwrap();
+    assert_eq!(scene.count(Metric::ClusterMembersLost), 0);
+    assert_eq!(endings(&scene, phones[3]), [None; 12]);
+    assert!(scene.record().parties.iter().all(|it| it.phone != Some(phones[3]) || it.is_greeted()));
+}
