@@ -54,7 +54,7 @@ spec:
               exec moorline gateway --listen 0.0.0.0:4433 --metrics "$NODE_ADDRESS:9100" --log-format json
               --secret-file keyring --state-dir "${STATE:-/run/moorline}/hints"
               --cluster --gateways gateways.txt --shared-address "$SHARED_ADDRESS"
-              --id "`grep -F " $NODE_ADDRESS:" gateways.txt | cut -d ' ' -f 1`"
+              --id `cut -d '#' -f 1 gateways.txt | grep -wF "$NODE_ADDRESS:4433" | grep -o '^[[:space:]]*[0-9]*'`
           env: *env
           ports:
             - { name: quic, containerPort: 4433, protocol: UDP }
