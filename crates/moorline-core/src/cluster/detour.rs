@@ -41,7 +41,7 @@ pub(super) struct Detours {
     doubts: BTreeMap<u16, Doubt>,
     /// Nothing answers an envelope, so these are probed at each beat.
     forwarded_to: BTreeSet<u16>,
-    /// For how many beats each dial has been under way.
+    /// For how many rounds each dial has been under way.
     dials: BTreeMap<u16, u64>,
     cursor: u16,
     next_round: Instant,
@@ -75,7 +75,7 @@ impl Detours {
     }
 
     pub fn deadline(&self) -> Instant {
-        if self.doubts.is_empty() { Instant::NEVER } else { self.next_round }
+        if self.doubts.is_empty() && self.dials.is_empty() { Instant::NEVER } else { self.next_round }
     }
 
     /// The siblings that are to be probed now, and through which judge.
@@ -112,15 +112,6 @@ impl Cluster {
     ) -> Vec<Probe> {
         let links = &mut *lock(&self.0.links);
         let (detours, own) = (&mut links.detours, self.0.gateway);
-        if is_beat {
-            let last = std::mem::take(&mut detours.dials);
-            for &gateway in links.dialling.keys() {
-                let beats = *detours.dials.entry(gateway).or_insert(last.get(&gateway).map_or(0, |beats| beats + 1));
-                if beats % DOUBT_EVERY == 1 {
-                    detours.doubt(gateway, None);
-                }
-            }
-        }
         if is_beat && detours.doubts.len() < PROBED_IN_A_ROUND {
             // From another place each time, so that all have their turns.
             let all = std::mem::take(&mut detours.forwarded_to);
@@ -131,6 +122,13 @@ impl Cluster {
             return Vec::new();
         }
         detours.next_round = now + ROUND * links.listed.div_ceil(16).clamp(1, 4) as Micros;
+        let last = std::mem::take(&mut detours.dials);
+        for &gateway in links.dialling.keys() {
+            let rounds = *detours.dials.entry(gateway).or_insert(last.get(&gateway).map_or(0, |rounds| rounds + 1));
+            if rounds % DOUBT_EVERY == 1 {
+                detours.doubt(gateway, None);
+            }
+        }
         detours
             .doubts
             .retain(|&gateway, doubt| doubt.idle_turns < IDLE_TURNS && view.is_some_and(|it| it.has(gateway)));
