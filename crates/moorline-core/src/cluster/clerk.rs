@@ -130,7 +130,8 @@ impl Clerk {
     fn send_probe(&self, cx: &Context, probe: Probe, out: &mut Outbox) {
         let end = if probe.is_echo { probe.asker } else { probe.target };
         let next = probe.via.filter(|&via| via != self.cluster.0.gateway).unwrap_or(end);
-        let address = lock(&self.cluster.0.links).address_of(next);
+        let links = lock(&self.cluster.0.links);
+        let address = links.address_of(next).or_else(|| links.detours.judges.get(&next).copied());
         address.into_iter().for_each(|address| send(cx, next, address, Lane::Short, &Message::Probe(probe), out));
     }
 

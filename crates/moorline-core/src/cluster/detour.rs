@@ -43,6 +43,8 @@ pub(super) struct Detours {
     forwarded_to: BTreeSet<u16>,
     /// For how many rounds each dial has been under way.
     dials: BTreeMap<u16, u64>,
+    /// Those that this gateway hears. One that is out is on no roll.
+    pub judges: BTreeMap<u16, SocketAddr>,
     cursor: u16,
     next_round: Instant,
 }
@@ -53,10 +55,10 @@ impl Detours {
         (doubt.idle_turns, doubt.link_address) = (0, link_address.or(doubt.link_address));
     }
 
-    fn take_via(&mut self, gateway: u16) -> Option<u16> {
+    fn take_via(&mut self, gateway: u16) -> Option<SocketAddr> {
         let doubt = self.doubts.get_mut(&gateway).filter(|doubt| doubt.via.is_some())?;
         doubt.idle_turns = 0;
-        doubt.via
+        self.judges.get(&doubt.via?).copied()
     }
 
     pub fn on_echo(&mut self, now: Instant, echo: &Probe) {
@@ -79,12 +81,13 @@ impl Detours {
     }
 
     /// The siblings that are to be probed now, and through which judge.
-    fn round(&mut self, own: u16, judges: &Judges, listed: usize) -> Vec<(u16, Option<u16>)> {
+    fn round(&mut self, own: u16, listed: usize) -> Vec<(u16, Option<u16>)> {
         let in_turn = self.doubts.range(self.cursor..).chain(self.doubts.range(..self.cursor));
         let (mut probes, mut relayed) = (Vec::new(), 0);
         for gateway in Vec::from_iter(in_turn.map(|(&gateway, _)| gateway).take(PROBED_IN_A_ROUND)) {
             let doubt = self.doubts.entry(gateway).or_default();
-            let others = Judges::from_iter(judges.iter().copied().filter(|&judge| judge != own && judge != gateway));
+            let others =
+                Judges::from_iter(self.judges.keys().copied().filter(|&judge| judge != own && judge != gateway));
             let next = others.get((usize::from(own) + doubt.turns as usize) % others.len().max(1)).copied();
             let via = doubt.via.filter(|_| doubt.silent_turns < SILENT_TURNS).or(next.filter(|_| doubt.turns > 0));
             probes.push((gateway, None));
@@ -108,7 +111,7 @@ impl Cluster {
         now: Instant,
         view: Option<&View>,
         is_beat: bool,
-        judges: impl FnOnce() -> Judges,
+        judges: impl FnOnce() -> BTreeMap<u16, SocketAddr>,
     ) -> Vec<Probe> {
         let links = &mut *lock(&self.0.links);
         let (detours, own) = (&mut links.detours, self.0.gateway);
@@ -134,7 +137,8 @@ impl Cluster {
             .retain(|&gateway, doubt| doubt.idle_turns < IDLE_TURNS && view.is_some_and(|it| it.has(gateway)));
         let stamp = Stamp { incarnation: self.0.incarnation, at: now };
         let probe = |(target, via)| Probe { asker: own, target, via, is_echo: false, stamp };
-        detours.round(own, &judges(), links.listed).into_iter().map(probe).collect()
+        detours.judges = judges();
+        detours.round(own, links.listed).into_iter().map(probe).collect()
     }
 
     /// Where a sibling's envelopes go by the rolls, and whether that is a judge that must pass them on.
@@ -142,7 +146,7 @@ impl Cluster {
         let mut links = lock(&self.0.links);
         let address = links.address_of(gateway)?;
         links.detours.forwarded_to.insert(gateway);
-        let judge = links.detours.take_via(gateway).and_then(|judge| links.address_of(judge));
+        let judge = links.detours.take_via(gateway);
         Some((judge.unwrap_or(address), judge.is_some()))
     }
 
@@ -152,8 +156,7 @@ impl Cluster {
         let (&gateway, _) = links.detours.doubts.iter().find(|&(&gateway, doubt)| {
             doubt.via.is_some() && [doubt.link_address, links.address_of(gateway)].contains(&Some(address))
         })?;
-        let judge = links.detours.take_via(gateway)?;
-        Some((gateway, links.address_of(judge)?))
+        Some((gateway, links.detours.take_via(gateway)?))
     }
 
     /// Takes a datagram that is on a detour. `None` if it is forged.

@@ -5,6 +5,7 @@ use super::bench::{InForce, JUDGES_MAX, Judges, majority_until};
 use super::census::Census;
 use super::wait::{Cause, Wait};
 use super::{LEASE, Peer, Term};
+use crate::driver::canonical;
 use crate::keys::Lane;
 use crate::{Instant, MILLISECOND, Micros};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -357,7 +358,7 @@ impl Standing {
     pub fn enrolled(&self) -> BTreeMap<Peer, SocketAddr> {
         let hearings = self.seats.values().flat_map(Seat::hearings).filter(|hearing| hearing.counts);
         let entries = hearings.flat_map(|hearing| hearing.roll.values()).filter(|entry| entry.is_enrolled);
-        entries.map(|entry| (entry.peer, crate::driver::canonical(entry.address))).collect()
+        entries.map(|entry| (entry.peer, canonical(entry.address))).collect()
     }
 
     /// Whether it is time for the regular ones.
@@ -415,8 +416,12 @@ impl Standing {
         }
     }
 
-    pub fn heard_judges(&self) -> Judges {
-        self.seats.iter().filter(|(_, seat)| seat.current.counts).map(|(&judge, _)| judge).collect()
+    pub fn heard_judges(&self) -> BTreeMap<u16, SocketAddr> {
+        self.seats
+            .iter()
+            .filter(|(_, seat)| seat.current.counts)
+            .map(|(&judge, seat)| (judge, canonical(seat.address)))
+            .collect()
     }
 
     /// How many judges it has, and how many of them it holds leases from. Of several benches, that is the one that

@@ -92,6 +92,7 @@ pub fn run_moves(seed: u64) -> Report {
     let trace = format!("seed {seed}: mild {is_mild}, {gateways} gateways, {workers} workers\n");
     let handlers_ask = rng.random_ratio(3, 4);
     let mut run = Run { scene: Scene::new(seed, gateways, workers), rng, is_mild, handlers_ask, trace };
+    run.scene.site.wires.borrow_mut().has_detours = seed.is_multiple_of(2);
     run.draw_limits(&mut StdRng::seed_from_u64(seed.rotate_left(32)));
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
