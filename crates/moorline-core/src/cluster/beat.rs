@@ -15,7 +15,7 @@ const ANSWER: u8 = 2;
 const PROBE: u8 = 3;
 
 /// Sealed, it is as long as a link's handshake needs on a detour.
-const PROBE_LEN: usize =
+const PADDED_LEN: usize =
     DATAGRAM_SIZE_MIN + LINK_OVERHEAD + DETOUR_OVERHEAD - BEAT_PREFIX.len() - size_of::<Signature>();
 
 /// So many entries with IPv6 addresses leave an answer under 1,200 bytes.
@@ -87,6 +87,8 @@ pub(super) struct Beat {
     /// How much of the roll of that stamp's judge is in the sender's view.
     pub version: u64,
     pub summary: Summary,
+    /// It has come [padded](Message::encode_padded), and its answer must be.
+    pub is_padded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,9 +149,15 @@ impl Message {
                 out.put_slice(&[PROBE, is_echo.into()]);
                 [asker, target, via.unwrap_or(target)].into_iter().for_each(|number| out.put_u16(number));
                 put_stamp(&mut out, stamp);
-                out.resize(PROBE_LEN, 0);
             }
         }
+        out
+    }
+
+    /// So that it passes only where a link's datagrams do.
+    pub fn encode_padded(&self) -> Vec<u8> {
+        let mut out = self.encode();
+        out.resize(out.len().max(PADDED_LEN), 0);
         out
     }
 
@@ -158,7 +166,8 @@ impl Message {
         match from.u8()? {
             BEAT => {
                 let (entry, stamp, sent_at, version) = (entry(from)?, stamp(from)?, Instant(from.u64()?), from.u64()?);
-                Some(Self::Beat(Beat { entry, stamp, sent_at, version, summary: summary(from, &[entry])? }))
+                let (summary, is_padded) = (summary(from, &[entry])?, bytes.len() >= PADDED_LEN);
+                Some(Self::Beat(Beat { entry, stamp, sent_at, version, summary, is_padded }))
             }
             ANSWER => {
                 let (judge, stamp, term, sent_at) = (from.u16()?, stamp(from)?, term(from)?, Instant(from.u64()?));

@@ -82,7 +82,7 @@ impl Clerk {
             if to.peer.gateway == self.cluster.0.gateway {
                 self.standing.on_answer(now, answer);
             } else {
-                send(cx, to.peer.gateway, to.address, Lane::Short, &Message::Answer(answer), out);
+                send(cx, to.peer.gateway, to.address, Lane::Short, &Message::Answer(answer).encode(), out);
             }
         }
         self.publish(cx, now);
@@ -90,17 +90,18 @@ impl Clerk {
         if is_beat {
             self.beat_at = now;
             for (gateway, address, call) in self.standing.calls(now) {
-                send(cx, gateway, address, Lane::Short, &Message::Beat(call), out);
+                send(cx, gateway, address, Lane::Short, &Message::Beat(call).encode(), out);
             }
         }
+        let is_stuck = lock(&self.cluster.0.links).detours.is_stuck();
         let mut has_judged_itself = false;
-        for (judge, address, lane, beat) in self.standing.take_beats(now, || clock.unix_us()) {
+        for (judge, address, lane, beat) in self.standing.take_beats(now, is_stuck, || clock.unix_us()) {
             if judge == self.cluster.0.gateway {
                 let answer = self.answer(now, &beat);
                 self.standing.on_answer(now, answer);
                 has_judged_itself = true;
             } else {
-                send(cx, judge, address, lane, &Message::Beat(beat), out);
+                send(cx, judge, address, lane, &encode(beat.is_padded, Message::Beat(beat)), out);
             }
         }
         if has_judged_itself {
@@ -132,7 +133,9 @@ impl Clerk {
         let next = probe.via.filter(|&via| via != self.cluster.0.gateway).unwrap_or(end);
         let links = lock(&self.cluster.0.links);
         let address = links.address_of(next).or_else(|| links.detours.judges.get(&next).copied());
-        address.into_iter().for_each(|address| send(cx, next, address, Lane::Short, &Message::Probe(probe), out));
+        address
+            .into_iter()
+            .for_each(|address| send(cx, next, address, Lane::Short, &Message::Probe(probe).encode_padded(), out));
     }
 
     fn report_waits(&mut self, cx: &Context, now: Instant) {
@@ -163,7 +166,14 @@ impl Clerk {
         if beat.summary.judges != answer.summary.judges && answer.verdict != Verdict::Stale {
             self.lists_differ_until = now + HOLD;
         }
-        send(cx, beat.entry.peer.gateway, beat.entry.address, lane, &Message::Answer(answer), out);
+        send(
+            cx,
+            beat.entry.peer.gateway,
+            beat.entry.address,
+            lane,
+            &encode(beat.is_padded, Message::Answer(answer)),
+            out,
+        );
     }
 
     fn publish(&mut self, cx: &Context, now: Instant) {
@@ -225,7 +235,11 @@ impl Drop for Clerk {
     }
 }
 
-fn send(cx: &Context, gateway: u16, address: SocketAddr, lane: Lane, message: &Message, out: &mut Outbox) {
-    out.push(canonical(address).into(), Ecn::NotEct, &cx.keys.seal_beat(gateway, lane, &message.encode()));
+fn encode(is_padded: bool, message: Message) -> Vec<u8> {
+    if is_padded { message.encode_padded() } else { message.encode() }
+}
+
+fn send(cx: &Context, gateway: u16, address: SocketAddr, lane: Lane, message: &[u8], out: &mut Outbox) {
+    out.push(canonical(address).into(), Ecn::NotEct, &cx.keys.seal_beat(gateway, lane, message));
     cx.metrics.count(Metric::ClusterBeatsSent);
 }

@@ -72,6 +72,11 @@ impl Detours {
         }
     }
 
+    /// Whether a sibling has echoed no probe for some time.
+    pub fn is_stuck(&self) -> bool {
+        self.doubts.values().any(|doubt| doubt.silent_turns > SILENT_TURNS)
+    }
+
     pub fn len(&self) -> usize {
         self.doubts.values().filter(|doubt| doubt.via.is_some()).count()
     }

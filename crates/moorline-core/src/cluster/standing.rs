@@ -120,6 +120,8 @@ pub(super) struct Standing {
     /// The list's judges, and those in force whose addresses are known.
     seats: BTreeMap<u16, Seat>,
     next_beat: Instant,
+    /// It has found no way to a sibling. If its paths to its judges are too narrow for links too, it must go out.
+    doubts_own_paths: bool,
     has_news: bool,
 }
 
@@ -137,6 +139,7 @@ impl Standing {
             granted_until: Instant::default(),
             seats: BTreeMap::new(),
             next_beat: Instant::default(),
+            doubts_own_paths: false,
             has_news: false,
         }
     }
@@ -262,7 +265,14 @@ impl Standing {
         let is_asking = self.takes_census() && !self.in_force.is_known();
         let Some(address) = self.address.filter(|_| is_asking) else { return Vec::new() };
         let entry = Entry { peer: self.own, address, is_enrolled: false };
-        let beat = Beat { entry, sent_at: now, stamp: Stamp::default(), version: 0, summary: self.summary(now) };
+        let beat = Beat {
+            entry,
+            sent_at: now,
+            stamp: Stamp::default(),
+            version: 0,
+            is_padded: false,
+            summary: self.summary(now),
+        };
         let called = self.census.unheard().filter(|it| !self.seats.contains_key(it));
         called.map(|it| (it, self.list[&it], beat.clone())).collect()
     }
@@ -367,7 +377,15 @@ impl Standing {
     }
 
     /// The beats that are due, each with its judge. They say what is in the view, so that must be published first.
-    pub fn take_beats(&mut self, now: Instant, unix_us: impl FnOnce() -> u64) -> Vec<(u16, SocketAddr, Lane, Beat)> {
+    pub fn take_beats(
+        &mut self,
+        now: Instant,
+        is_stuck: bool,
+        unix_us: impl FnOnce() -> u64,
+    ) -> Vec<(u16, SocketAddr, Lane, Beat)> {
+        self.doubts_own_paths = is_stuck || self.doubts_own_paths && self.phase != Phase::In;
+        // A large cluster's bursts would overflow a judge's socket.
+        let is_padded = self.doubts_own_paths && !self.is_large;
         let is_regular = self.is_beat_due(now);
         if is_regular {
             let interval = beat_interval(self.is_large);
@@ -388,7 +406,12 @@ impl Standing {
             }
             (seat.sent_at, seat.is_hurried) = (now, false);
             let Hearing { stamp, version, .. } = seat.current;
-            (judge, seat.address, seat.lane, Beat { entry, sent_at: now, stamp, version, summary: summary.clone() })
+            (
+                judge,
+                seat.address,
+                seat.lane,
+                Beat { entry, sent_at: now, stamp, version, is_padded, summary: summary.clone() },
+            )
         };
         self.seats.iter_mut().filter(|(_, seat)| is_due(seat)).map(beat).collect()
     }

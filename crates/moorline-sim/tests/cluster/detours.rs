@@ -91,7 +91,7 @@ fn packets_are_forwarded_round_a_cut() {
 }
 
 #[test]
-fn a_link_ends_if_every_path_is_too_narrow_for_it_although_its_sibling_is_heard() {
+fn a_gateway_whose_every_path_is_too_narrow_ends_its_links_and_stays_out_until_that_heals() {
     let (mut site, [from, to, third]) = cluster();
     assert_linked(&mut site, from, to);
     site.wires.borrow_mut().narrow.extend([to, third].map(|host| ((from, host), 1200)));
@@ -101,6 +101,10 @@ fn a_link_ends_if_every_path_is_too_narrow_for_it_although_its_sibling_is_heard(
         run(&mut site, 100 * MS);
     }
     assert_eq!(events(&site, from, "a link went down"), 1);
+    run(&mut site, 15 * SECOND);
+    assert!(site.are_the_cluster(&[to, third]) && site.terms_ended(from) == 1 && site.terms_ended(to) == 0);
+    site.wires.borrow_mut().narrow.clear();
+    within(&mut site, 2 * SECOND, |site| site.are_the_cluster(&[from, to, third]));
 }
 
 #[test]
