@@ -86,6 +86,12 @@ impl Carrier {
         (self.next_dial, self.is_settled) = (self.next_dial.min(crossing.dial_at), false);
     }
 
+    /// Whether TCP has taken all that was sent by this route.
+    pub fn is_flushed(&self, route: Route) -> bool {
+        let is_empty = |it: &Crossing| it.open.map_or(it.waiting.is_empty(), |open| self.tunnels.unsent(open) == 0);
+        self.crossings.get(&route).is_none_or(is_empty)
+    }
+
     /// Follows a run of sends.
     pub fn flush(&mut self) {
         self.tunnels.flush();

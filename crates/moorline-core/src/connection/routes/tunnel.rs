@@ -24,6 +24,15 @@ impl Connection {
         self.routes().map_or(Instant::default(), |routes| routes.hurried_at)
     }
 
+    /// Whether its application waits to hear that its close has left.
+    pub fn awaits_departure(&self, now: Instant) -> bool {
+        self.cold.lifecycle.telling_time().is_some_and(|time| time > now)
+    }
+
+    pub fn set_departure(&mut self, time: Instant) {
+        self.cold.lifecycle.put_off_telling(time);
+    }
+
     /// The route in use has a new tunnel, after so many that the server has not answered.
     pub fn on_tunnel_reopened(&mut self, now: Instant, unanswered: u32) {
         // Each may have cost the server one of our IDs, whose retirement went to a tunnel that had ended.

@@ -2,12 +2,14 @@
 //!
 //! Each is opened by the first datagram for it. Connections choose the routes.
 
+use super::LAST_FLUSH;
 use super::socket::SocketIo;
 use crate::connection::Connection;
 use crate::driver::{BATCH, Datapath};
 use crate::ferry::{Carrier, Notice};
 use crate::wire::{Header, LongType};
-use crate::{Ecn, Incoming, Instant, Micros, Network, Outbox, Partition, Route, SECOND, Via};
+use crate::{Ecn, Incoming, Instant, MILLISECOND, Micros, Network, Outbox, Partition, Route, SECOND, Via};
+use std::collections::BTreeSet;
 
 /// Bounds what a round reads from each socket, and from the tunnels.
 const BATCHES_MAX: usize = 16;
@@ -21,6 +23,10 @@ pub(super) struct Carriers {
     /// Each with the time of its last send.
     sockets: Vec<(SocketIo, Instant)>,
     reviewed_at: Instant,
+    /// The connections whose closes wait for TCP. An application may exit once it is told of its close.
+    closing: BTreeSet<u32>,
+    /// No event says that TCP has taken them.
+    poll_at: Option<Instant>,
     /// Empty between calls, and kept for their capacity.
     outboxes: [Outbox; 2],
 }
@@ -31,7 +37,7 @@ impl Carriers {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.tunnels.as_ref().map_or(Instant::NEVER, Carrier::deadline)
+        self.tunnels.as_ref().map_or(Instant::NEVER, Carrier::deadline).min(self.poll_at.unwrap_or(Instant::NEVER))
     }
 
     /// Returns whether more may wait.
@@ -69,6 +75,10 @@ impl Carriers {
             for (route, transmit) in share.routed() {
                 let user = partition.connections.get(route.via().port);
                 transmit.datagrams().for_each(|datagram| tunnels.send(now, route, user, datagram));
+                let slot = route.via().port;
+                if user.is_some_and(|it| it.awaits_departure(partition.cx.now)) && self.closing.insert(slot) {
+                    partition.connections.with(&mut partition.cx, slot, |it, _| it.set_departure(now + LAST_FLUSH));
+                }
             }
             tunnels.flush();
         }
@@ -111,6 +121,16 @@ impl Carriers {
         let Some(tunnels) = &mut self.tunnels else { return has_told };
         let Partition { connections, cx, .. } = partition;
         tunnels.serve(now, |route| connections.get(route.via().port).filter(|it| !it.has_ended()));
+        self.closing.retain(|&slot| {
+            let Some(connection) = connections.get(slot).filter(|it| it.awaits_departure(now)) else { return false };
+            let is_flushed = tunnels.is_flushed(connection.route());
+            if is_flushed {
+                connections.with(cx, slot, |connection, cx| connection.set_departure(cx.now));
+                has_told = true;
+            }
+            !is_flushed
+        });
+        self.poll_at = (!self.closing.is_empty()).then_some(now + MILLISECOND);
         for (route, notice) in std::mem::take(&mut tunnels.notices) {
             if connections.get(route.via().port).is_some_and(|connection| !connection.has_ended()) {
                 has_told = true;
