@@ -29,7 +29,7 @@ pub(super) struct IdleContext<'a> {
 }
 
 impl IdleContext<'_> {
-    fn silence_threshold(self) -> Micros {
+    pub fn silence_threshold(self) -> Micros {
         micros(self.config.silence_threshold).max(self.pto + self.probe_pto)
     }
 
@@ -55,6 +55,8 @@ pub(super) struct Idle {
     timeout_ms: u32,
     /// How long a silence surely needs no timer. A client works its timers out each time.
     calm_ms: u32,
+    /// How long this silence goes untold, because this end was away for some of it.
+    excused_ms: u32,
     is_unanswered: bool,
     /// The application has been told of this silence.
     is_silence_told: bool,
@@ -65,6 +67,7 @@ impl Idle {
     pub fn new(now: Instant, config: &TransportConfig, side: Side) -> Self {
         let mut idle = Self {
             calm_ms: 0,
+            excused_ms: 0,
             last_received: now,
             restarted: now,
             suspicion_time: Instant::default(),
@@ -86,7 +89,7 @@ impl Idle {
 
     pub fn on_received(&mut self, now: Instant) {
         self.end_flow_after_gap(now);
-        (self.last_received, self.restarted, self.is_unanswered) = (now, now, false);
+        (self.last_received, self.restarted, self.is_unanswered, self.excused_ms) = (now, now, false, 0);
     }
 
     /// Only the first ack-eliciting packet restarts the timer, or a dead peer would be kept for ever.
@@ -204,7 +207,17 @@ impl Idle {
             return Instant::NEVER;
         }
         let unheard = if self.is_unanswered { self.restarted + context.silence_threshold() } else { Instant::NEVER };
-        unheard.min(context.deafness_deadline(unacknowledged_since()))
+        let excused = self.last_received + Micros::from(self.excused_ms) * MILLISECOND;
+        unheard.min(context.deafness_deadline(unacknowledged_since())).max(excused)
+    }
+
+    /// Gives the server its time anew if this end has been away in this silence, but only once. Returns whether it has.
+    pub fn excuse_absence(&mut self, resumed_at: Instant, threshold: Micros) -> bool {
+        let is_excused = self.excused_ms == 0 && resumed_at > self.restarted;
+        if is_excused {
+            self.excused_ms = (resumed_at + threshold - self.last_received).div_ceil(MILLISECOND) as u32;
+        }
+        is_excused
     }
 
     /// Returns what it was before.
@@ -250,4 +263,4 @@ impl Idle {
 }
 
 saved!(Idle => Idle { last_received, restarted, timeout_ms, is_unanswered }
-    afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0, calm_ms: 0 });
+    afresh { suspicion_time: Instant::default(), is_silence_told: false, flow_acks: 0, calm_ms: 0, excused_ms: 0 });

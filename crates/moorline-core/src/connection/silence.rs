@@ -138,6 +138,9 @@ impl Connection {
     }
 
     pub(super) fn tell_silence(&mut self, cx: &mut Context) {
+        if self.idle.excuse_absence(cx.resumed_at, self.idle_context().silence_threshold()) {
+            return;
+        }
         self.idle.set_silence_told(true);
         if !self.is_confirmed() {
             self.judge_first_route(cx);
