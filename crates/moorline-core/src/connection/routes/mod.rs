@@ -161,6 +161,13 @@ impl Connection {
         self.review_routes(cx);
     }
 
+    /// The network in use may have gone and come back, with another address, since the worker last looked.
+    pub fn on_networks_listed(&mut self, cx: &mut Context) {
+        let is_listed = self.cold.path.route.network().is_some_and(|it| cx.host.networks().contains(&it));
+        self.owes_ping |= is_listed && self.is_confirmed() && !self.has_ended();
+        self.review_routes(cx);
+    }
+
     /// Follows a change of anything that the list of routes depends on.
     pub fn review_routes(&mut self, cx: &mut Context) {
         self.with_routes(|connection, routes| connection.list_routes(cx, routes));
