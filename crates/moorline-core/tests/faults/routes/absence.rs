@@ -2,7 +2,7 @@
 
 use super::*;
 use moorline_core::keys::Identity;
-use moorline_core::{FailoverConfig, Lookup};
+use moorline_core::{FailoverConfig, Lookup, Turn};
 
 /// The second server is healthy too.
 fn dial_first_of_two(world: &mut World, first: Dial) {
@@ -52,4 +52,58 @@ fn a_failover_that_has_slept_through_its_idle_timeout_goes_back_to_the_same_serv
         world.heal();
         assert!(is_at_first(&mut world), "{span} s, {loses_packets}");
     }
+}
+
+#[test]
+fn a_listener_is_heard_from_a_network_that_went_and_came_back_in_its_absence() {
+    let mut world = two_networks();
+    world.connect();
+    world.run_for(2 * SECOND);
+    world.wire.clear();
+    for listed in [&[CELLULAR][..], &[WIFI, CELLULAR]] {
+        world[CLIENT].endpoint.set_networks(listed).unwrap();
+    }
+    world.run_for(RTT);
+    assert!(world.wire.iter().any(|it| is_up(it) && is_on(it, WIFI)));
+}
+
+struct Silences(std::sync::mpsc::Sender<()>);
+
+impl moorline_core::Handler for Silences {
+    fn on_silent(&mut self, _: &mut Turn<'_>) {
+        self.0.send(()).unwrap();
+    }
+
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        data.len()
+    }
+}
+
+#[test]
+fn a_server_is_called_silent_after_a_suspend_only_if_it_does_not_answer_then() {
+    for answers in [true, false] {
+        let (mut world, (sender, silences)) = (World::pair(|_| {}), std::sync::mpsc::channel());
+        let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        let connection = world[CLIENT].endpoint.dial(dial, Box::new(Silences(sender))).unwrap();
+        world.run_for(SECOND);
+        world.lose(|_| true);
+        connection.run(|turn| turn.ping()).unwrap();
+        world.run_for(MS);
+        suspend(&mut world, 3 * SECOND);
+        world.lose(move |_| !answers);
+        world.run_for(SECOND + RTT);
+        assert_eq!(silences.try_iter().count(), usize::from(!answers));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a good handshake failed")]
+fn a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout() {
+    let mut world = World::pair(|_| {});
+    world[SERVER].set_admission(moorline_core::Admission::Retry);
+    let client = world.dial();
+    world.run_for(MS);
+    suspend(&mut world, 12 * SECOND);
+    world.run_for(5 * SECOND);
+    assert_eq!(client.error(), None, "a good handshake failed");
 }

@@ -97,20 +97,34 @@ fn a_listener_shows_the_new_address_of_a_listed_network_under_a_new_id() {
 
 #[test]
 fn a_connection_finds_its_server_among_the_addresses_of_the_other_ip_version() {
+    assert!(finds_its_server_behind(1) && finds_its_server_behind(2));
+}
+
+/// Each that is challenged takes an ID.
+#[test]
+#[should_panic(expected = "it was not found")]
+fn it_does_so_behind_many_living_servers_too() {
+    assert!(finds_its_server_behind(6), "it was not found");
+}
+
+fn finds_its_server_behind(strangers: u16) -> bool {
     let mut world = World::pair(|_| {});
-    let stranger = world.add_server(|setup| setup.identity = Identity::Numbered(2));
+    let strangers = Vec::from_iter((2..2 + strangers).map(|number| {
+        let host = world.add_server(|setup| setup.identity = Identity::Numbered(number));
+        world[host].address
+    }));
     let [v6, dead] = ["[2001:db8::1]:443", "192.0.2.1:443"].map(|it| it.parse().unwrap());
-    let (v4, stranger) = (world[SERVER].address, world[stranger].address);
+    let v4 = world[SERVER].address;
     (world[CLIENT].has_ipv6, world[CLIENT].sees_local_address) = (true, false);
     world.set_link(move |it| {
         (it.from, it.to) = (if it.from == v4 { v6 } else { it.from }, if it.to == v6 { v4 } else { it.to });
         Fate::Pass
     });
-    let (client, _) = dial(&mut world, &[v6, dead, stranger, v4]);
+    let (client, _) = dial(&mut world, &[&[v6, dead], &strangers[..], &[v4]].concat());
     world.quieten();
-    world.lose(move |it| it.to == v6);
+    world.set_link(move |it| if it.to == v6 { Fate::Lose } else { Fate::Delay(if it.to == v4 { RTT } else { 0 }) });
     let (stream, server) = (world.upload(&client, 100), world[SERVER].accepted().remove(0));
-    world.expect_whole(2 * SECOND, &server, stream, 100);
+    world.run_until(2 * SECOND, |_| server.read(stream).data == pattern(100))
 }
 
 #[test]
@@ -127,5 +141,40 @@ fn a_dial_with_several_routes_waits_for_a_server_whose_hook_is_slow() {
         world[CLIENT].endpoint.set_networks(&[WIFI, CELLULAR]).unwrap();
         let client = world.dial();
         world.expect(hook + 3 * RTT, |_| client.log().established);
+    }
+}
+
+/// Each visit takes an ID, and none comes while every answer to a challenge is lost.
+#[test]
+#[should_panic(expected = "a listed network works")]
+fn networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids() {
+    let mut game = Match::new(None);
+    game.world.lose(|datagram| is_on(datagram, WIFI) || !datagram.is_long());
+    for listed in [&[WIFI, CELLULAR][..], &[WIFI]].repeat(6) {
+        game.world[CLIENT].endpoint.set_networks(listed).unwrap();
+        game.play(SECOND);
+    }
+    set_wifi(&mut game.world, |_| Fate::Lose);
+    game.world[CLIENT].endpoint.set_networks(&[CELLULAR]).unwrap();
+    game.play(2 * SECOND);
+    assert!(game.play(SECOND) < 2 * TICK, "the match stands still, although a listed network works");
+}
+
+#[test]
+fn a_socket_or_a_listing_that_keeps_changing_in_an_outage_leaves_an_id_for_its_end() {
+    for (rounds, breaks) in (1..14).flat_map(|it| [(it, false), (it, true)]) {
+        for dead in [WIFI, CELLULAR] {
+            let mut game = Match::new(None);
+            game.world.lose(|_| true);
+            game.world[CLIENT].datagram_size_max = if breaks { 0 } else { usize::MAX };
+            for listed in [&[CELLULAR][..], &[WIFI, CELLULAR]].repeat(rounds) {
+                game.world[CLIENT].endpoint.set_networks(if breaks { &[WIFI, CELLULAR] } else { listed }).unwrap();
+                game.play(SECOND);
+            }
+            game.world[CLIENT].datagram_size_max = usize::MAX;
+            game.world.lose(move |it| is_on(it, dead));
+            game.play(2 * SECOND + 3 * RTT);
+            assert!(game.play(SECOND) < 2 * TICK, "{rounds} rounds, {breaks}, {dead:?}");
+        }
     }
 }

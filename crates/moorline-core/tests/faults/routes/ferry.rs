@@ -33,6 +33,8 @@ pub struct State {
     /// The gateway's address for the ferry, if that is not the one that phones dial.
     pub gateway: Option<SocketAddr>,
     pub dials: usize,
+    /// What each tunnel says that TCP has not taken.
+    pub unsent: usize,
     now: Instant,
     tunnels: BTreeMap<TunnelId, Tunnel>,
     events: VecDeque<(TunnelId, TunnelEvent)>,
@@ -152,7 +154,7 @@ impl Tunnels for Ferry {
     }
 
     fn unsent(&self, _: TunnelId) -> usize {
-        0
+        self.state().unsent
     }
 
     fn hang_up(&mut self, id: TunnelId) {

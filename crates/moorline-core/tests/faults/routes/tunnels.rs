@@ -151,3 +151,18 @@ fn a_dead_network_does_not_fail_a_dial_by_a_slow_tunnel() {
         assert!(ferry.run_until(&mut world, SECOND + 8 * one_way, || client.log().established), "{one_way}");
     }
 }
+
+#[test]
+fn a_close_is_told_once_tcp_has_taken_it_or_after_250_ms() {
+    for is_taken in [true, false] {
+        let (mut world, ferry, client, _) = on_tcp();
+        ferry.state().unsent = 1;
+        ferry.state().is_cut_off = true;
+        client.connection.close(0, "").unwrap();
+        ferry.run_for(&mut world, 200 * MS);
+        assert_eq!(client.error(), None);
+        ferry.state().unsent = (!is_taken).into();
+        ferry.run_for(&mut world, if is_taken { 5 * MS } else { 55 * MS });
+        assert_eq!(client.error(), Some(ConnectionError::Closed { delivered: true }));
+    }
+}
