@@ -123,7 +123,7 @@ in the same 1,064 bytes. A close keeps to 56, since its application may still ch
 
 Beyond that, accepted bytes behind a full window can still leave one round trip later. A FIN's ACK that arrives without its stop confirms the stream, so it must share the stop's packet or follow the stop's ACK.
 We called that a limit, and a second reader showed that it is one only if a single packet of the peer's finishes more streams than one of ours can stop. Otherwise several packets could each have
-their own stops, and an ACK of only those FINs. That is not built, and `further_streams.rs` has a test that is expected to fail.
+their own stops, and an ACK of only those FINs. That [was built later](bugs/known-49-split-ack.md).
 
 ## Two wishes that cannot be granted
 

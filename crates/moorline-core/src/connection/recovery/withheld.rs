@@ -63,6 +63,8 @@ pub(super) struct Packet {
     pub hidden_until: Instant,
     /// The ECN counts of such an ACK. If they ran ahead of it, the next would fail the peer's validation.
     pub counts: EcnCounts,
+    /// Every stream whose data it had discarded, until a part of a split ACK has named it or had no room for their stops.
+    pub for_part: Vec<StreamId>,
 }
 
 #[derive(Debug, Default)]
@@ -71,10 +73,14 @@ pub(super) struct Withheld {
     forgotten_below: u64,
     /// The streams for which the packet at hand must wait.
     pub at_hand: Vec<StreamId>,
+    /// Those whose data in it was discarded.
+    pub at_hand_warned: Vec<StreamId>,
     pub at_hand_until: Until,
     pub at_hand_hidden_until: Instant,
     /// A close has had a probe timeout while it refused packets, and now stops streams instead.
     pub has_given_way: bool,
+    /// The next ACK is a further part of the last.
+    pub is_part_due: bool,
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,
     pub stops: Stops,
@@ -114,6 +120,10 @@ impl Withheld {
         self.packets.iter_mut().rev().take_while(move |packet| packet.number > number).map(|packet| &mut packet.counts)
     }
 
+    pub fn without_part(&mut self) -> impl Iterator<Item = &mut Packet> {
+        self.packets.iter_mut().filter(|packet| !packet.for_part.is_empty())
+    }
+
     pub fn hide_nothing(&mut self) {
         self.packets.iter_mut().for_each(|packet| packet.hidden_until = Instant::default());
     }
@@ -147,12 +157,13 @@ impl Withheld {
     }
 }
 
-saved!(Packet => WithheldPacket { number, arrived, ecn, policy, streams }
-    afresh { until: Until::StopIsAcked, hidden_until: Instant::default(), counts: EcnCounts::default() });
+saved!(Packet => WithheldPacket { number, arrived, ecn, policy, streams } afresh {
+    until: Until::StopIsAcked, hidden_until: Instant::default(), counts: EcnCounts::default(), for_part: Vec::new(),
+});
 saved!(Stops => Stops { stopping, sent } afresh { shorter_by: 0 });
 saved!(Withheld => Withheld { packets, forgotten_below, notices, warned, stops } afresh {
     notices_sent: StopsSent::default(), has_given_way: false, at_hand_until: Until::StopIsSent, at_hand: Vec::new(),
-    at_hand_hidden_until: Instant::default(),
+    at_hand_hidden_until: Instant::default(), at_hand_warned: Vec::new(), is_part_due: false,
 });
 
 #[cfg(test)]
@@ -176,6 +187,7 @@ mod tests {
                 until,
                 hidden_until: arrived,
                 counts,
+                for_part: vec![],
             });
         }
         assert!((0..180).all(|number| withheld.may_contain(number)));

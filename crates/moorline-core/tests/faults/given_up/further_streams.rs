@@ -91,17 +91,34 @@ fn and_beside_as_many_finished_ones_as_one_packet_can_stop() {
     }
 }
 
-/// Several packets could each have their own stops, ahead of an ACK of only those FINs.
+/// Several packets each have their own stops, ahead of an ACK of only those FINs.
 #[test]
-#[should_panic(expected = "they left late")]
 fn accepted_bytes_leave_in_time_beside_more_finished_streams_than_one_packet_can_stop() {
-    assert!(leaves_beside_stops(150, LONG_CODE, true, 1), "they left late");
+    for (count, code) in [(100, LONG_CODE), (150, LONG_CODE), (300, 5), (390, LONG_CODE)] {
+        assert!(leaves_beside_stops(count, code, true, 1), "they left late beside {count}");
+    }
 }
 
-/// An ACK that came without one of these stops would confirm that stream, so it waits a round trip for theirs.
 #[test]
-fn accepted_bytes_wait_one_more_round_trip_beside_more_finished_streams_than_that() {
-    for (count, code) in [(150, LONG_CODE), (300, 5)] {
-        assert!(leaves_beside_stops(count, code, true, 2), "they left late beside {count}");
+fn whichever_part_of_a_split_ack_is_lost_no_stopped_stream_is_confirmed() {
+    for lost in 0..12 {
+        let (mut world, client, server) = World::connected(|it| it.transport.bidirectional_streams = 400);
+        let streams = [(); 300].map(|()| world.turn(&client, |turn| turn.open_stream(Bidirectional)).unwrap());
+        streams.iter().for_each(|&stream| client.connection.post(stream, pattern(1).into()).unwrap());
+        world.quieten();
+        let (address, mut acks) = (world[SERVER].address, 0);
+        // Only the stops that go ahead of an ACK arrive.
+        world.set_link(move |datagram| {
+            let is_ack = datagram.from == address && datagram.has(|frame| matches!(frame, Frame::Ack(_)));
+            acks += usize::from(is_ack);
+            if datagram.from == address && (!is_ack || acks == lost) { Fate::Lose } else { Fate::Pass }
+        });
+        world.turn(&server, move |turn| streams.into_iter().for_each(|stream| turn.stop(stream, LONG_CODE)));
+        streams.iter().for_each(|&stream| post_rest(&client, stream, 20));
+        world.run_for(3 * RTT / 2);
+        assert!(lost > 0 || client.log().send_ended.len() == streams.len(), "the ACK was not split");
+        world.heal();
+        world.expect(2 * SECOND, |_| client.log().send_ended.len() == streams.len());
+        assert!(client.log().send_ended.values().all(|outcome| *outcome == Err(SendError::Stopped(LONG_CODE))));
     }
 }
