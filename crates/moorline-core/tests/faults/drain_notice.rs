@@ -363,3 +363,33 @@ fn a_phone_learns_the_time_of_a_second_drain_whenever_that_comes_and_although_a_
         assert!((3500..=3850).contains(&left.as_millis()), "{left:?} after {after_ms} ms");
     }
 }
+
+/// A worker that was asleep with no timer due cannot know that it was away.
+#[test]
+#[should_panic(expected = "it was promised more")]
+fn a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did() {
+    for idle_s in 0..20 {
+        let (mut world, client, server) = World::connected(|_| {});
+        unfinished(&mut world, &client);
+        world.run_for(idle_s * SECOND);
+        world[CLIENT].paused = true;
+        drain(&mut world, 1000, 10);
+        world.run_for(4 * SECOND);
+        world[CLIENT].paused = false;
+        world.quieten();
+        assert!(promised(&client) <= promised(&server) + RTT, "it was promised more");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was cut before the time that it was last told")]
+fn a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time() {
+    let (mut world, client, _) = World::connected(|_| {});
+    unfinished(&mut world, &client);
+    drain(&mut world, 1000, 60);
+    world.quieten();
+    drain(&mut world, 1000, 5);
+    world.expect(6 * SECOND, |_| is_closed(&client));
+    let (told, left) = *client.log().drain_notices.last().unwrap();
+    assert!(told + left <= world.now + RTT, "it was cut before the time that it was last told");
+}
