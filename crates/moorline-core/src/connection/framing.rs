@@ -6,8 +6,8 @@
 use super::lifecycle::{CloseFrame, Farewell};
 use super::recovery::Warning;
 use super::{Connection, Context};
-use crate::wire::Framing;
-use crate::{ConnectionError, Instant, Side, StreamId, TransportConfig};
+use crate::wire::{Framing, PREFIX_LEN, Reader};
+use crate::{ConnectionError, Direction, Instant, Side, StreamId, TransportConfig};
 use std::sync::Arc;
 
 impl Warning {
@@ -38,6 +38,23 @@ impl Connection {
 
     pub(super) fn code_from_wire(&self, code: u64) -> u64 {
         self.config.framing.map_or(code, |framing| (framing.code_from_wire)(code))
+    }
+
+    /// How much of a STREAM frame completes the prefix of a unidirectional stream. The application hears of that stream only
+    /// then, and may refuse it, so the rest must not count as arrived before.
+    #[inline(always)]
+    pub(super) fn prefix_to_announce(&self, stream: StreamId, offset: u64, data: &[u8]) -> Option<usize> {
+        if offset >= PREFIX_LEN as u64
+            || stream.direction() == Direction::Bidirectional
+            || self.config.framing.is_none()
+        {
+            return None;
+        }
+        let mut reader = Reader::new(data);
+        match offset {
+            0 => reader.varint().and(reader.varint()).map(|_| data.len() - reader.rest().len()),
+            _ => Some(PREFIX_LEN - offset as usize).filter(|&len| len <= data.len()),
+        }
     }
 
     /// Gives the application's close its code on the wire, and returns what must go ahead of it. Nothing can

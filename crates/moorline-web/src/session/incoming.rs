@@ -158,7 +158,11 @@ impl Session {
     ) -> Result<bool, Violation> {
         match prefix.read(stream.direction(), data) {
             None if !fin => self.roles.set(stream, Role::Unknown(prefix)),
-            Some(Purpose::Session) => self.adopt(turn, stream)?,
+            Some(Purpose::Session) => {
+                self.adopt(turn, stream)?;
+                // The application may have refused it as it was told.
+                return Ok(turn.has_reader(stream));
+            }
             Some(Purpose::Control) if self.roles.count(Role::Control) > 0 => {
                 return Err(Violation(codes::STREAM_CREATION_ERROR, "a second control stream"));
             }
