@@ -84,6 +84,9 @@ impl Roles {
     }
 }
 
+/// The control stream and QPACK's two, which a peer opens first.
+const HTTP3_STREAMS: u64 = 3;
+
 impl Session {
     /// A bidirectional stream is announced at once, and so in order. A unidirectional one may be HTTP/3's own, and
     /// Chromium sends no byte on those that it does not need.
@@ -97,7 +100,7 @@ impl Session {
         self.roles.set(stream, Role::Unknown(Prefix::default()));
         match stream.direction() {
             Direction::Bidirectional => self.announce(turn, stream),
-            Direction::Unidirectional => turn.set_lasting(stream, true),
+            Direction::Unidirectional => turn.set_lasting(stream, stream.index() < HTTP3_STREAMS),
         }
     }
 
@@ -157,7 +160,12 @@ impl Session {
         fin: bool,
     ) -> Result<bool, Violation> {
         match prefix.read(stream.direction(), data) {
-            None if !fin => self.roles.set(stream, Role::Unknown(prefix)),
+            None if !fin => {
+                self.roles.set(stream, Role::Unknown(prefix));
+                if stream.direction() == Direction::Unidirectional {
+                    turn.set_lasting(stream, false);
+                }
+            }
             Some(Purpose::Session) => {
                 self.adopt(turn, stream)?;
                 // The application may have refused it as it was told.
@@ -168,11 +176,13 @@ impl Session {
             }
             Some(Purpose::Control) => {
                 self.roles.set(stream, Role::Control);
+                turn.set_lasting(stream, true);
                 turn.reserve_window(stream, HEAD_LEN_MAX + SETTINGS_LEN_MAX);
             }
             // With no table nothing on it matters, but it must never be stopped (RFC 9204 4.2).
             Some(Purpose::Qpack) => {
                 self.roles.remove(stream);
+                turn.set_lasting(stream, true);
                 turn.discard(stream);
                 return Ok(false);
             }
