@@ -70,6 +70,11 @@ impl Turn<'_> {
         self.connection.streams.return_credit_if_deferred(stream, len);
     }
 
+    /// [`Self::resume_reading`] for bytes that only the layer has seen, so that they count against the receive rate.
+    pub fn offer_as_new(&mut self, stream: StreamId) {
+        self.connection.streams.offer_as_new(stream);
+    }
+
     /// Keeps a stream that has failed, and its slot, until the application has been told and can keep it itself.
     pub fn set_kept(&mut self, stream: StreamId, is_kept: bool) {
         self.connection.streams.set_kept(stream, is_kept);

@@ -78,7 +78,7 @@ impl Roles {
 
     /// One whose reset is due gets no further offer, so it stays early until that reset has been told.
     pub fn release_early(&mut self, turn: &mut Turn<'_>) {
-        self.0.iter().filter(|entry| entry.1 == Role::Early).for_each(|entry| turn.resume_reading(entry.0));
+        self.0.iter().filter(|entry| entry.1 == Role::Early).for_each(|entry| turn.offer_as_new(entry.0));
         self.0.retain(|entry| entry.1 != Role::Early || !turn.has_reader(entry.0) && turn.is_reset_reliable(entry.0));
         self.0.shrink_to_fit();
     }

@@ -1,6 +1,8 @@
 //! A receive rate holds back the application's bytes, and none of the session's own.
 
 use crate::scene::*;
+use moorline_core::{Handler, Service, Turn};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const PREFIX: &[u8] = b"\x40\x41\0";
 /// A DATA frame with a close capsule: code 7, "bye".
@@ -60,4 +62,36 @@ fn a_drain_waits_for_an_upload_of_which_nothing_was_offered() {
     world.run_for(SECOND);
     send(&mut world, raw, 6, 100, &written[100..], true);
     world.expect_whole(0, &server, StreamId(6), 200);
+}
+
+/// Sets a rate as its session begins, and counts what it is offered.
+#[derive(Clone, Default)]
+struct Limiter(Arc<AtomicUsize>);
+
+impl Service for Limiter {
+    fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
+        turn.set_receive_rate(Some(200));
+        Box::new(self.clone())
+    }
+}
+
+impl Handler for Limiter {
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        self.0.fetch_add(data.len(), Relaxed);
+        data.len()
+    }
+}
+
+#[test]
+fn a_stream_that_came_ahead_of_the_request_keeps_to_the_rate() {
+    let limiter = Limiter::default();
+    let mut world = world_with(|setup| {
+        with_layer(setup);
+        setup.server.as_mut().unwrap().1 = Arc::new(limiter.clone());
+    });
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    send(&mut world, raw, 4, 0, &[PREFIX, &pattern(1000)].concat(), false);
+    open_raw(&mut world, raw);
+    assert!(limiter.0.load(Relaxed) <= 300, "{:?} bytes passed", limiter.0);
+    world.expect(5 * SECOND, |_| limiter.0.load(Relaxed) == 1000);
 }

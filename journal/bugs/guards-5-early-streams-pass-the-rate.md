@@ -1,0 +1,13 @@
+# Streams ahead of a session's request passed the receive rate
+
+**Found** by a model that tested the guards. At `--receive-rate 1000`, 100,000 bytes reached a room at once, 3 times of 3.
+
+**Cause.** The rate counts bytes that are newly offered. These had been offered to the layer, which left them, before the application could set a rate.
+
+**Fix.** As the session begins they count as never offered.
+
+**What is left.** The reliable bytes of an early stream that has also been reset are told from the layer's own copy, which the rate does not count.
+
+**Test.** `a_stream_that_came_ahead_of_the_request_keeps_to_the_rate`. SCRIPT
+
+**Cost.** None is expected. Not timed.
