@@ -8,6 +8,6 @@
 
 **What is left.** The reliable bytes of an early stream that has also been reset are told from the layer's own copy, which the rate does not count.
 
-**Test.** `a_stream_that_came_ahead_of_the_request_keeps_to_the_rate`. SCRIPT
+**Test.** `a_stream_that_came_ahead_of_the_request_keeps_to_the_rate`.
 
 **Cost.** None is expected. Not timed.
