@@ -114,3 +114,15 @@ fn a_long_message_gets_into_a_shrinking_log_once_the_slowest_member_has_been_sen
     world.expect(SECOND, |_| phones[1].member().publish(&long).is_ok());
     world.expect(10 * SECOND, |_| phones[0].read_len() == long.len());
 }
+
+#[test]
+#[should_panic(expected = "the room stood still")]
+fn a_room_of_only_long_messages_goes_on_while_its_log_shrinks() {
+    let (mut world, _, phones, _charge) = long_log(55);
+    let long = vec![0; 512 << 10];
+    for _ in 0..500 {
+        _ = phones[1].member().publish(&long);
+        world.run_for(10 * MS);
+    }
+    assert!(phones[0].read_len() > 0, "the room stood still");
+}

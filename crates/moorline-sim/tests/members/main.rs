@@ -1,6 +1,7 @@
 //! Members and publishers of a cluster's group, in scripted scenes.
 
 mod kept_messages;
+mod long_messages;
 mod moved_members;
 mod one_queue;
 mod slow_members;

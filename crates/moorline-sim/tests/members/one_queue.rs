@@ -50,19 +50,33 @@ fn a_fin_follows_what_a_neighbour_said_before_it_although_its_member_moves_to_a_
 
 #[test]
 fn a_close_delivers_what_was_published_just_before_it() {
-    for has_just_joined in [false, true] {
+    for (has_just_joined, drops_member) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut stage = Stage::new();
         let (player, group) = (if has_just_joined { stage.connect(1) } else { stage.member(1) }, stage.group(1));
         player.cue(move |turn, ends| {
             ends.member.get_or_insert_with(|| turn.join(STREAM, &group).unwrap());
             group.publish(b"result").unwrap();
             turn.close(0, "");
+            ends.member.take_if(|_| drops_member);
             group.publish(b"later").unwrap();
         });
         stage.run(SECOND);
         assert_eq!(player.heard(), "result");
         assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: true }));
     }
+}
+
+#[test]
+fn a_close_from_another_thread_delivers_that_too_although_the_member_is_dropped_before_it_begins() {
+    let mut stage = Stage::new();
+    let (player, group) = (stage.member(1), stage.group(1));
+    group.publish(b"result").unwrap();
+    player.cue(|turn, _| turn.close(0, ""));
+    player.ends().member = None;
+    assert_eq!(group.members(), 0);
+    stage.run(SECOND);
+    assert_eq!(player.heard(), "result");
+    assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: true }));
 }
 
 #[test]

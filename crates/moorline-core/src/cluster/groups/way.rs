@@ -138,3 +138,26 @@ impl Way {
         consume(&mut incoming, read);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::OnceCell;
+
+    #[test]
+    fn a_flush_moves_nothing_that_stays() {
+        let (mut outgoing, mut expected, mut pieces) = (Outgoing::default(), Vec::new(), Vec::new());
+        let entries = &Vec::from_iter((0..10 * PIECE_LEN).map(|at| (at % 251) as u8));
+        for frame in [Frame::Call { name: 1 }, Frame::Publish { name: 2, entries }, Frame::Call { name: 3 }] {
+            outgoing.put(&frame);
+            frame.put(&mut expected);
+        }
+        while outgoing.len > 0 {
+            let first = OnceCell::new();
+            outgoing.offer(|piece| first.set((piece.as_ptr_range(), piece.to_vec())).is_ok());
+            pieces.extend(first.into_inner());
+        }
+        assert!(pieces[..10].windows(2).all(|pair| pair[0].0.end == pair[1].0.start));
+        assert!(pieces.into_iter().flat_map(|(_, bytes)| bytes).eq(expected));
+    }
+}

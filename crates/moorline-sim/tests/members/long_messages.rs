@@ -1,0 +1,39 @@
+//! One message that takes seconds to cross its link.
+
+use crate::stage::Stage;
+use moorline_core::Metric;
+use moorline_sim::cluster::Site;
+use moorline_sim::world::{MS, SECOND};
+
+const LEN: u64 = 24 << 20;
+
+/// It goes to another room of the same home.
+fn begin_long_message(stage: &mut Stage) {
+    let view = stage.site.view(stage.gateways[0]).unwrap();
+    let other = (stage.room + 1..).find(|&room| view.home(room) == 0).unwrap();
+    stage.site.wires.borrow_mut().backlog = 200 * MS;
+    stage.endpoint(1).cluster_group(other).publish(&vec![0; LEN as usize]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the other room stood still")]
+fn another_room_on_its_link_goes_on() {
+    let mut stage = Stage::new();
+    let (talker, listener) = (stage.member(1), stage.member(0));
+    begin_long_message(&mut stage);
+    assert!(talker.say(b"hello"));
+    stage.run(2 * SECOND);
+    assert_eq!(listener.heard(), "hello", "the other room stood still");
+}
+
+#[test]
+#[should_panic(expected = "it is outside the budget")]
+fn its_home_counts_the_part_that_has_arrived() {
+    let mut stage = Stage::new();
+    begin_long_message(&mut stage);
+    let sender = stage.gateways[1];
+    let has_begun = |site: &Site| site.world[sender].count(Metric::ClusterLinkBytesSent) > LEN / 4;
+    assert!(stage.site.run_until(30 * SECOND, has_begun).unwrap());
+    stage.run(300 * MS);
+    assert!(stage.endpoint(0).total(Metric::HeldBytes) > LEN / 8, "it is outside the budget");
+}
