@@ -7,12 +7,15 @@ use moorline_sim::world::{MS, SECOND};
 
 const LEN: u64 = 24 << 20;
 
-/// It goes to another room of the same home.
-fn begin_long_message(stage: &mut Stage) {
+/// It goes to another room of the same home, and so much of it has been sent.
+fn begin_long_message(stage: &mut Stage, sent: u64) {
     let view = stage.site.view(stage.gateways[0]).unwrap();
     let other = (stage.room + 1..).find(|&room| view.home(room) == 0).unwrap();
     stage.site.wires.borrow_mut().backlog = 200 * MS;
     stage.endpoint(1).cluster_group(other).publish(&vec![0; LEN as usize]).unwrap();
+    let sender = stage.gateways[1];
+    let has_begun = |site: &Site| site.world[sender].count(Metric::ClusterLinkBytesSent) > sent;
+    assert!(stage.site.run_until(30 * SECOND, has_begun).unwrap());
 }
 
 #[test]
@@ -20,7 +23,7 @@ fn begin_long_message(stage: &mut Stage) {
 fn another_room_on_its_link_goes_on() {
     let mut stage = Stage::new();
     let (talker, listener) = (stage.member(1), stage.member(0));
-    begin_long_message(&mut stage);
+    begin_long_message(&mut stage, 100_000);
     assert!(talker.say(b"hello"));
     stage.run(2 * SECOND);
     assert_eq!(listener.heard(), "hello", "the other room stood still");
@@ -30,10 +33,7 @@ fn another_room_on_its_link_goes_on() {
 #[should_panic(expected = "it is outside the budget")]
 fn its_home_counts_the_part_that_has_arrived() {
     let mut stage = Stage::new();
-    begin_long_message(&mut stage);
-    let sender = stage.gateways[1];
-    let has_begun = |site: &Site| site.world[sender].count(Metric::ClusterLinkBytesSent) > LEN / 4;
-    assert!(stage.site.run_until(30 * SECOND, has_begun).unwrap());
+    begin_long_message(&mut stage, LEN / 4);
     stage.run(300 * MS);
     assert!(stage.endpoint(0).total(Metric::HeldBytes) > LEN / 8, "it is outside the budget");
 }

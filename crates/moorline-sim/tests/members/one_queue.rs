@@ -192,3 +192,15 @@ fn a_member_that_comes_back_again_and_again_does_not_multiply_its_unconfirmed_me
     stage.run(SECOND);
     assert_eq!((listener.heard().len(), mover.ending()), (50_000, None));
 }
+
+#[test]
+fn a_backlog_goes_as_fast_as_its_listener_reads_although_every_gateway_is_short_of_memory() {
+    let mut stage = Stage::new();
+    let listener = stage.member(2);
+    (0..100).for_each(|_| stage.group(1).publisher().publish(&[b'.'; 60_000]).unwrap());
+    stage.cut(1);
+    [0, 1, 2].into_iter().for_each(|gateway| stage.occupy(gateway, 80));
+    stage.heal();
+    stage.run(3 * SECOND);
+    assert_eq!(listener.heard().len(), 100 * 60_000);
+}

@@ -9,6 +9,7 @@ use crate::connection::{Connection, Context, Event, Key, Source};
 use crate::endpoint::Operation;
 use crate::sync::lock;
 use crate::{Endpoint, ReadError, SendError, StreamId};
+use std::task::Waker;
 
 /// What the cluster tells a member's stream.
 pub(crate) enum Seating {
@@ -89,8 +90,16 @@ impl Group {
         len >= LOG_LEN_MIN && len >= self.limits().log_max
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.change(|roster, effects| self.is_too_much(roster.log.len()).then(|| roster.watch(effects))).is_some()
+    /// If so, the waker is woken once it has room.
+    pub(crate) fn is_full(&self, waker: impl FnOnce() -> Waker) -> bool {
+        self.change(|roster, effects| {
+            let is_full = self.is_too_much(roster.log.len());
+            if is_full {
+                roster.watch(effects);
+                roster.await_room_for_replica(waker());
+            }
+            is_full
+        })
     }
 
     pub(crate) fn standing(&self) -> Standing {

@@ -63,6 +63,7 @@ pub(super) struct Replica {
     pub head: Option<Mark>,
     /// The home keeps the entries from this offset on, or has been asked for them.
     acked: u64,
+    has_withheld_ack: bool,
     reported: Report,
     pub seats: Slab<Seat>,
     /// Each seat with unconfirmed entries, after the sender of its oldest.
@@ -99,6 +100,7 @@ impl Replica {
             tie: Tie::Loose(None),
             head: None,
             acked: 0,
+            has_withheld_ack: false,
             reported: Report::ASSUMED,
             seats: Slab::with_capacity(1),
             awaiting: BTreeSet::new(),

@@ -53,6 +53,9 @@ impl Replica {
 
     pub fn send_unsent(&mut self, cx: &mut Cx<'_>) {
         self.send_through(cx, None);
+        if self.has_withheld_ack {
+            self.acknowledge();
+        }
     }
 
     /// For a member that is to move, which in a room that uses all its credit would always have some unsent.

@@ -1,9 +1,12 @@
 //! The log's entries as they come: to the local group at the head, and to each seat that is elsewhere.
 
 use super::{ACK_EVERY, Cx, Replica, Tie};
+use crate::cluster::groups::desk::Tray;
 use crate::cluster::groups::frame::{Entry, Frame, Mark};
 use crate::cluster::groups::seat::{Feed, Position, Seat, SeatIndex};
 use smallvec::SmallVec;
+use std::sync::Arc;
+use std::task::Wake;
 
 impl Replica {
     pub fn on_entries(&mut self, cx: &mut Cx<'_>, from: Mark, entries: &[u8]) {
@@ -79,13 +82,29 @@ impl Replica {
 
     /// A full local group withholds it, and so slows the publishers on every gateway.
     pub(super) fn acknowledge(&mut self) {
-        if let (Tie::Attached(..), Some(Mark { offset, .. })) = (&self.tie, self.kept())
-            && offset > self.acked
-            && !self.group.is_full()
-        {
+        self.has_withheld_ack = false;
+        let (Tie::Attached(way, _), Some(Mark { offset, .. })) = (&self.tie, self.kept()) else { return };
+        let name = self.group.name();
+        if offset <= self.acked {
+            return;
+        }
+        self.has_withheld_ack = self.group.is_full(|| Arc::new(Reminder { tray: way.tray.clone(), name }).into());
+        if !self.has_withheld_ack {
             self.qualify_ack();
-            self.way().into_iter().for_each(|way| way.send(&Frame::Ack { name: self.group.name(), offset }));
+            self.way().into_iter().for_each(|way| way.send(&Frame::Ack { name, offset }));
             (self.acked, self.visits) = (offset, 0);
         }
+    }
+}
+
+/// Has the desk call [`Replica::send_unsent`]. If a withheld ack waited for a visit, a room would carry one window in each.
+struct Reminder {
+    tray: Arc<Tray>,
+    name: u64,
+}
+
+impl Wake for Reminder {
+    fn wake(self: Arc<Self>) {
+        self.tray.note_published(self.name);
     }
 }
