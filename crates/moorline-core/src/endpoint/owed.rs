@@ -11,7 +11,7 @@ pub struct Owed {
     /// Connections that were sent to other gateways, which have yet to say whether they have them.
     pub moves: usize,
     /// On the handles: connections that have ended after receiving on streams, and of which tasks still have a stream, a
-    /// member or a stay, or have yet to accept one.
+    /// member or a stay, or have yet to accept one. A listener that has never accepted has none.
     pub tasks: usize,
     /// Posts and publications since a hand-over that the successor has yet to take.
     pub late: usize,

@@ -109,3 +109,14 @@ async fn neither_a_drain_nor_an_evacuation_returns_while_a_task_holds_confirmed_
         patiently(leaving).await;
     }
 }
+
+#[tokio::test]
+async fn a_stranger_does_not_hold_up_the_drain_of_a_listener_that_has_never_accepted() {
+    let ends = Ends::new();
+    let stranger = patiently(ends.client.connect(ends.listener.local_addr(), "localhost")).await.unwrap();
+    stranger.open_uni().await.unwrap().send_last(&b"x"[..]).await.unwrap();
+    patiently(stranger.close(0, "")).await.unwrap();
+    patiently(ends.listener.wait_idle()).await;
+    assert_eq!(ends.listener.endpoint().owed().tasks, 0);
+    patiently(ends.listener.drain(100, Duration::from_secs(600))).await;
+}

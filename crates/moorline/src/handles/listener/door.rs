@@ -73,7 +73,9 @@ impl Service for Door {
     }
 
     fn unfinished_connections(&self) -> usize {
-        self.census.count_left_behind(|state| state.has_received)
+        // A server that only publishes has no task to wait for, and any stranger can fill its backlog.
+        let is_attended = self.arrivals.lock().is_attended;
+        if is_attended { self.census.count_left_behind(|state| state.has_received) } else { 0 }
     }
 
     fn pause(&self) -> Vec<u8> {
