@@ -68,12 +68,16 @@ impl Layer for WebTransport {
         Err(ConfigError(format!("WebTransport needs {fault}").into()))
     }
 
-    fn accept(&self, _: &mut Turn<'_>, service: &Arc<dyn Service>) -> Box<dyn Handler> {
-        Box::new(Session::of_server(self, service))
+    fn accept(&self, turn: &mut Turn<'_>, service: &Arc<dyn Service>) -> Box<dyn Handler> {
+        let expected = service.expect_connection();
+        if expected.is_none() {
+            turn.abort(crate::codes::NO_ERROR, "the listener was stopped");
+        }
+        Box::new(Session::of_server(self, service, expected))
     }
 
     fn restore(&self, turn: &mut Turn<'_>, service: &Arc<dyn Service>, saved: &[u8]) -> Option<Box<dyn Handler>> {
-        Some(Box::new(Session::of_server(self, service).restore(turn, &**service, saved)?))
+        Some(Box::new(Session::of_server(self, service, service.expect_connection()).restore(turn, &**service, saved)?))
     }
 }
 

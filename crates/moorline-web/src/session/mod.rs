@@ -180,7 +180,8 @@ impl Handler for Session {
     }
 
     fn consent_to_move(&mut self, turn: &mut Turn<'_>, is_urgent: bool) -> Consent {
-        let Stage::Open(application) = &mut self.stage else { return Consent::Unasked };
+        // If it were refused, its service might no longer take it.
+        let Stage::Open(application) = &mut self.stage else { return Consent::NotYet };
         application.consent_to_move(turn, is_urgent)
     }
 

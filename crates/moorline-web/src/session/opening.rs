@@ -28,6 +28,8 @@ pub(super) struct Opening {
     /// For the application, in order. A server's are only news of the connection, which a successor can do without.
     held: Vec<Call>,
     pub endings: Vec<(StreamId, Ending)>,
+    /// Has the service take the session even after a stop, since streams may be confirmed ahead of the request.
+    expected: Option<Box<dyn Send>>,
 }
 
 enum End {
@@ -60,6 +62,7 @@ impl Opening {
     }
 
     pub fn on_closed(&mut self, turn: &mut Turn<'_>, error: &ConnectionError) {
+        self.expected = None;
         match &mut self.end {
             End::Server(_, service) => service.on_handshake_failed(turn.route().remote, error),
             End::Client(_, application) => application.on_closed(turn, error),
@@ -91,12 +94,22 @@ fn refusal(reason: String) -> ConnectionError {
 }
 
 impl Session {
-    pub fn of_server(layer: &WebTransport, service: &Arc<dyn Service>) -> Self {
-        Self::new(Opening { end: End::Server(layer.clone(), service.clone()), held: Vec::new(), endings: Vec::new() })
+    pub fn of_server(layer: &WebTransport, service: &Arc<dyn Service>, expected: Option<Box<dyn Send>>) -> Self {
+        Self::new(Opening {
+            end: End::Server(layer.clone(), service.clone()),
+            held: Vec::new(),
+            endings: Vec::new(),
+            expected,
+        })
     }
 
     pub fn of_client(headers: Vec<u8>, application: Box<dyn Handler>) -> Self {
-        Self::new(Opening { end: End::Client(headers, application), held: Vec::new(), endings: Vec::new() })
+        Self::new(Opening {
+            end: End::Client(headers, application),
+            held: Vec::new(),
+            endings: Vec::new(),
+            expected: None,
+        })
     }
 
     /// Neither end may act on a request before it has the other's settings.

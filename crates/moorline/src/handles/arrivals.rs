@@ -70,7 +70,7 @@ impl Arrivals {
     }
 }
 
-/// `accept` goes on while a connection is on its way from another gateway, or to one that may refuse it.
+/// `accept` goes on while a connection is on its way from a layer or another gateway, or to one that may refuse it.
 pub(super) struct Away(Weak<Watched<Arrivals>>);
 
 impl Away {
@@ -83,8 +83,7 @@ impl Away {
         })
     }
 
-    /// `None` if a connection that came back might not be accepted.
-    pub fn leaving(listener: &Arc<Watched<Arrivals>>) -> Option<Self> {
+    pub fn unless_stopped(listener: &Arc<Watched<Arrivals>>) -> Option<Self> {
         let mut arrivals = listener.lock();
         (!arrivals.is_stopped).then(|| {
             arrivals.away += 1;

@@ -34,7 +34,8 @@ impl Service for Door {
         let mut bridge = Bridge::new(shared.clone());
         bridge.establish(turn);
         let mut arrivals = self.arrivals.lock();
-        if arrivals.is_stopped {
+        let was_expected = turn.layers_request().is_some() && !arrivals.has_ended();
+        if arrivals.is_stopped && !was_expected {
             // Nobody can accept it any more, so none of its data may be acknowledged as delivered (P1).
             turn.abort(turn.drain_code().unwrap_or(0), "the listener was stopped");
         } else {
@@ -52,6 +53,10 @@ impl Service for Door {
         let arrivals = self.arrivals.lock();
         let room = self.options.backlog.saturating_sub(arrivals.connections.len() + arrivals.restored.len());
         if arrivals.is_attended && self.options.carried.is_some() { room } else { 0 }
+    }
+
+    fn expect_connection(&self) -> Option<Box<dyn Send>> {
+        Some(Box::new(Away::unless_stopped(&self.arrivals)?))
     }
 
     fn admit(&self, remote: SocketAddr, address_validated: bool) -> Admission {

@@ -80,7 +80,7 @@ impl Leaving {
         let has_messages = unread.iter().any(|&stream| carried.has_member(stream));
         let Some(listener) = carried.listener.upgrade() else { return Consent::NotYet };
         let is_read = !has_messages && (unread.is_empty() || listener.lock().moves_unread);
-        let away = Away::leaving(&listener);
+        let away = Away::unless_stopped(&listener);
         let mut state = shared.state.lock();
         // A poster comes from a held stream, so none is made once the gate is sealed.
         let may_go = (away.is_some() || is_urgent) && is_read && !carried.has_posters();
