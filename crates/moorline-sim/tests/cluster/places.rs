@@ -2,10 +2,12 @@
 
 use crate::moves::{ask_for, assert_served, run, send_to};
 use moorline_core::driver::{EndpointSetup, Load};
+use moorline_core::tls::crypto_provider;
 use moorline_core::{Dial, Handler, Metric, Service, StreamId, Turn};
 use moorline_sim::cluster::Site;
 use moorline_sim::cluster::moves::{FLEET, Scene};
 use moorline_sim::world::{Credentials, HostId, MS, SECOND};
+use rustls::server::WebPkiClientVerifier;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -244,4 +246,41 @@ fn an_evacuation_does_not_wait_for_the_gateway_that_a_handler_has_just_chosen() 
     evacuate(&scene, leaving, 25);
     run(&mut scene, SECOND);
     assert_eq!(scene.holder(phones[0]), Some(last));
+}
+
+/// Whether a phone moves to a gateway that trusts the root of its certificate, or only another root.
+fn moves_with_certificate(is_trusted: bool, has_own_verifier: bool) -> bool {
+    let [own, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["phone".into()]).unwrap());
+    let (mut scene, [_, target, _], _) = scene_with(0, |index, setup| {
+        let root = if index == 0 || is_trusted { own.cert.der().clone() } else { other.cert.der().clone() };
+        let tls = if has_own_verifier {
+            let mut roots = rustls::RootCertStore::empty();
+            roots.add(root).unwrap();
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), crypto_provider().into());
+            Site::credentials().server().client_verifier(verifier.build().unwrap())
+        } else {
+            Site::credentials().server().require_client_certificates(vec![root])
+        };
+        setup.server.as_mut().unwrap().0 = tls.build().unwrap();
+    });
+    let (chain, key) = (vec![own.cert.der().clone()], own.signing_key.serialize_der().try_into().unwrap());
+    let phone = scene.dial_with(Site::credentials().client().client_certificate(chain, key).build().unwrap());
+    run(&mut scene, SECOND);
+    ask_for(&mut scene, target);
+    scene.record().plan.targets.clear();
+    run(&mut scene, SECOND);
+    scene.holder(phone).expect("it is served") == target
+}
+
+#[test]
+fn a_client_certificate_must_lead_to_one_of_the_targets_roots() {
+    assert_eq!([true, false].map(|is_trusted| moves_with_certificate(is_trusted, false)), [true, false]);
+    assert!(moves_with_certificate(true, true));
+}
+
+/// Open: journal/bugs/guards-6-move-passes-admission.md.
+#[test]
+#[should_panic(expected = "its verifier was not asked")]
+fn a_client_certificate_must_pass_the_targets_own_verifier() {
+    assert!(!moves_with_certificate(false, true), "its verifier was not asked");
 }

@@ -112,10 +112,6 @@ impl Partition {
         let (Some(evacuation), now) = (self.endpoint.evacuation(), self.cx.now) else { return };
         let interval_max =
             ((evacuation.period / 3).saturating_sub(BURST) / self.connections.len().max(1) as u64).max(1);
-        if self.moving.sweep.is_none() {
-            // One for a gateway that takes nobody would keep its connection here until the drain.
-            self.moving.wishes.clear();
-        }
         let sweep = self.moving.sweep.get_or_insert(Sweep {
             pace: Pace(now),
             interval_max,

@@ -7,6 +7,7 @@ use crate::check::{Verdict, demand};
 use crate::cluster::Site;
 use crate::world::{Credentials, Datagram, HostId, MS, SECOND};
 use moorline_core::driver::{EndpointSetup, Replay};
+use moorline_core::tls::ClientTls;
 use moorline_core::{Dial, Instant, Metric, Micros};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -84,13 +85,18 @@ impl Scene {
 
     /// Adds a phone, which dials once.
     pub fn dial(&mut self) -> HostId {
+        self.dial_with(Site::credentials().client().build().expect("it is sound"))
+    }
+
+    /// The same with its own TLS settings.
+    pub fn dial_with(&mut self, tls: ClientTls) -> HostId {
         let mut setup = EndpointSetup::new(1);
         setup.taps = Some(Arc::new(self.journal.clone()));
         setup.config.transport.idle_timeout = Duration::from_micros(IDLE_TIMEOUT);
         let host = self.site.world.add_host(setup);
         self.site.world[host].owns_subnets = true;
         self.record().phone(host);
-        let mut dial = Dial::new(Site::credentials().client().build().expect("it is sound"), FLEET, Credentials::NAME);
+        let mut dial = Dial::new(tls, FLEET, Credentials::NAME);
         dial.route.local = Some(host.ip(1, 1));
         let phone = Phone { journal: self.journal.clone(), host, streams: Vec::new() };
         self.site.world[host].endpoint.dial(dial, Box::new(phone)).expect("it is the first");
