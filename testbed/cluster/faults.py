@@ -86,7 +86,6 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
             print("  BROKEN:", wrong, flush=True)
         # Only now has every connection ended in the gateways too, and the store all its rows.
         judge = [check, "judge", "record.json", "harms.json", *["--plant-lies"] * flags.plant_lies]
-        judge += ["--lost-moves", str(totals["cluster_moves_lost_total"])]
         judge += ["--store", "store.json"] * flags.handles
         is_kept = subprocess.run(judge, check=False, cwd=directory, timeout=600).returncode == 0
         return is_kept and not wrong

@@ -16,7 +16,6 @@ const AFTERMATH: Time = 7 * SECOND;
 /// P5 gives a stream 2 s and three round trips once its path works, and 3 s under overload. An echo needs both ways.
 pub const WAIT_MAX: Time = 6 * SECOND;
 const BROWSERS_PATIENCE: Time = 6 * SECOND;
-const RESET_BESIDE_A_FAULT: &str = "more resets than lost moves";
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -25,9 +24,6 @@ pub struct Flags {
     /// What the gateways stored, if they have a store.
     #[arg(long)]
     store: Option<PathBuf>,
-    /// As the gateways have counted them. Each may explain one reset beside a long pause or a cut.
-    #[arg(long, default_value_t = 0)]
-    lost_moves: usize,
     /// Also checks that each rule catches a lie that is planted in the record.
     #[arg(long)]
     plant_lies: bool,
@@ -193,7 +189,6 @@ fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findin
         End::Other(_) if connection.device == Device::Chromium && harms.iter().any(may_unsettle) => return,
         End::Undelivered if has_reset || is_harmed(harms, Cost::Closes, until, until) => return,
         End::Drained if is_harmed(harms, Cost::Drains, until, until) => return,
-        End::Reset if is_harmed(harms, Cost::Rooms, until, until) => RESET_BESIDE_A_FAULT,
         End::Reset => "false reset",
         End::Undelivered | End::Drained | End::TimedOut | End::Other(_) => "connection ended",
     };
@@ -366,8 +361,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let rows = flags.store.as_deref().map(store::read).transpose()?;
     print_figures(&record);
     rows.iter().for_each(|rows| stored::print_figures(&record, rows));
-    let Findings(mut findings) = judge(&record, rows.as_deref(), &harms);
-    findings.retain(|&rule, cases| rule != RESET_BESIDE_A_FAULT || cases.len() > flags.lost_moves);
+    let Findings(findings) = judge(&record, rows.as_deref(), &harms);
     for (rule, cases) in &findings {
         println!("  BROKEN: {rule}, {} times", cases.len());
         cases.iter().take(4).for_each(|case| println!("    {case}"));
