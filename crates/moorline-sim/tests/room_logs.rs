@@ -1,10 +1,11 @@
 //! What becomes of a room's log, and of the messages that it was sent, when gateways fail.
 
 use moorline_core::{Metric, Publisher, SendError};
-use moorline_sim::cluster::groups::{Plan, Scene, run_one_fault};
+use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_one_fault};
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 fn publisher(scene: &Scene, gateway: HostId, name: u64) -> Publisher {
     scene.site.world[gateway].endpoint.cluster_group(name).publisher()
@@ -32,7 +33,6 @@ fn attached(scene: &mut Scene, gateway: HostId, room: u64) -> Publisher {
 }
 
 #[test]
-#[should_panic(expected = "confirmed, and logs lost")]
 fn a_home_that_reaches_nobody_confirms_nothing() {
     let (mut scene, room, gateways) = empty_room();
     let _reader = attached(&mut scene, gateways[1], room);
@@ -64,7 +64,6 @@ fn one_cut_link_of_under_a_minute_loses_no_message() {
 }
 
 #[test]
-#[should_panic(expected = "a log was lost")]
 fn a_pause_of_half_the_judges_loses_no_log_elsewhere() {
     let (mut scene, room, gateways) = empty_room();
     let _server = attached(&mut scene, gateways[1], room);
@@ -79,13 +78,12 @@ fn a_pause_of_half_the_judges_loses_no_log_elsewhere() {
 fn an_endpoints_drain_hands_its_logs_over() {
     let (mut scene, room, gateways) = empty_room();
     let _server = attached(&mut scene, gateways[1], room);
-    scene.site.world[gateways[0]].endpoint.drain(100, std::time::Duration::from_secs(2), 0);
+    scene.site.world[gateways[0]].endpoint.drain(100, Duration::from_secs(2), 0);
     scene.run_for(3 * SECOND).unwrap();
     assert_eq!(scene.count(Metric::ClusterLogsHandedOver), 1, "the log has stayed");
 }
 
 #[test]
-#[should_panic(expected = "one fault has cost more than its victim")]
 fn seeds_with_one_fault_lose_no_message_and_no_member_elsewhere() {
     let failure = |seed| Some((seed, run_one_fault(seed).violation?));
     let failures: Vec<_> = (0..12).into_par_iter().filter_map(failure).collect();
@@ -120,4 +118,182 @@ fn a_gateway_sends_its_messages_again_in_the_order_of_its_calls() {
     scene.site.wires.borrow_mut().faults.clear();
     scene.settle().unwrap();
     scene.record().judge_calls().unwrap();
+}
+
+/// A room whose home is the first gateway, with a phone on each of so many.
+fn busy_room(gateways: u16) -> (Scene, u64, Vec<HostId>) {
+    let mut scene = Scene::new(1, gateways, 2, 1 << 30);
+    let gateways = scene.gateways.clone();
+    scene.run_for(3 * SECOND).unwrap();
+    let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    gateways.iter().for_each(|&it| _ = scene.dial_through(it));
+    scene.run_for(SECOND).unwrap();
+    (scene, room, gateways)
+}
+
+fn members_lost(scene: &Scene) -> usize {
+    scene.record().parties.iter().filter(|it| it.ending == Some(Ending::Lost)).count()
+}
+
+fn pause(scene: &mut Scene, gateways: &[HostId], is_paused: bool) {
+    gateways.iter().for_each(|&it| scene.site.world[it].paused = is_paused);
+}
+
+#[test]
+fn a_room_goes_on_after_everybody_was_out() {
+    for paused in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+        let (mut scene, _, gateways) = busy_room(4);
+        for is_paused in [true, false] {
+            pause(&mut scene, &paused.map(|it| gateways[it]), is_paused);
+            scene.run_for(2 * SECOND).unwrap();
+        }
+        assert!(gateways.iter().all(|&it| scene.site.terms_ended(it) > 0));
+        scene.settle().unwrap();
+        assert_eq!(members_lost(&scene), 0, "with {paused:?} paused");
+        scene.record().judge_senders().unwrap();
+    }
+}
+
+/// No copy and no member of that other log is left to be found.
+#[test]
+fn a_log_does_not_resume_if_another_has_come_and_gone_while_its_keepers_were_paused() {
+    let mut scene = Scene::with_idle_timeout(1, 5, 2, 1 << 30, Duration::from_secs(60));
+    scene.run_for(3 * SECOND).unwrap();
+    let home = HostId(scene.site.view(HostId(0)).unwrap().home(7) as u8);
+    scene.set_pool(vec![home]);
+    scene.record().plan = Plan { rooms: vec![7], streams: 1, ..Plan::default() };
+    scene.dial();
+    scene.run_for(SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    let keepers = scene.keepers(7);
+    pause(&mut scene, &keepers, true);
+    scene.run_for(3 * SECOND).unwrap();
+    let other = scene.gateways.iter().copied().find(|it| !keepers.contains(it)).unwrap();
+    drop(attached(&mut scene, other, 7));
+    assert!(scene.run_until(10 * SECOND, |scene| scene.keepers(7) == keepers).unwrap());
+    pause(&mut scene, &keepers, false);
+    scene.settle().unwrap();
+    assert_eq!(members_lost(&scene), 1);
+}
+
+#[test]
+fn a_room_survives_the_loss_of_one_keeper_after_another() {
+    let (mut scene, room, gateways) = busy_room(7);
+    for _ in 0..3 {
+        let keepers = scene.keepers(room);
+        assert_eq!(keepers.len(), 2);
+        scene.kill(keepers[0]);
+        scene.run_for(2 * SECOND).unwrap();
+    }
+    scene.settle().unwrap();
+    scene.record().judge_senders().unwrap();
+    assert_eq!((members_lost(&scene), scene.site.machine(gateways[0]).is_alive), (0, false));
+}
+
+#[test]
+fn a_cut_link_between_the_keepers_holds_up_no_other_gateway() {
+    let (mut scene, room, gateways) = empty_room();
+    let _first = attached(&mut scene, gateways[0], room);
+    let keepers = scene.keepers(room);
+    let mut server = attached(&mut scene, gateways.into_iter().find(|it| !keepers.contains(it)).unwrap(), room);
+    scene.sever(keepers[0], keepers[1]);
+    server.publish(b"amid").unwrap();
+    scene.run_for(5 * SECOND).unwrap();
+    assert_eq!((outcome(&mut server), scene.keepers(room).len()), (Poll::Ready(Ok(())), 2));
+}
+
+/// What the others had sent to the home, with no answer, is given up when the next log begins.
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn a_partition_that_takes_both_keepers_loses_no_message() {
+    let (mut scene, room, gateways) = busy_room(5);
+    let (keepers, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+    scene.site.wires.borrow_mut().cut(&keepers, &others);
+    scene.run_for(4 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+    scene.record().judge_senders().unwrap();
+}
+
+/// Its phone has had the ACKs.
+#[test]
+#[should_panic(expected = "acknowledged messages have died with their gateway")]
+fn a_killed_gateway_loses_nothing_that_it_has_acknowledged() {
+    let (mut scene, room, gateways) = empty_room();
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    scene.set_pool(vec![gateways[3]]);
+    scene.dial();
+    scene.run_for(SECOND).unwrap();
+    // The game server has no room from here on.
+    scene.record().plan.rooms.clear();
+    scene.run_for(100 * MS).unwrap();
+    scene.site.wires.borrow_mut().cut(&gateways[..3], &gateways[3..]);
+    scene.run_for(300 * MS).unwrap();
+    scene.record().plan.is_quiet = true;
+    scene.run_for(100 * MS).unwrap();
+    scene.kill(gateways[3]);
+    scene.settle().unwrap();
+    let accepted = scene.record().parties.iter().map(|it| it.accepted() as u64).sum::<u64>();
+    assert_eq!(
+        scene.count(Metric::ClusterMessagesOrdered),
+        accepted,
+        "acknowledged messages have died with their gateway"
+    );
+}
+
+#[test]
+fn when_all_gateways_stop_the_empty_ones_stay_for_the_others_rooms() {
+    let (mut scene, room, gateways) = empty_room();
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    scene.set_pool(vec![gateways[3]]);
+    (0..2).for_each(|_| _ = scene.dial());
+    scene.run_for(SECOND).unwrap();
+    for gateway in gateways {
+        scene.site.world[gateway].endpoint.evacuate(100, Duration::from_secs(12), 0);
+    }
+    scene.run_for(100 * MS).unwrap();
+    publisher(&scene, gateways[3], room + 1).publish(b"to a room that has no log yet").unwrap();
+    let mut running = gateways.to_vec();
+    while !running.is_empty() {
+        let done = |scene: &Scene| running.iter().position(|&it| scene.site.world[it].endpoint.may_exit());
+        assert!(scene.run_until(15 * SECOND, |scene| done(scene).is_some()).unwrap(), "{running:?} cannot exit");
+        scene.kill(running.remove(done(&scene).unwrap()));
+    }
+    assert_eq!(members_lost(&scene), 0);
+    scene.record().judge_senders().unwrap();
+}
+
+#[test]
+fn a_log_waits_for_its_last_home_although_no_keeper_has_heard_that_it_published() {
+    let (mut scene, room, gateways) = empty_room();
+    drop(attached(&mut scene, gateways[1], room));
+    scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[1..]);
+    let mut server = publisher(&scene, gateways[0], room);
+    server.publish(b"sent").unwrap();
+    scene.run_for(20 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+}
+
+#[test]
+fn a_log_begins_although_its_second_keeper_takes_longer_to_answer_than_an_unread_log_is_kept() {
+    let (mut scene, room, gateways) = empty_room();
+    scene.back_up_links(2500 * MS).unwrap();
+    let mut server = publisher(&scene, gateways[0], room);
+    server.publish(b"first").unwrap();
+    scene.run_for(40 * SECOND).unwrap();
+    assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+}
+
+#[test]
+fn a_lone_gateway_that_drains_is_still_home_to_a_new_room() {
+    let mut scene = Scene::new(1, 1, 2, 1 << 30);
+    scene.run_for(5 * SECOND).unwrap();
+    let lone = scene.gateways[0];
+    scene.site.world[lone].endpoint.drain(100, Duration::from_secs(2), 0);
+    scene.run_for(10 * MS).unwrap();
+    let _server = attached(&mut scene, lone, 7);
+    assert!(scene.run_until(3 * SECOND, |scene| scene.site.world[lone].endpoint.may_exit()).unwrap());
 }

@@ -14,7 +14,7 @@ async fn assert_heard(speaker: &mut SendStream, listener: &mut RecvStream) {
 }
 
 #[test]
-fn a_room_spans_gateways_and_gives_code_3_when_its_home_is_killed() {
+fn a_room_spans_gateways_outlasts_its_home_and_gives_code_3_without_a_cluster() {
     let site = Site::new();
     let (addresses, client) = (list::<3>(&site), site.client());
     let mut gateways = Vec::from([0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster")));
@@ -38,12 +38,15 @@ fn a_room_spans_gateways_and_gives_code_3_when_its_home_is_killed() {
         assert_heard(&mut one.0, &mut other.1).await;
 
         drop(gateways.remove(home));
-        assert_eq!([read_error(&mut one.1).await, read_error(&mut other.1).await], [3, 3].map(ReadError::Reset));
-        assert_echoes(first).await;
-        let (mut one, mut other) = (join(first, 7).await, join(second, 7).await);
         assert_heard(&mut other.0, &mut one.1).await;
-        other.0.finish().unwrap();
-        assert_eq!(other.1.recv().await, Ok(None));
+        let mut newcomer = join(second, 7).await;
+        assert_heard(&mut newcomer.0, &mut one.1).await;
+        newcomer.0.finish().unwrap();
+        assert_eq!(newcomer.1.recv().await, Ok(None));
+
+        drop(gateways.pop());
+        assert_eq!(read_error(&mut one.1).await, ReadError::Reset(3));
+        assert_echoes(first).await;
     });
 }
 

@@ -54,7 +54,7 @@ impl Endpoint {
             tasks: service.map_or(0, |it| it.unfinished_connections()),
             late: self.late().map_or(0, |it| it.waiting()),
             messages: cluster.is_some_and(|it| !it.has_confirmed_all()),
-            logs: self.evacuation().is_some() && cluster.is_some_and(|it| !it.has_handed_over_logs()),
+            logs: self.evacuation().is_some() && cluster.is_some_and(|it| !it.has_handed_over_logs() || it.is_needed()),
         }
     }
 

@@ -36,7 +36,7 @@ pub fn is_in(scene: &Scene, phone: HostId) -> bool {
     scene.record().parties.iter().any(|it| it.phone == Some(phone) && it.ending.is_none() && it.is_greeted())
 }
 
-fn heard(scene: &Scene, phone: HostId) -> usize {
+pub fn heard(scene: &Scene, phone: HostId) -> usize {
     scene.record().parties.iter().filter(|party| party.phone == Some(phone)).map(|party| party.heard()).sum()
 }
 
@@ -64,8 +64,36 @@ fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
 fn a_room_whose_home_is_lost_works_again_within_two_seconds() {
     let (mut scene, _, gateways, phones) = room();
     scene.kill(gateways[0]);
+    scene.run_for(100 * MS).unwrap();
+    let before = phones.map(|phone| heard(&scene, phone));
+    scene.run_for(1900 * MS).unwrap();
+    assert!((1..4).all(|it| heard(&scene, phones[it]) > before[it]));
+    scene.settle().unwrap();
+    scene.record().judge_senders().unwrap();
+    phones[1..].iter().for_each(|&phone| assert_eq!(endings(&scene, phone), [None]));
+}
+
+/// A room among five gateways whose two keepers have just been killed, and the others with their phones.
+fn room_without_keepers(adjust: impl FnOnce(&mut Scene)) -> (Scene, u64, Vec<HostId>, Vec<HostId>) {
+    let (mut scene, room, gateways, phones) = room_with_budget::<5>(1 << 30);
+    adjust(&mut scene);
+    let keepers = scene.keepers(room);
+    assert_eq!(keepers.len(), 2);
+    keepers.iter().for_each(|&keeper| scene.kill(keeper));
+    let (gateways, phones) = gateways.into_iter().zip(phones).filter(|(it, _)| !keepers.contains(it)).unzip();
+    (scene, room, gateways, phones)
+}
+
+fn fall_quiet(scene: &mut Scene) {
+    scene.record().plan.is_quiet = true;
+    scene.run_for(100 * MS).unwrap();
+}
+
+#[test]
+fn a_room_whose_keepers_are_both_lost_works_again_within_two_seconds() {
+    let (mut scene, _, _, phones) = room_without_keepers(|_| {});
     scene.run_for(2 * SECOND).unwrap();
-    for &phone in &phones[1..] {
+    for phone in phones {
         assert_eq!(endings(&scene, phone), [Some(Ending::Lost), None]);
         assert!(is_in(&scene, phone));
     }
@@ -199,13 +227,14 @@ fn nor_does_one_that_had_answered_before_the_home_was_lost_amid_its_hand_over() 
 fn what_was_on_its_way_to_a_lost_log_stays_out_of_the_next_when_that_comes_to_the_same_home() {
     let (mut scene, room, gateways, _) = room_with_budget::<6>(1 << 30);
     scene.record().plan.is_quiet = true;
-    scene.site.world[gateways[0]].paused = true;
+    let keepers = scene.keepers(room);
+    keepers.iter().for_each(|&keeper| scene.site.world[keeper].paused = true);
     scene.run_for(600 * MS).unwrap();
-    scene.site.wires.borrow_mut().cut_one_way(&gateways[5..], &gateways[..1]);
-    let server = &mut publisher(&scene, gateways[5], room);
+    scene.site.wires.borrow_mut().cut_one_way(&gateways[4..5], &gateways[..1]);
+    let server = &mut publisher(&scene, gateways[4], room);
     server.publish(b"held up").unwrap();
     scene.run_for(900 * MS).unwrap();
-    scene.site.world[gateways[0]].paused = false;
+    keepers.iter().for_each(|&keeper| scene.site.world[keeper].paused = false);
     scene.run_for(800 * MS).unwrap();
     assert_eq!((scene.homes().unwrap()[&room], outcome(server)), (gateways[0], Poll::Ready(Err(SendError::GroupLost))));
     let ordered = scene.count(Metric::ClusterMessagesOrdered);
@@ -214,9 +243,9 @@ fn what_was_on_its_way_to_a_lost_log_stays_out_of_the_next_when_that_comes_to_th
     assert_eq!(scene.count(Metric::ClusterMessagesOrdered), ordered);
 }
 
-/// The others cannot tell this from a home that had none of their messages.
+/// The others could not tell that from a home that had none of their messages.
 #[test]
-fn what_a_home_gave_only_to_its_own_members_is_not_in_the_next_log() {
+fn a_home_gives_nothing_only_to_its_own_members() {
     let (mut scene, _, gateways, phones) = room();
     scene.site.wires.borrow_mut().cut_one_way(&gateways[..1], &gateways[1..]);
     scene.run_for(500 * MS).unwrap();
@@ -224,7 +253,7 @@ fn what_a_home_gave_only_to_its_own_members_is_not_in_the_next_log() {
     join_next_log(&mut scene);
     scene.kill(gateways[0]);
     scene.settle().unwrap();
-    assert_eq!(endings(&scene, phones[1])[0], Some(Ending::Lost));
+    assert_eq!(endings(&scene, phones[1])[0], None);
 }
 
 #[test]
@@ -287,10 +316,7 @@ fn a_gateway_that_takes_nothing_slows_publishers_on_the_others_within_their_budg
 
 #[test]
 fn a_game_server_is_told_once_that_its_messages_were_lost_with_their_log() {
-    let (mut scene, room, gateways, _) = room();
-    scene.record().plan.is_quiet = true;
-    scene.run_for(100 * MS).unwrap();
-    scene.kill(gateways[0]);
+    let (mut scene, room, gateways, _) = room_without_keepers(fall_quiet);
     let server = &mut publisher(&scene, gateways[1], room);
     server.publish(b"late").unwrap();
     assert_eq!(outcome(server), Poll::Pending);
@@ -300,10 +326,7 @@ fn a_game_server_is_told_once_that_its_messages_were_lost_with_their_log() {
 
 #[test]
 fn each_of_two_game_servers_is_told_that_its_own_message_was_lost() {
-    let (mut scene, room, gateways, _) = room();
-    scene.record().plan.is_quiet = true;
-    scene.run_for(100 * MS).unwrap();
-    scene.kill(gateways[0]);
+    let (mut scene, room, gateways, _) = room_without_keepers(fall_quiet);
     let mut publishers = [(); 2].map(|()| publisher(&scene, gateways[1], room));
     publishers.iter_mut().for_each(|it| it.publish(b"late").unwrap());
     scene.run_for(2 * SECOND).unwrap();
@@ -473,20 +496,18 @@ fn a_drain_hands_the_logs_over() {
 
 #[test]
 fn a_room_whose_log_was_sent_to_a_lost_machine_works_again_within_two_seconds() {
-    let mut lost = 0;
     for dead in 1..4 {
         let (mut scene, room, gateways, phones) = room();
         scene.kill(gateways[dead]);
         scene.site.cluster(gateways[0]).hand_over_logs();
         scene.run_for(1600 * MS).unwrap();
         assert!(scene.homes().unwrap().contains_key(&room) && is_in(&scene, phones[0]));
-        lost += endings(&scene, phones[0]).len() - 1;
+        assert_eq!(endings(&scene, phones[0]), [None]);
     }
-    assert_eq!(lost, 1);
 }
 
 #[test]
-fn a_message_that_meets_a_hand_over_takes_four_hops() {
+fn a_message_that_meets_a_hand_over_takes_six_hops() {
     const HOP: u64 = 40 * MS;
     let (mut scene, _, gateways, _) = room();
     scene.record().plan.is_quiet = true;
@@ -497,7 +518,7 @@ fn a_message_that_meets_a_hand_over_takes_four_hops() {
     scene.site.cluster(gateways[0]).hand_over_logs();
     scene.run_for(5 * MS).unwrap();
     publishers.iter_mut().for_each(|it| it.publish(b"amid").unwrap());
-    scene.run_for(4 * HOP + 5 * MS).unwrap();
+    scene.run_for(6 * HOP + 5 * MS).unwrap();
     assert_eq!(publishers.each_mut().map(outcome), [const { Poll::Ready(Ok(())) }; 4]);
 }
 
@@ -688,10 +709,8 @@ fn what_a_member_publishes_after_group_lost_is_delivered_if_its_log_has_lasted()
 
 #[test]
 fn a_phone_is_told_to_stop_once_a_message_of_its_member_is_lost_with_the_log() {
-    let (mut scene, _, gateways, phones) = room();
-    scene.record().plan.ignores_loss = true;
-    scene.kill(gateways[0]);
+    let (mut scene, _, _, phones) = room_without_keepers(|scene| scene.record().plan.ignores_loss = true);
     scene.run_for(2 * SECOND).unwrap();
     let is_stopped = |&phone| scene.record().parties.iter().any(|it| it.phone == Some(phone) && it.is_stopped);
-    assert!(phones[1..].iter().all(is_stopped));
+    assert!(phones.iter().all(is_stopped));
 }

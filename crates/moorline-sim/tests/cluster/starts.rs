@@ -1,6 +1,6 @@
 //! Rooms while gateways start.
 
-use crate::groups::{endings, is_in, room};
+use crate::groups::{endings, heard, room};
 use moorline_core::{Metric, Micros};
 use moorline_sim::cluster::groups::{Plan, Scene};
 use moorline_sim::world::{Costs, HostId, MS, SECOND};
@@ -84,8 +84,11 @@ fn a_room_whose_home_is_killed_and_restarts_works_again_within_two_seconds() {
         scene.kill(gateways[0]);
         scene.run_for(step / 3 * 200 * MS).unwrap();
         scene.restart(gateways[0]);
-        let works = |scene: &Scene| phones[1..].iter().all(|&it| endings(scene, it).len() > 1 && is_in(scene, it));
+        scene.run_for(100 * MS).unwrap();
+        let before = phones.map(|phone| heard(&scene, phone));
+        let works = |scene: &Scene| (1..4).all(|it| heard(scene, phones[it]) > before[it]);
         assert!(scene.run_until(5 * SECOND, works).unwrap());
+        phones[1..].iter().for_each(|&phone| assert_eq!(endings(&scene, phone), [None]));
         (scene.site.world.now() - killed_at) / MS
     };
     let outages: Vec<_> = (0..21).into_par_iter().map(outage).collect();

@@ -65,7 +65,7 @@ fn what_the_last_calls_of_an_unanswered_move_publish_is_delivered() {
 fn a_relay_repeats_no_message_when_only_the_answer_to_its_move_is_lost() {
     let (mut scene, gateways, phones) = slow_room();
     send_record(&mut scene, gateways);
-    let is_adopted = |scene: &Scene| scene.site.world[gateways[1]].count(Metric::ClusterMovesAdopted) > 0;
+    let is_adopted = |scene: &Scene| scene.record().phones[&phones[3]].holder == Some(gateways[1]);
     assert!((0..20_000).any(|_| scene.run_for(50).is_ok() && is_adopted(&scene)));
     scene.sever(gateways[1], gateways[3]);
     scene.set_pool(vec![gateways[1]]);

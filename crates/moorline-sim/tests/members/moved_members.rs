@@ -28,15 +28,16 @@ fn a_member_that_moves_after_it_has_finished_gets_its_rest_and_its_fin_and_nothi
 #[test]
 fn a_member_that_moves_to_a_newcomers_gateway_goes_on_hearing_its_rooms_backlog() {
     let mut stage = Stage::new();
-    let (mover, _far) = (stage.member(0), stage.member(1));
-    // The room goes at the pace of gateway 1, whose acks are late, and one message at a time.
+    let (mover, _far) = (stage.member(0), stage.member(2));
+    assert!(stage.site.cluster(stage.gateways[2]).logs_kept().is_empty(), "a keeper would hold up the first too");
+    // The room goes at the pace of gateway 2, whose acks are late, and one message at a time.
     stage.occupy(0, 55);
-    stage.site.wires.borrow_mut().faults.insert((stage.gateways[1], stage.gateways[0]), Some(600 * MS));
+    stage.site.wires.borrow_mut().faults.insert((stage.gateways[2], stage.gateways[0]), Some(600 * MS));
     (0..10).for_each(|_| stage.group(0).publisher().publish(&[b'.'; 60_000]).unwrap());
     stage.run(10 * MS);
-    (0..5).for_each(|_| stage.group(2).publisher().publish(&[b'.'; 60_000]).unwrap());
+    (0..5).for_each(|_| stage.group(1).publisher().publish(&[b'.'; 60_000]).unwrap());
     stage.run(50 * MS);
-    mover.cue(|turn, _| turn.move_to_gateway(2));
+    mover.cue(|turn, _| turn.move_to_gateway(1));
     stage.run(100 * MS);
     let before = mover.heard().len();
     assert_eq!((stage.count(Metric::ClusterMovesAdopted), before), (1, 60_000));

@@ -1,8 +1,8 @@
 //! One partition's work for the groups: it reads and flushes the ways of its links, and visits its shards.
 
+use super::ask::Ask;
 use super::frame::Frame;
 use super::homes::Offer;
-use super::inquiry::Rivals;
 use super::log::Request;
 use super::replica::{Cx, Replica};
 use super::ring::Ring;
@@ -41,7 +41,7 @@ type Watcher = Arc<dyn Fn(u64, u64, &[u8]) + Send + Sync>;
 #[cfg(feature = "test-hooks")]
 impl Cluster {
     /// Shows `watcher` the epoch, the offset and the message of each entry that a home gives to this gateway, or
-    /// that a log here has moved past.
+    /// that all the keepers of a log here have.
     pub fn watch_entries(&self, watcher: Watcher) {
         _ = self.groups().trays[0].watcher.set(watcher);
     }
@@ -154,13 +154,6 @@ impl ClusterUser for Courier {
     }
 }
 
-struct Ask {
-    way: Arc<Way>,
-    round: u64,
-    rivals: Rivals,
-    trusted: Vec<u16>,
-}
-
 pub(in crate::cluster) struct Desk {
     cluster: Cluster,
     tray: Arc<Tray>,
@@ -236,10 +229,13 @@ impl Desk {
             self.next_visit = if self.visit(cx, &ring) { now + VISIT_EVERY } else { Instant::NEVER };
         }
         if now >= self.next_ask_review {
-            self.answer_asks(&ring);
+            self.asks.retain_mut(|ask| ask.waits(&self.cluster, &ring, now));
             self.next_ask_review = if self.asks.is_empty() { Instant::NEVER } else { now + ASK_REVIEW };
         }
         if now >= self.next_probe {
+            if ring.do_all_leave && has_finished(cx.endpoint()) {
+                lock(&self.cluster.groups().siblings).finish();
+            }
             let goes_on = lock(&self.cluster.groups().siblings).probe(&self.cluster);
             self.next_probe = if goes_on { now + PROBE_EVERY } else { Instant::NEVER };
         }
@@ -306,7 +302,8 @@ impl Desk {
                 *ring = self.ring(now);
             }
             Frame::Ask { round, rivals, trusted } => {
-                self.asks.push(Ask { way: way.clone(), round, rivals: Rivals::new(way.gateway, rivals), trusted });
+                self.asks.retain(|ask| !ask.is_on(way));
+                self.asks.push(Ask::new(cluster, way, now, round, rivals, trusted));
                 self.next_ask_review = now;
             }
             Frame::Attach { name, attempt, from } => at.home(name, |homes, scope| {
@@ -322,7 +319,7 @@ impl Desk {
             Frame::Log { name, attempt, term, log } => {
                 at.home(name, |homes, scope| homes.on_log(scope, endpoint, way, Offer { name, attempt, term, log }))
             }
-            Frame::Taken { name, attempt } => at.home(name, |homes, scope| homes.on_taken(scope, way, name, attempt)),
+            Frame::Taken { name, attempt } => at.home(name, |homes, _| homes.on_taken(way, name, attempt)),
             Frame::Refused { name, attempt, gateway } => {
                 at.home(name, |homes, scope| homes.on_refused(scope, name, attempt, gateway))
             }
@@ -356,6 +353,20 @@ impl Desk {
             Frame::Pace { name, members, lead } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_pace(way, members, lead)));
             }
+            Frame::Keeps { statement } => {
+                way.link.iter().for_each(|link| lock(siblings).on_statement(link, statement));
+                *ring = self.ring(now);
+            }
+            Frame::Keeping { name, letter } => at.home(name, |homes, scope| {
+                homes.on_letter(scope, endpoint, name, way, letter).into_iter().for_each(|it| it.send(name, way));
+            }),
+            Frame::Relayed { name, from, to, letter } if to == cluster.gateway() => at.home(name, |homes, scope| {
+                if let Some(letter) = homes.on_letter(scope, endpoint, name, way, letter) {
+                    way.send(&Frame::Relayed { name, from: to, to: from, letter });
+                }
+            }),
+            Frame::Relayed { to, .. } => lock(siblings).way_to(cluster, to).iter().for_each(|way| way.send(&frame)),
+            Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_absent(way.gateway)));
@@ -363,20 +374,6 @@ impl Desk {
             Frame::Entries { name, from, entries } => at.replica(name, |it, cx| it.on_entries(cx, from, entries)),
             Frame::Repeated { name, sender, number } => at.replica(name, |it, cx| it.on_repeated(cx, sender, number)),
         }
-    }
-
-    /// Every shard first follows a ring that has the asker, so none begins or takes one of its logs afterwards.
-    fn answer_asks(&mut self, ring: &Arc<Ring>) {
-        let cluster = &self.cluster;
-        self.asks.retain(|Ask { way, round, rivals, trusted }| {
-            let is_clear = |shard| cluster.with_shard(shard, Some(ring), |_, homes, _| homes.is_clear_for(rivals));
-            let is_clear = (0..cluster.groups().shards.len()).all(is_clear);
-            if is_clear {
-                let has_mislaid = heed_suspects(cluster, ring, rivals, trusted);
-                way.send(&Frame::Clear { round: *round, has_mislaid });
-            }
-            !is_clear && !way.is_down()
-        });
     }
 
     /// Returns whether another visit is needed.
@@ -396,21 +393,10 @@ impl Desk {
     }
 }
 
-/// Has no replica publish to a log that an asker takes for lost. Returns whether this gateway should be a suspect too.
-fn heed_suspects(cluster: &Cluster, ring: &Ring, rivals: &Rivals, trusted: &[u16]) -> bool {
-    let members = ring.view.iter().flat_map(|view| view.gateways());
-    let suspects = Vec::from_iter(members.filter(|gateway| trusted.binary_search(gateway).is_err()));
-    for shard in (0..cluster.groups().shards.len()).filter(|_| !suspects.is_empty()) {
-        cluster.with_shard(shard, None, |replicas, _, scope| {
-            replicas.attach_again(scope, |name, home| suspects.contains(&home) && rivals.lose(name))
-        });
-    }
-    let mut siblings = lock(&cluster.groups().siblings);
-    if suspects.contains(&cluster.gateway()) {
-        siblings.forget_mislaid(rivals);
-    }
-    // One that has gone out has dropped its logs, and may still be in the asker's view.
-    siblings.has_mislaid(rivals) || ring.view.is_none() && ring.has_been_in()
+/// One that has only handed its logs over may stay for ever.
+fn has_finished(endpoint: &Endpoint) -> bool {
+    let owes_only_logs = || crate::Owed { logs: false, ..endpoint.owed() }.is_nothing();
+    endpoint.evacuation().is_none() || !endpoint.is_accepting() && endpoint.is_idle() && owes_only_logs()
 }
 
 impl Drop for Desk {
@@ -434,7 +420,10 @@ struct Arrival<'a> {
 
 impl Arrival<'_> {
     fn home(&self, name: u64, work: impl FnOnce(&mut super::Homes, super::Scope<'_>)) {
-        self.cluster.with_shard(self.cluster.shard_of(name), Some(self.ring), |_, homes, scope| work(homes, scope));
+        self.cluster.with_shard(self.cluster.shard_of(name), Some(self.ring), |_, homes, scope| {
+            work(homes, scope);
+            homes.tend(scope, name);
+        });
     }
 
     fn replica(&self, name: u64, work: impl FnOnce(&mut Replica, &mut Cx<'_>)) {

@@ -1,6 +1,8 @@
 //! What gateways say to each other about groups. A frame is its length (4), its kind (1) and its fields. A reader skips
 //! kinds that it does not know.
 
+use super::copy::Letter;
+use super::witness::Statement;
 use crate::take_over::put_bytes;
 use crate::wire::Reader;
 use bytes::BufMut;
@@ -77,7 +79,7 @@ impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
 macro_rules! fields {
     ($(#[$meta:meta])* struct $name:ident $(<$life:lifetime>)? { $($(#[$doc:meta])* $field:ident: $kind:ty,)* }) => {
         $(#[$meta])*
-        pub(super) struct $name $(<$life>)? { $($(#[$doc])* pub $field: $kind,)* }
+        pub(in crate::cluster::groups) struct $name $(<$life>)? { $($(#[$doc])* pub $field: $kind,)* }
 
         impl<'a> $crate::cluster::groups::frame::Field<'a> for $name $(<$life>)? {
             fn put(&self, out: &mut Vec<u8>) {
@@ -93,23 +95,22 @@ macro_rules! fields {
 
 pub(super) use fields;
 
-macro_rules! frames {
-    ($($(#[$doc:meta])* $number:literal $name:ident { $($field:ident: $kind:ty),* },)*) => {
-        pub(super) enum Frame<'a> { $($(#[$doc])* $name { $($field: $kind),* },)* }
+/// Defines an enum that is written as its variant's number, and then that one's fields.
+macro_rules! kinds {
+    ($enum:ident: $($(#[$doc:meta])* $number:literal $name:ident { $($field:ident: $kind:ty),* },)*) => {
+        pub(in crate::cluster::groups) enum $enum<'a> { $($(#[$doc])* $name { $($field: $kind),* },)* }
 
-        impl<'a> Frame<'a> {
-            pub fn put(&self, out: &mut Vec<u8>) {
-                put_bytes(out, |out| match self {
+        impl<'a> Field<'a> for $enum<'a> {
+            fn put(&self, out: &mut Vec<u8>) {
+                match self {
                     $(Self::$name { $($field),* } => {
                         out.push($number);
                         $(Field::put($field, out);)*
                     })*
-                });
+                }
             }
 
-            /// Reads what follows the length.
-            pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-                let from = &mut Reader::new(bytes);
+            fn take(from: &mut $crate::wire::Reader<'a>) -> Option<Self> {
                 match from.u8()? {
                     $($number => Some(Self::$name { $($field: Field::take(from)?),* }),)*
                     _ => None,
@@ -119,7 +120,22 @@ macro_rules! frames {
     };
 }
 
-frames! {
+pub(super) use kinds;
+
+impl<'a> Frame<'a> {
+    /// Writes it after its length.
+    pub fn put(&self, out: &mut Vec<u8>) {
+        put_bytes(out, |out| Field::put(self, out));
+    }
+
+    /// Reads what follows the length.
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        Self::take(&mut Reader::new(bytes))
+    }
+}
+
+kinds! {
+    Frame:
     /// The first on a way, and again at each change. It has the count of the sender's latest term, and says
     /// whether the sender is out, or cannot reach a member.
     0 Status { term: Option<u32>, is_leaving: bool, is_cut_off: bool },
@@ -171,6 +187,13 @@ frames! {
     24 Pace { name: u64, members: u32, lead: Option<u64> },
     /// Answers a `Pace` with the sum and the furthest of the other replicas'.
     25 Others { name: u64, members: u32, lead: u64 },
+    /// The sender can keep copies. It comes ahead of a way's first `Status`, and answers each that has a new term.
+    32 Keeps { statement: Statement },
+    33 Keeping { name: u64, letter: Letter<'a> },
+    /// The same between those two gateways, by way of a third.
+    34 Relayed { name: u64, from: u16, to: u16, letter: Letter<'a> },
+    /// All are leaving, and nobody need stay for the sender.
+    35 Finished {},
 }
 
 fields! {
@@ -232,6 +255,20 @@ impl<'a> Entry<'a> {
         out.put_u64(self.number);
         out.put_u32(self.message.len() as u32);
         out.put_slice(self.message);
+    }
+
+    /// Those that begin within so many bytes.
+    pub fn first_of(entries: &'a [u8], room: u64) -> &'a [u8] {
+        if room >= entries.len() as u64 {
+            return entries;
+        }
+        let (mut lens, mut len) = (Self::all_in(entries).map(|entry| entry.len()), 0);
+        while (len as u64) < room
+            && let Some(next) = lens.next()
+        {
+            len += next;
+        }
+        &entries[..len]
     }
 
     pub fn all_in(entries: &'a [u8]) -> impl Iterator<Item = Self> {

@@ -1,9 +1,16 @@
-//! The logs that a gateway holds: beginning them, serving them, and handing them to the gateway that ranks first.
+//! The copies of logs that a gateway holds: beginning logs, serving them, and handing them to the gateway that ranks
+//! first.
 //!
-//! Whoever holds a log serves it, whatever the ring says.
+//! Whoever leads a log's keepers serves it, whatever the ring says.
+
+mod letters;
+mod unkept;
+
+pub(super) use unkept::Offer;
 
 use super::Scope;
-use super::frame::{Frame, SavedLog};
+use super::copy::{Fate, Keeper, LogCopy};
+use super::frame::Frame;
 use super::inquiry::Rivals;
 use super::log::{Log, Request};
 use super::ring::Ring;
@@ -14,90 +21,113 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 /// How many of a shard's logs may be on their way. Their groups wait meanwhile, so the others go on being served.
-const UNANSWERED_MAX: usize = 16;
-
-/// A log that another gateway hands over.
-pub(super) struct Offer<'a> {
-    pub name: u64,
-    pub attempt: u64,
-    pub term: u32,
-    pub log: SavedLog<'a>,
-}
+const MOVING_MAX: usize = 16;
+/// How long a log that has ended answers its replicas, once this gateway is in. All are in by then, if a fault has healed.
+const ENDED_VISITS: u8 = 50;
 
 #[derive(Default)]
 pub(super) struct Homes {
-    logs: HashMap<u64, Log>,
+    copies: HashMap<u64, LogCopy>,
     due: Vec<u64>,
-    /// Attaches that wait for their log, or for the inquiry.
+    /// Those that await their copies, each with the way to its home.
+    tickets: BTreeMap<u64, (Keeper, Arc<Way>)>,
+    /// With their visits.
+    ended: BTreeMap<u64, (Log, u8)>,
+    /// Attaches that wait for their log, its keepers or the inquiry.
     waiting: BTreeMap<u64, Vec<Request>>,
     /// The ring has changed since they were tried.
     may_serve_waiting: bool,
-    /// Logs that another gateway ranks first for: those to send, those to try again later, and those that were sent.
-    misplaced: Vec<u64>,
-    deferred: Vec<u64>,
-    unanswered: BTreeSet<u64>,
+    /// Logs that another gateway ranks first for: those that await their turn, and those that have it.
+    misplaced: BTreeSet<u64>,
+    moving: BTreeSet<u64>,
+    led: usize,
     pub ordered: u64,
     pub handed_over: u64,
     pub lost: u64,
 }
 
 impl Homes {
+    /// How many logs it is home to.
     pub fn len(&self) -> usize {
-        self.logs.len()
+        self.led
     }
 
+    /// Whether it has no copy of any.
     pub fn is_empty(&self) -> bool {
-        self.logs.is_empty()
+        self.copies.is_empty()
     }
 
     pub fn is_due(&self) -> bool {
-        !self.due.is_empty() || !self.deferred.is_empty() || !self.misplaced.is_empty()
+        !self.due.is_empty() || !self.ended.is_empty()
     }
 
     #[cfg(feature = "test-hooks")]
     pub fn served(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.logs.iter().filter(|(_, log)| log.sent_by.is_none()).map(|(&name, log)| (name, log.epoch()))
+        self.copies.iter().filter(|(_, copy)| copy.takes_attaches()).map(|(&name, copy)| (name, copy.log().epoch()))
+    }
+
+    /// In order, so that a simulation can be replayed.
+    pub fn names(&self) -> BTreeSet<u64> {
+        self.copies.keys().copied().collect()
     }
 
     /// It gets a visit, whatever is done to it.
-    pub fn log(&mut self, name: u64) -> Option<&mut Log> {
-        let log = self.logs.get_mut(&name)?;
-        if !std::mem::replace(&mut log.is_due, true) {
+    fn copy(&mut self, name: u64) -> Option<&mut LogCopy> {
+        let copy = self.copies.get_mut(&name)?;
+        if !std::mem::replace(&mut copy.is_due, true) {
             self.due.push(name);
         }
-        Some(log)
+        Some(copy)
     }
 
-    pub fn insert(&mut self, name: u64, log: Log) {
-        self.logs.insert(name, log);
-        let waiting = self.waiting.remove(&name).unwrap_or_default();
-        if let Some(log) = self.log(name) {
-            waiting.into_iter().for_each(|request| log.attach(request));
-        }
+    /// One that it is home to. Call [`Self::tend`] after any change.
+    pub fn log(&mut self, name: u64) -> Option<&mut Log> {
+        self.copy(name)?.led()
+    }
+
+    fn insert(&mut self, name: u64, copy: LogCopy) {
+        self.tickets.remove(&name);
+        self.copies.insert(name, copy);
+        self.copy(name);
+    }
+
+    fn send_waiting_to(&mut self, name: u64, next: u16) {
+        self.waiting.remove(&name).into_iter().flatten().for_each(|request| request.send_to(name, next));
+    }
+
+    /// Those who wait for it attach to that gateway.
+    fn remove(&mut self, name: u64, next: u16) -> Option<LogCopy> {
+        self.moving.remove(&name);
+        self.send_waiting_to(name, next);
+        // The visit brings the figures up to date.
+        self.copy(name);
+        self.copies.remove(&name).inspect(|copy| self.led -= usize::from(copy.is_counted))
     }
 
     pub fn on_attach(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {
+        self.ended.get(&name).into_iter().for_each(|(log, _)| log.say_last_word(&request));
         self.forget_waiting(name, &request.way);
-        let (own, home) = (scope.cluster.gateway(), scope.ring.home(name));
+        self.serve(scope, endpoint, name, request);
+    }
+
+    fn serve(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {
         let put_off = Frame::PutOff { name, attempt: request.attempt, is_sound: scope.ring.is_sound };
-        match (self.log(name), home) {
-            (Some(log), _) if log.sent_by.is_none() => return log.attach(request),
-            (Some(_), _) | (None, None) => {}
-            (None, Some(home)) if home != own => {
-                // Its status may show that it is no home after all.
-                scope.way_to(home);
+        match (self.copies.get(&name), scope.ring.home(name)) {
+            (Some(copy), _) if copy.takes_attaches() => {
+                return self.log(name).into_iter().zip([request]).for_each(|(log, request)| log.attach(request));
+            }
+            (Some(copy), _) if copy.leads() || copy.has_lapsed() => {}
+            (_, Some(home)) if !scope.is_home(name) => {
                 request.way.send(&put_off);
                 return request.send_to(name, home);
             }
-            (None, Some(_)) if scope.ring.is_cleared(name) => {
-                self.insert(name, Log::new(endpoint, name, scope.unique()));
-                return self.on_attach(scope, endpoint, name, request);
-            }
-            (None, Some(_)) => lock(&scope.cluster.groups().siblings).inquire_about(scope.cluster, name),
+            (Some(_), _) | (None, None) => {}
+            (None, Some(_)) => match Keeper::new(scope).filter(|_| scope.ring.is_cleared(name)) {
+                Some(own) => self.insert(name, LogCopy::first(Log::new(endpoint, name, scope.unique()), own)),
+                None => lock(&scope.cluster.groups().siblings).inquire_about(scope.cluster, name),
+            },
         }
-        if !self.logs.contains_key(&name) {
-            request.way.send(&put_off);
-        }
+        request.way.send(&put_off);
         self.waiting.entry(name).or_default().push(request);
     }
 
@@ -127,133 +157,111 @@ impl Homes {
         if std::mem::take(&mut self.may_serve_waiting) {
             for (name, requests) in std::mem::take(&mut self.waiting) {
                 let live = requests.into_iter().filter(|request| !request.way.is_down());
-                live.for_each(|request| self.on_attach(scope, endpoint, name, request));
+                live.for_each(|request| self.serve(scope, endpoint, name, request));
+                self.tend(scope, name);
             }
         }
     }
 
-    /// A log of a group that is cleared was given up for lost by its sender, so another may have followed it.
-    pub fn on_log(&mut self, scope: Scope<'_>, endpoint: &Endpoint, way: &Arc<Way>, offer: Offer<'_>) {
-        let Offer { name, attempt, term, log } = offer;
-        let home = scope.ring.home(name);
-        let is_for_us = home == Some(scope.cluster.gateway()) && scope.ring.term().is_some_and(|it| it.count == term);
-        if !is_for_us || scope.ring.is_cleared(name) || self.logs.contains_key(&name) {
-            home.and_then(|home| scope.way_to(home));
-            return way.send(&Frame::Refused { name, attempt, gateway: home });
-        }
-        way.send(&Frame::Taken { name, attempt });
-        self.insert(name, Log::adopt(scope, endpoint, name, &log));
-    }
-
-    fn take_unanswered(&mut self, name: u64, attempt: u64) -> Option<Log> {
-        self.logs.get_mut(&name)?.sent_by.take_if(|(.., awaited)| *awaited == attempt)?;
-        self.unanswered.remove(&name);
-        self.logs.remove(&name)
-    }
-
-    /// Also for a way that went down, or a target that went out, before the answer. Only the target knows whether it has the log.
-    pub fn on_taken(&mut self, scope: Scope<'_>, way: &Arc<Way>, name: u64, attempt: u64) {
-        let Some(mut log) = self.take_unanswered(name, attempt) else { return };
-        log.send_readers_to(way.gateway);
-        self.waiting.remove(&name).into_iter().flatten().for_each(|request| request.send_to(name, way.gateway));
-        self.handed_over += 1;
-        self.hand_over(scope);
-    }
-
-    pub fn on_refused(&mut self, scope: Scope<'_>, name: u64, attempt: u64, home: Option<u16>) {
-        let Some(mut log) = self.take_unanswered(name, attempt) else { return };
-        home.and_then(|home| scope.way_to(home));
-        log.send_readers_to(scope.cluster.gateway());
-        self.insert(name, log);
-        self.deferred.push(name);
-        self.hand_over(scope);
-    }
-
-    fn hand_over(&mut self, scope: Scope<'_>) {
-        while self.unanswered.len() < UNANSWERED_MAX
-            && let Some(name) = self.misplaced.pop()
+    /// Acts on whatever has changed for that group's copy.
+    pub fn tend(&mut self, scope: Scope<'_>, name: u64) {
+        self.tend_copy(scope, name);
+        while self.moving.len() < MOVING_MAX
+            && let Some(name) = self.misplaced.pop_first()
         {
-            let home = scope.ring.home(name);
-            let Some(log) = self.logs.get_mut(&name).filter(|_| home != Some(scope.cluster.gateway())) else {
-                continue;
-            };
-            let way = home.and_then(|home| scope.way_to(home));
-            match way.as_ref().and_then(|way| scope.ring.reached_by(way).last()).zip(way) {
-                Some((_, way)) if way.is_congested() && !self.unanswered.is_empty() => {
-                    return self.misplaced.push(name);
-                }
-                Some((peer, way)) => {
-                    let attempt = scope.unique();
-                    way.send(&Frame::Log { name, attempt, term: peer.term.count, log: log.save() });
-                    log.sent_by = Some((way, peer, attempt));
-                    self.unanswered.insert(name);
-                }
-                None => self.deferred.push(name),
-            }
+            self.moving.extend(self.copies.contains_key(&name).then_some(name));
+            self.tend_copy(scope, name);
         }
     }
 
-    /// Whether it has no log that those rivals lose to their asker, who is among the ring's homes.
-    pub fn is_clear_for(&self, rivals: &Rivals) -> bool {
-        !self.unanswered.iter().chain(&self.misplaced).chain(&self.deferred).any(|&name| rivals.lose(name))
+    fn tend_copy(&mut self, scope: Scope<'_>, name: u64) {
+        let (own, may_move) = (scope.cluster.gateway(), self.moving.contains(&name));
+        let Some(copy) = self.copies.get_mut(&name) else { return };
+        let fate = copy.tend(scope, may_move);
+        if fate != Fate::Stays {
+            let ended = self.remove(name, own).filter(|_| fate == Fate::Ends);
+            self.ended.extend(ended.map(|copy| (name, (copy.into_log(), 0))));
+            return self.lost += u64::from(fate != Fate::Spare);
+        }
+        let leads = copy.leads();
+        let was_counted = std::mem::replace(&mut copy.is_counted, leads);
+        self.led = self.led + usize::from(leads) - usize::from(was_counted);
+        if copy.takes_attaches()
+            && let Some((requests, log)) = self.waiting.remove(&name).zip(copy.led())
+        {
+            requests.into_iter().filter(|it| !it.way.is_down()).for_each(|request| log.attach(request));
+            self.copy(name);
+            return self.tend_copy(scope, name);
+        }
+        let is_restless = copy.is_restless();
+        let heir = (leads && is_restless).then(|| scope.ring.home(name)).flatten().filter(|&home| home != own);
+        match heir.and_then(|heir| scope.way_to(heir)).filter(|way| scope.ring.is_open(way)) {
+            Some(way) if may_move => self.send_if_unkept(scope, name, way),
+            Some(_) => _ = self.misplaced.insert(name),
+            None => _ = self.moving.remove(&name),
+        }
+        if was_counted && !leads {
+            self.send_waiting_to(name, own);
+        }
+        if is_restless || leads != was_counted {
+            self.copy(name);
+        }
     }
 
-    /// In order, so that a simulation can be replayed.
-    fn names(&mut self, mut is_wanted: impl FnMut(u64, &mut Log) -> bool) -> Vec<u64> {
-        let wanted = self.logs.iter_mut().filter_map(|(&name, log)| is_wanted(name, log).then_some(name));
-        BTreeSet::from_iter(wanted).into_iter().collect()
+    /// Whether each log here that those rivals lose to their asker, who is at the other end, has that for its home.
+    pub fn is_clear_for(&self, way: &Way, rivals: &Rivals) -> bool {
+        self.copies.iter().all(|(&name, copy)| copy.follows(way) || !rivals.lose(name))
+    }
+
+    /// A copy that is still on its way would be a second log.
+    pub fn void_tickets(&mut self, asker: u16, rivals: &Rivals) {
+        self.tickets.retain(|&name, (_, way)| way.gateway == asker || !rivals.lose(name));
     }
 
     pub fn follow(&mut self, scope: Scope<'_>, last: &Ring) {
         let (own, ring) = (scope.cluster.gateway(), scope.ring);
         self.may_serve_waiting = true;
-        if ring.stay != last.stay {
-            self.lose_all(own);
-        }
-        self.misplaced.append(&mut self.deferred);
-        if ring.homes != last.homes {
-            self.misplaced = self.names(|name, log| log.sent_by.is_none() && ring.home(name) != Some(own));
-        }
-        if ring.breaks != last.breaks || ring.view != last.view {
-            for name in self.names(|_, log| log.follow(ring)) {
+        // One that is leaving may already have said that it holds nothing.
+        self.tickets.retain(|_, (_, way)| !way.is_down() && ring.takes_copies());
+        let concerns_all = (ring.stay, ring.breaks, &ring.view, &ring.homes, &ring.keepers)
+            != (last.stay, last.breaks, &last.view, &last.homes, &last.keepers);
+        let names: BTreeSet<u64> = if concerns_all { self.names() } else { self.due.iter().copied().collect() };
+        for &name in names.iter().filter(|_| concerns_all) {
+            self.give_up_if_unanswered(scope, name, ring.stay != last.stay);
+            let Some(copy) = self.copies.get_mut(&name) else { continue };
+            if ring.stay != last.stay {
+                if copy.leads() {
+                    lock(&scope.cluster.groups().siblings).note_mislaid(name);
+                }
+                copy.lapse(last.view.clone());
+            } else if copy.led().is_some_and(|log| log.follow(ring)) {
                 self.log(name).into_iter().for_each(|log| log.dismiss_unreachable(ring, own));
             }
-            for name in self.unanswered.clone() {
-                if let Some((way, target, attempt)) = self.logs.get(&name).and_then(|log| log.sent_by.clone())
-                    && !ring.reached_by(&way).any(|peer| peer == target)
-                {
-                    lock(&scope.cluster.groups().siblings).note_mislaid(name);
-                    self.on_taken(scope, &way, name, attempt);
-                }
-            }
         }
+        names.into_iter().for_each(|name| self.tend(scope, name));
         // A newcomer says on a link when it is ready for its share.
-        for gateway in ring.view.iter().filter(|_| !self.is_empty()).flat_map(|view| view.gateways()) {
+        for gateway in
+            ring.view.iter().filter(|_| !self.is_empty() || ring.homes.is_empty()).flat_map(|view| view.gateways())
+        {
             if ring.homes.binary_search(&gateway).is_err() {
                 scope.way_to(gateway);
             }
         }
-        self.hand_over(scope);
-    }
-
-    fn lose_all(&mut self, own: u16) {
-        for name in self.names(|_, _| true) {
-            self.logs.remove(&name).into_iter().for_each(|log| log.end(own));
-            self.lost += 1;
-        }
-        (self.misplaced, self.deferred, self.unanswered) = Default::default();
     }
 
     pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
-        // A log that went away and came back may be listed twice.
-        self.due.sort_unstable();
-        self.due.dedup();
-        self.due.retain(|name| {
-            let Some(log) = self.logs.get_mut(name) else { return false };
-            log.is_due = log.visit(scope, endpoint);
-            if log.is_forsaken() { self.logs.remove(name).is_none() } else { log.is_due }
+        // A copy that went away and came back may be listed twice.
+        for name in BTreeSet::from_iter(std::mem::take(&mut self.due)) {
+            let Some(copy) = self.copies.get_mut(&name) else { continue };
+            copy.is_due = false;
+            if copy.visit(scope, endpoint) {
+                self.copy(name);
+            }
+            self.tend(scope, name);
+        }
+        self.ended.retain(|_, (_, visits)| {
+            *visits += u8::from(scope.ring.view.is_some());
+            *visits < ENDED_VISITS
         });
-        self.misplaced.append(&mut self.deferred);
-        self.hand_over(scope);
     }
 }

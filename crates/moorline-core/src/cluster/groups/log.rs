@@ -1,8 +1,9 @@
 //! A group's log at its home: the order of its messages, and the replicas that read it.
 
+mod copying;
 mod senders;
 
-use super::frame::{CREDIT_MAX, Entry, Frame, Mark, SavedLog, SavedReader};
+use super::frame::{CREDIT_MAX, Entry, Frame, Latest, Mark, SavedReader};
 use super::replica::ACK_EVERY;
 use super::ring::Ring;
 use super::way::Way;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 /// How far beyond the slowest replica's ack entries are sent. Later ones stay unconfirmed, which slows their publishers.
 const WINDOW: u64 = 256 << 10;
 /// The same under memory pressure, and what a reader may have in flight on a congested way. Its ack then brings more.
-const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
+pub(super) const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
 /// A replica's credit while the log is backed up and memory is short.
 const CREDIT_MIN: u32 = 16 << 10;
 /// The most that is kept, behind all acks, for members whose move a fault has hit.
@@ -59,6 +60,8 @@ struct Reader {
     is_unheard: bool,
     /// It came with the log. Until its replica has gone over, what its way brings was meant for an earlier log or stay here.
     awaits_replica: bool,
+    /// Its repeats that are not yet answered, each with an offset that must be kept first.
+    repeats: Vec<Latest>,
     /// As it was last told.
     credit: u32,
     /// As it last said. One that never says counts as a member that keeps up.
@@ -76,6 +79,7 @@ impl Reader {
             visits_away: 0,
             is_unheard: false,
             awaits_replica: false,
+            repeats: Vec::new(),
             credit: CREDIT_MAX,
             members: 1,
             lead: None,
@@ -98,6 +102,13 @@ impl Reader {
         self.way.as_ref().is_none_or(|(way, _)| way.is_down())
     }
 
+    /// The answer confirms the entry.
+    fn answer_repeats(&mut self, name: u64, kept: u64) {
+        for Latest { sender, number, .. } in self.repeats.extract_if(.., |repeat| repeat.offset < kept) {
+            self.way.iter().for_each(|(way, _)| way.send(&Frame::Repeated { name, sender, number }));
+        }
+    }
+
     fn send_to(&mut self, name: u64, gateway: u16) {
         if let Some((way, attempt)) = self.way.take() {
             way.send(&Frame::Elsewhere { name, attempt, gateway });
@@ -111,71 +122,27 @@ pub(super) struct Log {
     start: Mark,
     entries: BytesMut,
     readers: Vec<Reader>,
+    has_news_of_readers: bool,
     senders: Senders,
     /// What all had acknowledged at each of the last seconds' ends, oldest first. Entries are kept from the first.
     history: [u64; 3],
     window: u64,
-    /// No replica has been given anything past this offset.
+    /// Every keeper has the entries before this offset. Nobody hears of later ones.
+    kept: u64,
+    /// No home has given anything past this one.
     given: u64,
     visits: u32,
     visits_unread: u8,
     held: Held,
-    pub is_due: bool,
     /// Where it has been sent, and the attempt. Nothing is added while that gateway's answer is awaited.
     pub sent_by: Option<(Arc<Way>, Peer, u64)>,
+    /// It is not sent again before its next visit.
+    pub was_refused: bool,
 }
 
 impl Log {
-    pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
-        let (start, senders, readers) = (Mark { epoch, offset: 0 }, Vec::new(), Vec::new());
-        Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
-    }
-
-    fn load(endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
-        let SavedLog { start, forgotten, ref senders, ref readers, entries } = *saved;
-        let mut held = Held::new(endpoint);
-        held.set(entries.len());
-        Self {
-            name,
-            start,
-            entries: entries.into(),
-            readers: readers.iter().map(|it| Reader::new(it.gateway, None, it.acked)).collect(),
-            senders: Senders::load(senders, forgotten, readers.iter().map(|it| it.gateway)),
-            history: [start.offset; 3],
-            window: WINDOW,
-            given: start.offset + entries.len() as u64,
-            visits: 0,
-            visits_unread: 0,
-            held,
-            is_due: false,
-            sent_by: None,
-        }
-    }
-
-    /// Its group stands still until the replicas publish here, so they are told without their asking.
-    pub fn adopt(scope: Scope<'_>, endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
-        let mut log = Self::load(endpoint, name, saved);
-        for (reader, attempt) in log.readers.iter_mut().zip(saved.readers.iter().map(|it| it.attempt)) {
-            reader.way = scope.way_to(reader.gateway).filter(|way| scope.ring.is_open(way)).zip(attempt);
-            reader.awaits_replica = true;
-            if let Some((ref way, attempt)) = reader.way {
-                let from = Mark { offset: reader.acked, ..saved.start };
-                way.send(&Frame::Rehomed { name, attempt, from, forgotten: saved.forgotten });
-            }
-        }
-        log.send();
-        log
-    }
-
-    pub fn save(&self) -> SavedLog<'_> {
-        let missing = self.missing().map(|gateway| SavedReader { gateway, acked: self.head(), attempt: None });
-        SavedLog {
-            start: self.start,
-            forgotten: self.senders.forgotten(),
-            senders: self.senders.save(),
-            readers: self.readers.iter().map(Reader::save).chain(missing).collect(),
-            entries: &self.entries,
-        }
+    pub fn name(&self) -> u64 {
+        self.name
     }
 
     /// The gateways that have lost their places, and may still hold messages that they sent here.
@@ -187,35 +154,52 @@ impl Log {
         self.start.epoch
     }
 
-    fn head(&self) -> u64 {
+    pub fn head(&self) -> u64 {
         self.start.offset + self.entries.len() as u64
     }
 
     fn acked(&self) -> u64 {
         let holding = self.readers.iter().filter(|reader| reader.visits_away < HOLD_VISITS);
-        holding.map(|reader| reader.acked).min().unwrap_or(self.head())
+        holding.map(|reader| reader.acked).min().unwrap_or(self.kept)
+    }
+
+    /// Every keeper has the entries before that offset.
+    pub fn keep(&mut self, _scope: Scope<'_>, offset: u64) {
+        if offset > self.kept {
+            #[cfg(feature = "test-hooks")]
+            _scope.cluster.show_entries(Mark { offset: self.kept, ..self.start }, self.entries_in(self.kept, offset));
+            (self.kept, self.given) = (offset, self.given.max(offset));
+            self.send();
+        }
     }
 
     /// The replica judges whether the mark that it gets leaves its members a gap.
     pub fn attach(&mut self, Request { way, attempt, from }: Request) {
-        let wanted = from.filter(|from| from.epoch == self.epoch()).map_or(self.head(), |from| from.offset);
-        let from = Mark { offset: wanted.clamp(self.start.offset, self.head()), ..self.start };
+        let wanted = from.filter(|from| from.epoch == self.epoch()).map_or(self.kept, |from| from.offset);
+        if wanted > self.kept {
+            // Only two clusters could do this. The mark of no log resets the members, who would else have a gap.
+            tracing::error!(group = self.name, "a gateway has had entries that the group's log lacks");
+            let from = Mark { epoch: !self.epoch(), offset: 0 };
+            way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: 0 });
+            return way.send(&Frame::Elsewhere { name: self.name, attempt, gateway: way.gateway });
+        }
+        let from = Mark { offset: wanted.max(self.start.offset), ..self.start };
         way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.senders.forgotten() });
         if wanted < from.offset {
             self.senders.doubt(way.gateway, wanted);
         }
         self.senders.note_answer(way.gateway, self.head());
-        self.given = self.given.max(from.offset);
         // An attach on another way that is up may be the later one.
         self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && it.is_away()));
         self.readers.push(Reader::new(way.gateway, Some((way, attempt)), from.offset));
-        self.visits_unread = 0;
+        (self.visits_unread, self.has_news_of_readers) = (0, true);
         self.send();
     }
 
     pub fn detach(&mut self, way: &Arc<Way>) {
         if let Some(index) = self.readers.iter().position(|reader| reader.is_on(way)) {
             self.senders.release(self.readers.remove(index).gateway);
+            self.has_news_of_readers = true;
         }
         self.send();
     }
@@ -275,13 +259,13 @@ impl Log {
         }
         let mut count = 0;
         for entry @ Entry { sender, number, .. } in Entry::all_in(entries) {
-            let head = self.head();
+            let head = self.start.offset + self.entries.len() as u64;
             if self.senders.admit(sender, number, head) {
                 count += 1;
                 entry.put(&mut self.entries);
             } else {
                 self.senders.note_answer(way.gateway, head);
-                way.send(&Frame::Repeated { name: self.name, sender, number });
+                reader.repeats.push(Latest { sender, number, offset: self.senders.offset_of(sender) });
             }
         }
         self.held.set(self.entries.len());
@@ -298,25 +282,18 @@ impl Log {
     }
 
     fn has_no_room(&self, endpoint: &Endpoint) -> bool {
-        self.is_backed_up() && endpoint.is_short_of_memory()
+        self.is_backed_up() && endpoint.is_under_pressure()
     }
 
     fn send(&mut self) {
-        let (head, released) = (self.head(), self.acked() + self.window);
+        let (head, released) = (self.kept, self.acked() + self.window);
+        self.readers.iter_mut().for_each(|reader| reader.answer_repeats(self.name, head));
         for reader in self.readers.iter_mut().filter(|reader| reader.sent < head) {
             let Some((way, _)) = &reader.way else { continue };
             let least = reader.acked + FLIGHT_MIN;
             let limit = if head > least && way.is_congested() { released.min(least) } else { released };
-            let mut entries = &self.entries[(reader.sent - self.start.offset) as usize..];
-            if limit < head {
-                let (mut lens, mut len) = (Entry::all_in(entries).map(|entry| entry.len()), 0);
-                while reader.sent + (len as u64) < limit
-                    && let Some(next) = lens.next()
-                {
-                    len += next;
-                }
-                entries = &entries[..len];
-            }
+            let unsent = &self.entries[(reader.sent - self.start.offset) as usize..(head - self.start.offset) as usize];
+            let entries = Entry::first_of(unsent, limit.saturating_sub(reader.sent));
             if !entries.is_empty() {
                 way.send(&Frame::Entries {
                     name: self.name,
@@ -324,46 +301,46 @@ impl Log {
                     entries,
                 });
                 reader.sent += entries.len() as u64;
-                self.given = self.given.max(reader.sent);
             }
         }
     }
 
+    fn is_short(&self, endpoint: &Endpoint) -> bool {
+        self.entries.len() as u64 > HISTORY_LEN_MIN && endpoint.held() > endpoint.config().memory_budget / 4
+    }
+
     fn trim(&mut self, endpoint: &Endpoint) {
-        let is_short =
-            self.entries.len() as u64 > HISTORY_LEN_MIN && endpoint.held() > endpoint.config().memory_budget / 4;
-        let (acked, most) = (self.acked(), if is_short { HISTORY_LEN_MIN } else { HISTORY_LEN_MAX });
+        let (acked, most) = (self.acked(), if self.is_short(endpoint) { HISTORY_LEN_MIN } else { HISTORY_LEN_MAX });
         let wanted = self.readers.iter().map(|reader| reader.acked).fold(self.history[0], u64::min);
-        let needed = wanted.max(acked.saturating_sub(most)).min(acked);
+        self.drop_before(wanted.max(acked.saturating_sub(most)).min(acked).min(self.kept));
+    }
+
+    fn drop_before(&mut self, needed: u64) {
         while let Some(len) = { Entry::all_in(&self.entries).next().map(|entry| entry.len()) }
             && self.start.offset + len as u64 <= needed
         {
-            #[cfg(feature = "test-hooks")]
-            endpoint.cluster().into_iter().for_each(|it| it.show_entries(self.start, &self.entries[..len]));
             self.entries.advance(len);
             self.start.offset += len as u64;
         }
         self.held.set(self.entries.len());
     }
 
-    /// Its last word tells each replica which of its entries nobody has had. A log that was sent away may go on there.
-    pub fn end(mut self, own: u16) {
-        let (name, end) = (self.name, Mark { offset: self.given, ..self.start });
-        for reader in self.readers.iter().filter(|_| self.sent_by.is_none()) {
-            let Some((way, _)) = &reader.way else { continue };
-            if reader.sent < end.offset {
-                let [from, to] = [reader.sent, end.offset].map(|offset| (offset - self.start.offset) as usize);
-                let (entries, from) = (&self.entries[from..to], Mark { offset: reader.sent, ..end });
-                way.send(&Frame::Entries { name, from, entries });
-            }
-            way.send(&Frame::Ended { name, end });
+    /// The buffer keeps the room of what has gone.
+    fn shrink_from(&mut self, len: usize) {
+        if self.entries.len() <= len / 4 {
+            self.entries = self.entries[..].into();
         }
-        self.send_readers_to(own);
     }
 
     /// Tells every replica to attach there. They keep their places meanwhile.
     pub fn send_readers_to(&mut self, gateway: u16) {
         self.readers.iter_mut().for_each(|reader| reader.send_to(self.name, gateway));
+    }
+
+    /// For a gateway that has gone out. Its own replica is not told, so that it asks here first once it is in again.
+    pub fn put_readers_off(&mut self, own: u16) {
+        self.readers.iter_mut().filter(|reader| reader.gateway == own).for_each(|reader| reader.way = None);
+        self.send_readers_to(own);
     }
 
     /// Returns whether any reader's way has gone down, or its gateway out.
@@ -382,6 +359,11 @@ impl Log {
         let is_unreachable = |reader: &&mut Reader| reader.way.as_ref().is_some_and(|(way, _)| !ring.is_open(way));
         self.readers.iter_mut().filter(is_unreachable).for_each(|reader| reader.send_to(self.name, own));
         self.send();
+    }
+
+    /// Its readers may be waiting to attach.
+    pub fn note_wanted(&mut self) {
+        self.visits_unread = 0;
     }
 
     pub fn is_forsaken(&self) -> bool {
@@ -417,8 +399,9 @@ impl Log {
         if self.sent_by.is_some() {
             return true;
         }
-        self.visits = self.visits.wrapping_add(1);
-        self.visits_unread += u8::from(self.readers.is_empty() && self.missing().next().is_none());
+        (self.visits, self.was_refused) = (self.visits.wrapping_add(1), false);
+        let is_unread = self.readers.is_empty() && self.missing().next().is_none();
+        self.visits_unread = self.visits_unread.saturating_add(is_unread.into());
         self.call_readers(scope);
         self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
         self.send();
@@ -429,10 +412,7 @@ impl Log {
             let len = self.entries.len();
             self.history = [self.history[1], self.history[2], self.acked()];
             self.trim(endpoint);
-            // The buffer keeps the room of what has gone.
-            if self.entries.len() <= len / 4 {
-                self.entries = self.entries[..].into();
-            }
+            self.shrink_from(len);
         }
         if self.visits.is_multiple_of(SENDER_VISITS) {
             self.senders.forget(self.start.offset);

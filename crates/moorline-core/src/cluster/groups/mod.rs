@@ -1,8 +1,8 @@
 //! Groups that span the cluster (Rule 7). One gateway, the home, orders a group's messages in its `log`. Each gateway
 //! with members has a `replica`, which feeds them through an ordinary local group.
 //!
-//! 1. A group has at most one log. A log is sent to one gateway, once, and is used again only after that one's refusal.
-//!    A gateway begins a log only where its `inquiry` has shown that there is none.
+//! 1. A group has at most one log, and each of that one's keepers has a `copy` of all that it has given. A gateway begins
+//!    a log only where its `inquiry` has shown that there is none, and resumes one only on each `witness`'s word.
 //! 2. A member gets a gapless run of one log, or an error. Entries bear their log's epoch and their offset, and a
 //!    `seat` takes only the one that it is at.
 //! 3. A message is kept where it was published until it has come back in the log, and is sent again after each attach.
@@ -16,6 +16,8 @@
 //! `frame`s of one link, and each partition's `desk` reads and flushes its ways. `members` is what applications' calls
 //! come to, and `saved` what passes to another gateway.
 
+mod ask;
+mod copy;
 mod desk;
 mod frame;
 mod homes;
@@ -27,6 +29,7 @@ mod ring;
 mod saved;
 mod seat;
 mod way;
+mod witness;
 
 pub(super) use desk::{Courier, Desk};
 pub(crate) use seat::SeatIndex;
@@ -92,7 +95,18 @@ impl Scope<'_> {
         lock(&groups.siblings).way_to(self.cluster, gateway)
     }
 
-    /// For an epoch, a sender or an attempt.
+    /// If another gateway ranks first for the group, this dials it: its status may show that it is no home after all.
+    fn is_home(&self, name: u64) -> bool {
+        self.ring.home(name).and_then(|home| self.way_to(home)).is_some_and(|way| way.link.is_none())
+    }
+
+    /// Whether a log of that group that is here can have a second copy.
+    fn can_be_kept(&self, name: u64) -> bool {
+        self.ring.keepers.iter().any(|&it| it != self.cluster.gateway())
+            && self.ring.home(name).is_some_and(|home| self.ring.keeps(home))
+    }
+
+    /// For an epoch, a ticket, a sender or an attempt.
     fn unique(&self) -> u64 {
         self.cluster.groups().unique.fetch_add(1, Relaxed)
     }
@@ -186,13 +200,26 @@ impl Cluster {
 
     /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs.
     pub fn has_handed_over_logs(&self) -> bool {
-        self.all_shards(|shard| shard.ring.is_leaving && (shard.homes.is_empty() || shard.ring.homes.is_empty()))
+        self.all_shards(|Shard { ring, homes, .. }| {
+            ring.is_leaving && (homes.is_empty() || ring.do_all_leave || ring.view.is_none())
+        })
+    }
+
+    /// Whether all gateways are leaving, and one that may yet publish needs this one's logs, or its vote.
+    pub(crate) fn is_needed(&self) -> bool {
+        lock(&self.groups().siblings).is_needed()
     }
 
     /// Whether no message that was published here awaits its home, even one of a connection that has ended or moved,
     /// and every member that has moved has its place at the home through its new gateway.
     pub fn has_confirmed_all(&self) -> bool {
         self.all_shards(|shard| shard.replicas.unconfirmed() == 0 && !shard.replicas.keep_places())
+    }
+
+    /// The groups of whose logs it has a copy.
+    #[cfg(feature = "test-hooks")]
+    pub fn logs_kept(&self) -> BTreeSet<u64> {
+        self.groups().shards.iter().flat_map(|shard| lock(shard).homes.names()).collect()
     }
 
     /// The groups whose logs this gateway would add to at `now`, with those logs' epochs.

@@ -3,15 +3,20 @@
 use super::frame::Frame;
 use super::inquiry::{Inquiry, Rivals};
 use super::way::Way;
-use crate::Instant;
+use super::witness::{Statement, Testimony, Witness, process_of};
 use crate::cluster::view::first_for;
 use crate::cluster::{Cluster, Link, Peer, Term, View};
+use crate::{Instant, MILLISECOND, Micros};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// As many logs as 64 workers can have on their way. A name stays this long only if nobody asks about its group.
 const MISLAID_MAX: usize = 4096;
+
+/// After an outage of all, gateways come back within two beats of each other. The first wait for the rest, or they would
+/// begin new logs in place of those that the rest have kept.
+const STRAGGLERS_TIME: Micros = 600 * MILLISECOND;
 
 /// What a gateway knew at one time. Each shard acts on the latest that it has followed.
 #[derive(Default)]
@@ -25,7 +30,12 @@ pub(super) struct Ring {
     pub view: Option<Arc<View>>,
     /// The members that serve as homes.
     pub homes: Vec<u16>,
+    /// Those of them that are not known to run the release before, which keeps no copies.
+    pub keepers: Vec<u16>,
+    pub testimony: Testimony,
     pub is_leaving: bool,
+    /// Then all serve as homes again, or their last messages would have none.
+    pub do_all_leave: bool,
     /// There is a home, and neither this gateway nor any member that it has a way to is out, or cut off from a member.
     /// Whatever it waits for will then come, however late, or a link will end.
     pub is_sound: bool,
@@ -54,6 +64,21 @@ impl Ring {
         self.view.as_ref().is_some_and(|view| view.members().binary_search_by_key(&gateway, |it| it.gateway).is_ok())
     }
 
+    pub fn takes_copies(&self) -> bool {
+        !self.is_leaving || self.do_all_leave
+    }
+
+    pub fn keeps(&self, gateway: u16) -> bool {
+        self.keepers.binary_search(&gateway).is_ok()
+    }
+
+    /// For a gateway that is in, and a term that has begun: whether that may not have ended.
+    pub fn is_live(&self, peer: Peer) -> bool {
+        let members = self.view.as_ref().map_or(&[][..], |view| view.members());
+        let is_latest = |at: usize| members.get(at + 1).is_none_or(|next| process_of(next) != process_of(&peer));
+        members.binary_search(&peer).is_ok_and(is_latest)
+    }
+
     /// Whether the way is up, and leads to a member.
     pub fn is_open(&self, way: &Way) -> bool {
         self.reached_by(way).next().is_some()
@@ -68,11 +93,12 @@ impl Ring {
     }
 }
 
-/// What a process has said. Both parts only rise, so it does not matter which link brings them first.
+/// What a process has said. Its parts only rise, so it does not matter which link brings them first.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Status {
     term: Option<u32>,
     is_leaving: bool,
+    has_finished: bool,
 }
 
 #[derive(Default)]
@@ -84,15 +110,21 @@ pub(super) struct Siblings {
     ways: BTreeMap<u16, Vec<Arc<Way>>>,
     /// By number and incarnation.
     statuses: BTreeMap<(u16, u64), Status>,
+    /// Of those that keep copies.
+    statements: BTreeMap<(u16, u64), Statement>,
+    witness: Witness,
     own: Status,
+    do_all_leave: bool,
     /// The members whose last link has ended, or whose last dial has failed.
     unreachable: BTreeSet<u16>,
     /// It is in, and no member is unreachable.
     reaches_all: bool,
     /// The first of this term. Its members count as homes until they say otherwise, and later ones once they say so.
     first_view: Option<Arc<View>>,
+    /// The last of the term before, and until when an inquiry waits for its gateways.
+    stragglers: Option<(Arc<View>, Instant)>,
     inquiry: Option<Inquiry>,
-    /// The groups whose logs it has sent away with no answer, oldest first.
+    /// The groups whose logs it has sent away with no answer, or was home to when it went out, oldest first.
     mislaid: VecDeque<u64>,
     cleared: Option<Rivals>,
 }
@@ -118,6 +150,8 @@ impl Siblings {
     pub fn on_link_up(&mut self, way: Arc<Way>) {
         let gateway = way.gateway;
         self.unreachable.remove(&gateway);
+        self.review_unreachable(self.ring.view.clone().as_deref());
+        self.testify(&way);
         self.ways.entry(gateway).or_default().push(way);
         self.probe_ways_to(gateway);
         self.has_changed = true;
@@ -142,14 +176,53 @@ impl Siblings {
         self.has_changed = true;
     }
 
-    pub fn on_status(&mut self, way: &Way, term: Option<u32>, is_leaving: bool, is_cut_off: bool) {
+    pub fn on_status(&mut self, way: &Arc<Way>, term: Option<u32>, is_leaving: bool, is_cut_off: bool) {
         let Some(link) = &way.link else { return };
         self.has_changed |= way.is_cut_off.swap(is_cut_off, Relaxed) != is_cut_off;
         let last = self.statuses.get(&process(link)).copied();
         let known = last.unwrap_or_default();
-        let status = Status { term: term.max(known.term), is_leaving: is_leaving || known.is_leaving };
+        let status = Status { term: term.max(known.term), is_leaving: is_leaving || known.is_leaving, ..known };
         self.statuses.insert(process(link), status);
         self.has_changed |= last != Some(status);
+        // A first term follows no lapse.
+        if status.term > known.term.max(Some(0)) {
+            self.ways.get(&way.gateway).into_iter().flatten().for_each(|way| self.testify(way));
+        }
+    }
+
+    fn testify(&self, way: &Arc<Way>) {
+        let Some(process) = way.link.as_ref().map(process) else { return };
+        let term = self.statuses.get(&process).and_then(|status| status.term);
+        way.send(&Frame::Keeps { statement: self.witness.of(process, term) });
+    }
+
+    pub fn on_statement(&mut self, link: &Link, statement: Statement) {
+        let known = self.statements.entry(process(link)).or_default();
+        if statement.term > known.term {
+            (*known, self.has_changed) = (statement, true);
+        }
+    }
+
+    /// It is about to answer an inquiry that has asked those gateways.
+    pub fn note_inquiry(&mut self, has_asked: impl Fn(u16) -> bool) {
+        self.witness.note_inquiry(self.ring.view.as_deref(), has_asked);
+    }
+
+    pub fn is_leaving(&self, way: &Way) -> bool {
+        way.link.as_ref().and_then(|link| self.statuses.get(&process(link))).is_some_and(|status| status.is_leaving)
+    }
+
+    pub fn finish(&self) {
+        self.ways.values().flatten().for_each(|way| way.send(&Frame::Finished {}));
+    }
+
+    pub fn on_finished(&mut self, link: &Link) {
+        self.statuses.entry(process(link)).and_modify(|status| status.has_finished = true);
+    }
+
+    pub fn is_needed(&self) -> bool {
+        let Some(view) = self.ring.view.as_ref().filter(|_| self.ring.do_all_leave) else { return false };
+        view.members().iter().filter_map(|peer| self.statuses.get(&process_of(peer))).any(|status| !status.has_finished)
     }
 
     pub fn on_clear(&mut self, link: &Link, round: u64, has_mislaid: bool) {
@@ -187,10 +260,12 @@ impl Siblings {
         }
     }
 
-    /// Only the probes tell of it. Otherwise each lost machine would cost a packet each way on every link of the cluster.
+    /// Only the probes tell of a cut. Otherwise each lost machine would cost a packet each way on every link of the cluster.
     fn review_unreachable(&mut self, view: Option<&View>) {
         self.unreachable.retain(|&gateway| view.is_some_and(|view| view.has(gateway)));
         self.reaches_all = view.is_some() && self.unreachable.is_empty();
+        let misled = self.ways.values().flatten().filter(|way| self.reaches_all && way.has_told_of_cut.load(Relaxed));
+        misled.for_each(|way| self.send_status(way));
     }
 
     pub fn leave(&mut self) {
@@ -222,20 +297,31 @@ impl Siblings {
 
     fn serves(&self, view: &View, peer: &Peer) -> bool {
         match self.status_of(view, peer) {
-            Some(status) => !status.is_leaving && status.term == Some(peer.term.count),
+            Some(status) => self.may_serve(view, peer) && status.term == Some(peer.term.count),
             None => self.first_view.as_ref().is_some_and(|first| first.members().binary_search(peer).is_ok()),
         }
     }
 
     /// One that is entering is among them, since it may take a log before this gateway hears that it serves.
     fn rivals(&self, view: &View) -> impl Iterator<Item = u16> {
-        let may_serve = |peer: &&Peer| !self.status_of(view, peer).is_some_and(|status| status.is_leaving);
-        view.members().iter().filter(may_serve).map(|peer| peer.gateway)
+        view.members().iter().filter(|peer| self.may_serve(view, peer)).map(|peer| peer.gateway)
+    }
+
+    fn leaves(&self, view: &View, peer: &Peer) -> bool {
+        self.status_of(view, peer).is_some_and(|status| status.is_leaving)
+    }
+
+    /// The release before never serves again.
+    fn may_serve(&self, view: &View, peer: &Peer) -> bool {
+        let can_return = || *peer == view.own() || self.statements.contains_key(&process_of(peer));
+        !self.leaves(view, peer) || self.do_all_leave && can_return()
     }
 
     /// Finds out whether another gateway has a log of that group, unless an inquiry is under way.
     pub fn inquire_about(&mut self, cluster: &Cluster, name: u64) {
-        let Some(view) = self.ring.view.as_ref().filter(|_| self.inquiry.is_none() && !self.own.is_leaving) else {
+        let Some(view) =
+            self.ring.view.as_ref().filter(|_| self.inquiry.is_none() && (!self.own.is_leaving || self.do_all_leave))
+        else {
             return;
         };
         let rivals = Rivals::new(view.own().gateway, self.rivals(view));
@@ -255,15 +341,25 @@ impl Siblings {
         self.has_changed |= view.as_ref().map(Arc::as_ptr) != self.ring.view.as_ref().map(Arc::as_ptr);
         let term = view.as_ref().map(|view| view.own().term);
         if term != self.ring.term() {
+            let last = self.ring.view.clone().or(self.stragglers.take().map(|(last, _)| last));
+            self.stragglers = last.map(|last| (last, now + STRAGGLERS_TIME));
             (self.first_view, self.inquiry, self.cleared, stay) = (view.clone(), None, None, stay + 1);
             self.announce(Status { term: term.map(|term| term.count).or(self.own.term), ..self.own });
+        }
+        let all_leave = |view: &Arc<View>| view.members().iter().all(|peer| self.leaves(view, peer));
+        let do_all_leave = self.own.is_leaving && view.as_ref().is_some_and(all_leave);
+        if do_all_leave != self.do_all_leave {
+            // Others have had its groups' logs since it last asked, or will have.
+            (self.do_all_leave, self.inquiry, self.cleared, self.has_changed) = (do_all_leave, None, None, true);
         }
         if let Some((view, mut inquiry)) = view.as_ref().zip(self.inquiry.take()) {
             inquiry.rivals.extend(self.rivals(view));
             let has_mislaid = self.has_mislaid(&inquiry.rivals);
             self.has_changed |= inquiry.review(view, has_mislaid, self.ring.version + 1);
-            if inquiry.go_on(view, |gateway| self.way_to(cluster, gateway)) {
+            self.stragglers.take_if(|(last, until)| now >= *until || last.gateways().all(|it| view.has(it)));
+            if self.stragglers.is_none() && inquiry.go_on(view, |gateway| self.way_to(cluster, gateway)) {
                 self.forget_mislaid(&inquiry.rivals);
+                self.witness.note_inquiry(Some(view), |gateway| view.has(gateway));
                 (self.cleared, self.has_changed) = (Some(inquiry.rivals), true);
             } else {
                 self.inquiry = Some(inquiry);
@@ -279,20 +375,43 @@ impl Siblings {
     }
 
     fn replace_ring(&mut self, view: Option<Arc<View>>, stay: u64) {
-        let mut homes = Vec::new();
+        let (mut homes, mut keepers, mut testimony) = (Vec::new(), Vec::new(), Testimony::default());
         if let Some(view) = &view {
             homes.extend(view.members().iter().filter(|peer| self.serves(view, peer)).map(|peer| peer.gateway));
             let is_present = |it| view.members().iter().any(|peer| (peer.gateway, peer.term.incarnation) == it);
-            self.statuses.retain(|&it, _| {
+            let is_known = |it: (u16, u64)| {
                 let mut links = self.ways.get(&it.0).into_iter().flatten().flat_map(|way| &way.link);
                 links.any(|link| process(link) == it) || is_present(it)
-            });
+            };
+            self.statuses.retain(|&it, _| is_known(it));
+            self.statements.retain(|&it, _| is_known(it));
+            if self.ring.view.as_ref() != Some(view) {
+                self.witness.follow(view);
+            }
+            let (own, term) = (process_of(&view.own()), view.own().term.count);
+            let statements = self.statements.iter().map(|(&process, &statement)| (process, statement));
+            testimony = Testimony::new(term, statements.chain([(own, self.witness.of(own, Some(term)))]));
+            let keeps = |it| self.statements.contains_key(&it) || !self.statuses.contains_key(&it);
+            let keeping = view.members().iter().filter(|peer| self.serves(view, peer) && keeps(process_of(peer)));
+            keepers.extend(keeping.map(|peer| peer.gateway));
         }
         self.cleared.iter_mut().for_each(|rivals| rivals.extend(homes.iter().copied()));
         let (version, breaks, is_leaving) = (self.ring.version + 1, self.breaks, self.own.is_leaving);
         let is_member = |way: &&Arc<Way>| view.as_ref().is_some_and(|view| view.has(way.gateway));
         let hears_of_fault = self.ways.values().flatten().filter(is_member).any(|way| way.is_cut_off.load(Relaxed));
         let (is_sound, cleared) = (self.reaches_all && !hears_of_fault && !homes.is_empty(), self.cleared.clone());
-        self.ring = Arc::new(Ring { version, stay, breaks, view, homes, is_leaving, is_sound, cleared });
+        self.ring = Arc::new(Ring {
+            version,
+            stay,
+            breaks,
+            view,
+            homes,
+            keepers,
+            testimony,
+            is_leaving,
+            do_all_leave: self.do_all_leave,
+            is_sound,
+            cleared,
+        });
     }
 }

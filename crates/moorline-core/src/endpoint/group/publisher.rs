@@ -38,8 +38,8 @@ impl Publisher {
         self.group.poll_append(self.seat, context, message)
     }
 
-    /// Waits until the home has ordered all of this publisher's messages. Every member then gets them, or an error. A local
-    /// group never waits. Cancel-safe.
+    /// Waits until the home has ordered all of this publisher's messages, and a second gateway has them too. Every
+    /// member then gets them, or an error. A local group never waits. Cancel-safe.
     ///
     /// It gives [`SendError::GroupLost`] if any was given up since the last answer: it was sent to a log that was lost.
     /// Some members may have had it, and the publisher can go on. While no home can be reached it waits, however long.

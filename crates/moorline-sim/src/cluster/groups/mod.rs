@@ -356,7 +356,8 @@ impl Run {
         self.scene.site.world[host].endpoint.evacuate(100, Duration::from_secs(600), 0);
         self.pass(5 * SECOND)?;
         let has_left = self.scene.run_until(240 * SECOND, |scene| !scene.site.world[host].endpoint.is_evacuating())?;
-        demand!(has_left, "group stall", "{host:?} cannot leave in an overload");
+        let (owed, logs) = (self.scene.site.world[host].endpoint.owed(), self.scene.site.cluster(host).logs_kept());
+        demand!(has_left, "group stall", "{host:?} cannot leave in an overload, with {owed:?} and the logs {logs:?}");
         self.scene.record().reach("a gateway left in an overload");
         self.scene.site.wires.borrow_mut().backlog = 0;
         self.scene.restart(host);
@@ -381,8 +382,9 @@ impl Run {
         demand!(
             self.lost() == excused || self.is_tight,
             "needless loss",
-            "{} parties have lost their groups",
-            self.lost() - excused
+            "{} parties have lost their groups, the last room {:?}",
+            self.lost() - excused,
+            self.scene.record().parties.iter().rfind(|it| it.is_lost).map(|it| it.room)
         );
         for (host, phone) in self.scene.record().phones.iter().filter(|_| self.weather != Weather::Harsh) {
             demand!(phone.is_closed || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
@@ -398,6 +400,8 @@ impl Run {
         self.scene.run_for(8 * SECOND)?;
         let left = [Metric::ClusterGroups, Metric::ClusterLogs, Metric::HeldBytes].map(|it| self.scene.count(it));
         demand!(left == [0; 3], "group leak", "these groups, logs and bytes are left: {left:?}");
+        let keeper = self.scene.gateways.iter().find(|&&host| !self.scene.site.cluster(host).logs_kept().is_empty());
+        demand!(keeper.is_none(), "group leak", "{keeper:?} still has a copy of a log");
         Ok(())
     }
 }

@@ -32,7 +32,7 @@ impl Record {
         parties.flat_map(|(sender, party)| party.accepted.iter().enumerate().map(move |(at, it)| ((sender, at), it)))
     }
 
-    /// No message has two places, and no place has two messages.
+    /// No message has two places, no place has two messages, and each confirmed message has its place.
     pub(super) fn judge_places(&self) -> Verdict {
         let (orders, mut taken) = (self.orders.open(), BTreeMap::new());
         for (id, places) in orders.iter() {
@@ -40,31 +40,39 @@ impl Record {
             let other = taken.insert(places.first(), id);
             demand!(other.is_none(), "two orders", "{id:?} and {other:?} were both given at {places:?}");
         }
+        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !orders.contains_key(id)).map(|(id, _)| id);
+        let lost = lost.map(|id| (id, self.parties[id.0].accepted.len(), self.parties[id.0].phone));
+        demand!(lost.is_none(), "confirmed lost", "this message, of so many from that phone, is in no order: {lost:?}");
         Ok(())
     }
 
     /// Each accepted message is in an order, unless its own gateway was killed before it was confirmed.
     pub fn judge_senders(&self) -> Verdict {
         let orders = self.orders.open();
-        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !orders.contains_key(id)).map(|(id, _)| id);
-        let lost = lost.map(|id| (id, self.parties[id.0].accepted.len(), self.parties[id.0].phone));
-        demand!(lost.is_none(), "confirmed lost", "this message, of so many from that phone, is in no order: {lost:?}");
         let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
         let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id)));
-        demand!(lost.is_empty(), "accepted lost", "{} messages are in no order, such as {:?}", lost.len(), lost[0]);
+        demand!(
+            lost.is_empty(),
+            "accepted lost",
+            "{} messages are in no order, such as {:?} of room {}",
+            lost.len(),
+            lost[0],
+            self.parties[lost[0].0].room
+        );
         Ok(())
     }
 
-    /// A log has each gateway's messages in the order of its calls. Those of a member that has moved may be early,
-    /// since its next gateway sends them too.
+    /// A log has each gateway's messages in the order of its calls. Those of a member that has moved are left out,
+    /// since either of its gateways may have sent them.
     pub fn judge_calls(&self) -> Verdict {
         let orders = self.orders.open();
         let placed = self.accepted().filter_map(|(id, it)| Some((it.at, (id, it.process, *orders.get(&id)?.first()?))));
         let mut furthest = BTreeMap::new();
-        for (id, process, (epoch, offset)) in BTreeMap::from_iter(placed).into_values() {
+        let has_stayed =
+            |&((sender, number), ..): &(MessageId, _, _)| number >= self.parties[sender].accepted_before_move;
+        for (id, process, (epoch, offset)) in BTreeMap::from_iter(placed).into_values().filter(has_stayed) {
             let earlier = furthest.entry((process, epoch)).or_insert((offset, id));
-            let is_in_turn = earlier.0 <= offset || self.parties[id.0].accepted_before_move > id.1;
-            demand!(is_in_turn, "call order", "{id:?} is ahead of {:?}, which was published first", earlier.1);
+            demand!(earlier.0 <= offset, "call order", "{id:?} is ahead of {:?}, which was published first", earlier.1);
             *earlier = (offset, id).max(*earlier);
         }
         Ok(())

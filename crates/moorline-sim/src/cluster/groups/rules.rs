@@ -25,7 +25,8 @@ impl Record {
                 self.judge_delivery(member, &places, other)?;
             }
         }
-        self.judge_places()
+        self.judge_places()?;
+        self.judge_calls()
     }
 
     fn is_live(&self, party: &Party) -> bool {

@@ -180,6 +180,11 @@ impl Scene {
         Ok(homes)
     }
 
+    /// The live machines that have a copy of that group's log.
+    pub fn keepers(&self, name: u64) -> Vec<HostId> {
+        self.processes.keys().copied().filter(|&host| self.site.cluster(host).logs_kept().contains(&name)).collect()
+    }
+
     /// Lets `span` pass, and returns the first rule that is broken.
     pub fn run_for(&mut self, span: Micros) -> Verdict {
         self.run_until(span, |_| false).map(drop)

@@ -23,12 +23,11 @@ pub(super) struct Senders {
 }
 
 impl Senders {
-    /// Any of those gateways may have been away from the last home.
-    pub fn load(saved: &[Latest], forgotten: u64, gateways: impl Iterator<Item = u16>) -> Self {
+    pub fn load(saved: &[Latest], forgotten: u64) -> Self {
         Self {
             latest: saved.iter().map(|it| (it.sender, (it.number, it.offset))).collect(),
             forgotten: [forgotten; 2],
-            doubts: gateways.map(|gateway| (gateway, Doubt { from: forgotten, until: u64::MAX })).collect(),
+            doubts: BTreeMap::new(),
         }
     }
 
@@ -53,8 +52,26 @@ impl Senders {
     /// Forgets those that were before the log's start at the last call.
     pub fn forget(&mut self, start: u64) {
         let safe = self.doubts.values().map(|doubt| doubt.from).fold(self.forgotten[1], u64::min);
-        self.forgotten = [safe.max(self.forgotten[0]), start];
-        self.latest.retain(|_, (_, offset)| *offset >= self.forgotten[0]);
+        self.forget_before(safe);
+        self.forgotten[1] = start;
+    }
+
+    pub fn forget_before(&mut self, forgotten: u64) {
+        if forgotten > self.forgotten[0] {
+            self.forgotten[0] = forgotten;
+            self.latest.retain(|_, (_, offset)| *offset >= forgotten);
+        }
+    }
+
+    /// Of the latest entry of a sender that it knows.
+    pub fn offset_of(&self, sender: u64) -> u64 {
+        self.latest[&sender].1
+    }
+
+    /// Those gateways may repeat anything that is not forgotten.
+    pub fn doubt_only(&mut self, gateways: impl Iterator<Item = u16>) {
+        self.doubts.clear();
+        gateways.for_each(|gateway| self.doubt(gateway, self.forgotten[0]));
     }
 
     /// That gateway may miss the entries from that offset on.

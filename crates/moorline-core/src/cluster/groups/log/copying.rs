@@ -1,0 +1,112 @@
+//! A log as its keepers pass it on: saved, loaded, added to by another home, and taken up by the next.
+
+use super::senders::Senders;
+use super::{HISTORY_LEN_MIN, Log, Reader, Request, WINDOW};
+use crate::Endpoint;
+use crate::cluster::groups::copy::Tail;
+use crate::cluster::groups::frame::{Entry, Frame, Mark, SavedLog, SavedReader};
+use crate::cluster::groups::{Held, Scope};
+
+impl Log {
+    pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
+        let (start, senders, readers) = (Mark { epoch, offset: 0 }, Vec::new(), Vec::new());
+        Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
+    }
+
+    pub fn load(endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
+        let SavedLog { start, forgotten, ref senders, ref readers, entries } = *saved;
+        let mut log = Self {
+            name,
+            start,
+            entries: entries.into(),
+            readers: Vec::new(),
+            has_news_of_readers: false,
+            senders: Senders::load(senders, forgotten),
+            history: [start.offset; 3],
+            window: WINDOW,
+            kept: start.offset,
+            given: start.offset + entries.len() as u64,
+            visits: 0,
+            visits_unread: 0,
+            held: Held::new(endpoint),
+            sent_by: None,
+            was_refused: false,
+        };
+        log.held.set(entries.len());
+        log.seat(readers);
+        log
+    }
+
+    /// Keeps the places of the last home's readers, any of which may have been away from it.
+    pub fn seat(&mut self, readers: &[SavedReader]) {
+        let (start, head) = (self.start.offset, self.head());
+        self.readers = readers.iter().map(|it| Reader::new(it.gateway, None, it.acked.clamp(start, head))).collect();
+        self.senders.doubt_only(readers.iter().map(|it| it.gateway));
+        (self.history, self.kept) = ([start; 3], start);
+    }
+
+    /// Its group stands still until those readers publish here, so they are told without their asking.
+    pub fn rehome(&mut self, scope: Scope<'_>, readers: &[SavedReader]) {
+        for (reader, attempt) in self.readers.iter_mut().zip(readers.iter().map(|it| it.attempt)) {
+            reader.way = scope.way_to(reader.gateway).filter(|way| scope.ring.is_open(way)).zip(attempt);
+            reader.awaits_replica = true;
+            if let Some((ref way, attempt)) = reader.way {
+                let from = Mark { offset: reader.acked, ..self.start };
+                way.send(&Frame::Rehomed { name: self.name, attempt, from, forgotten: self.senders.forgotten() });
+            }
+        }
+        self.follow(scope.ring);
+    }
+
+    pub fn save(&self) -> SavedLog<'_> {
+        SavedLog {
+            start: self.start,
+            forgotten: self.senders.forgotten(),
+            senders: self.senders.save(),
+            readers: self.save_readers(),
+            entries: &self.entries,
+        }
+    }
+
+    pub fn save_readers(&self) -> Vec<SavedReader> {
+        let missing = self.missing().map(|gateway| SavedReader { gateway, acked: self.kept, attempt: None });
+        self.readers.iter().map(Reader::save).chain(missing).collect()
+    }
+
+    /// Whether any has come or gone since the last call.
+    pub fn take_news_of_readers(&mut self) -> bool {
+        std::mem::take(&mut self.has_news_of_readers)
+    }
+
+    pub fn tail(&self) -> Tail {
+        Tail { start: self.start.offset, acked: self.acked(), forgotten: self.senders.forgotten() }
+    }
+
+    pub fn entries_in(&self, from: u64, to: u64) -> &[u8] {
+        &self.entries[(from - self.start.offset) as usize..(to - self.start.offset) as usize]
+    }
+
+    /// Does to a copy what the home has done to the log. It keeps less history if memory is short here.
+    pub fn append(&mut self, endpoint: &Endpoint, tail: Tail, entries: &[u8]) {
+        for entry in Entry::all_in(entries) {
+            self.senders.admit(entry.sender, entry.number, self.head());
+            entry.put(&mut self.entries);
+        }
+        self.given = self.head();
+        self.senders.forget_before(tail.forgotten);
+        let (len, least) = (self.entries.len(), tail.acked.saturating_sub(HISTORY_LEN_MIN));
+        self.drop_before(if self.is_short(endpoint) { tail.start.max(least) } else { tail.start });
+        self.shrink_from(len);
+    }
+
+    /// Of a log that has ended. It gives the replica the rest, and so tells it which of its entries nobody has had.
+    pub fn say_last_word(&self, Request { way, from, .. }: &Request) {
+        let is_here =
+            |from: &Mark| from.epoch == self.epoch() && (self.start.offset..=self.given).contains(&from.offset);
+        if let Some(from) = from.filter(is_here) {
+            let entries = self.entries_in(from.offset, self.given);
+            way.send(&Frame::Entries { name: self.name, from, entries });
+            way.send(&Frame::Ended { name: self.name, end: Mark { offset: self.given, ..from } });
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# history-2: a restarted gateway was told of its own absence as a fault
+
+**Found by** the tester that checked a record of clients against every promise, a model.
+
+**How it showed.** Behind slow links, an orderly restart gave 148 of 5,265 joins code 3, with nothing cut.
+
+**Cause.** A sibling's first status on the new link still said that it was cut off, which it had been from the old process. The correction waited for the next probe,
+and then behind the logs that were handed over. Members' waits count while their home knows of a fault.
+
+**Fix.** A gateway reviews whom it cannot reach before that first status, and withdraws a cut on every way as soon as it has healed.
+
+**No test.** Three scripted restarts in the simulator all passed without the fix, so none was kept. The cause was read, not reproduced.
+
+**Cost.** None is expected. Not timed.
