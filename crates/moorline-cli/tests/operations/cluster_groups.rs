@@ -68,7 +68,10 @@ fn a_gateway_that_is_stopped_with_unconfirmed_messages_fails_and_says_so() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         let leaver = gateways.iter().position(|gateway| gateway.metric("cluster_logs") == 0).unwrap();
-        (0..3).filter(|&other| other != leaver).for_each(|other| gateways[other].signal(Signal::STOP));
+        for other in (0..3).filter(|&other| other != leaver) {
+            gateways[other].signal(Signal::STOP);
+            rustix::process::waitpid(Some(gateways[other].pid()), rustix::process::WaitOptions::UNTRACED).unwrap();
+        }
         let ((speaker, _), connection) = &mut phones[leaver];
         speaker.send_all(b"\0\x02hi").await.unwrap();
         connection.close(0, "").await.unwrap();
