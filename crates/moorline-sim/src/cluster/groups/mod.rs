@@ -139,6 +139,7 @@ fn run(seed: u64, forced: Option<Weather>) -> Report {
         abdicated: Vec::new(),
         trace,
     };
+    run.scene.site.wires.borrow_mut().has_detours = seed.is_multiple_of(3);
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
     reached.insert("a log went to a newcomer", run.scene.count(Metric::ClusterLogsHandedOver));
