@@ -3,9 +3,8 @@
 use crate::harness::*;
 use moorline_core::keys::Identity;
 
-/// Fault: a gateway joins the balancer between a client's Initial and its Finished.
-#[test]
-fn a_handshake_that_a_rehash_splits_is_finished_through_the_sibling() {
+/// The owner has the fleet's address at first.
+fn fleet() -> (World, [HostId; 3], std::net::SocketAddr) {
     let mut world = World::new();
     let owner = world.add_server(|setup| setup.identity = Identity::Numbered(1));
     let client = world.add_client(|_| {});
@@ -13,6 +12,13 @@ fn a_handshake_that_a_rehash_splits_is_finished_through_the_sibling() {
     let fleet = world.new_address();
     world[sibling].endpoint.set_siblings([(1, world[owner].address)].into());
     world[owner].other_address = Some(fleet);
+    (world, [owner, client, sibling], fleet)
+}
+
+/// Fault: a gateway joins the balancer between a client's Initial and its Finished.
+#[test]
+fn a_handshake_that_a_rehash_splits_is_finished_through_the_sibling() {
+    let (mut world, [owner, client, sibling], fleet) = fleet();
     let phone = world.dial_with(client, fleet, world.client_tls());
     world.run_for(RTT * 3 / 4);
     world[sibling].other_address = world[owner].other_address.take();
@@ -26,13 +32,7 @@ fn a_handshake_that_a_rehash_splits_is_finished_through_the_sibling() {
 /// Fault: half of a ClientHello is lost, and the balancer gives its repeats to a sibling.
 #[test]
 fn a_client_hello_that_a_rehash_splits_is_finished_through_the_sibling() {
-    let mut world = World::new();
-    let owner = world.add_server(|setup| setup.identity = Identity::Numbered(1));
-    let client = world.add_client(|_| {});
-    let sibling = world.add_server(|setup| setup.identity = Identity::Numbered(2));
-    let fleet = world.new_address();
-    world[sibling].endpoint.set_siblings([(1, world[owner].address)].into());
-    world[owner].other_address = Some(fleet);
+    let (mut world, [owner, client, sibling], fleet) = fleet();
     world.treat(1, Fate::Lose, |it| it.has(|frame| matches!(frame, Frame::Crypto { offset: 1.., .. })));
     let phone = world.dial_with(client, fleet, world.credentials.client().post_quantum(true).build().unwrap());
     world.run_for(RTT * 3 / 4);
@@ -53,4 +53,19 @@ fn an_acknowledgement_of_another_gateways_initial_ends_no_handshake() {
     world[raw].send_payload(Level::Initial, &ack_of_packet_7);
     world.run_for(3 * RTT);
     assert_eq!((world[raw].close_code(), world[SERVER].count(Metric::HandshakesCompleted)), (None, 2));
+}
+
+/// Fault: the answer to one gateway's Retry comes to another, in a fleet that is no cluster.
+#[test]
+#[should_panic(expected = "the sibling refused the token")]
+fn a_rehash_after_a_retry_fails_no_handshake() {
+    let (mut world, [owner, client, sibling], fleet) = fleet();
+    world[owner].endpoint.set_siblings([(2, world[sibling].address)].into());
+    world[owner].set_admission(moorline_core::Admission::Retry);
+    let _phone = world.dial_with(client, fleet, world.client_tls());
+    world.run_for(RTT * 3 / 4);
+    world[sibling].other_address = world[owner].other_address.take();
+    world.run_for(3 * SECOND);
+    assert_eq!(world[sibling].count(Metric::HandshakeFailedToken), 0, "the sibling refused the token");
+    assert_eq!(world[sibling].count(Metric::HandshakesCompleted), 1);
 }
