@@ -8,5 +8,6 @@
 one is wide enough, and ends if not. A gateway whose paths to its judges are narrow goes out.
 
 **Test.** `a_gateway_whose_every_path_is_too_narrow_ends_its_links_and_stays_out_until_that_heals`.
+In the script 0 of 100 members now hang. That test was not run against the code before.
 
 **Cost.** [The design](../detours.md#cost-and-limits) has it. Nothing was timed.

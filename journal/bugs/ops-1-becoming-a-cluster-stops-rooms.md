@@ -9,5 +9,6 @@ is now safe](../one-cluster.md).
 
 **Test.** `a_sibling_without_the_flag_is_no_member_and_counts_no_forged_envelopes` takes these steps. The script was adapted to them: gateway 1 starts
 with a list of itself, and reloads the whole list once it is in.
+Rooms then work on all five after each step.
 
 **Cost.** One gateway is the only judge meanwhile, and forwards nothing for its first 2 s.

@@ -8,5 +8,6 @@
 as late.
 
 **Test.** `a_link_goes_round_a_cut_or_a_narrow_path_and_comes_back_when_that_heals`.
+The script waited for code 3. It was adapted to accept a cut of 20 s in which no member ends and a new join is greeted on each side, and passes.
 
 **Cost.** [The design](../detours.md#cost-and-limits) has it. Nothing was timed.

@@ -34,11 +34,13 @@ enum Step {
     Split,
     /// Between those that have the newest list and the rest.
     SplitByList,
+    /// An operator takes machines that are cut off for dead, and reloads the others.
+    RemoveCutOff,
     Loss,
     Mend,
 }
 
-const WEIGHTS: [(Step, usize); 12] = [
+const WEIGHTS: [(Step, usize); 13] = [
     (Step::Add, 3),
     (Step::Remove, 2),
     (Step::GoBack, 1),
@@ -49,6 +51,7 @@ const WEIGHTS: [(Step, usize); 12] = [
     (Step::Stop, 1),
     (Step::Split, 3),
     (Step::SplitByList, 2),
+    (Step::RemoveCutOff, 1),
     (Step::Loss, 1),
     (Step::Mend, 4),
 ];
@@ -147,6 +150,12 @@ impl<'a> Operator<'a> {
                 self.split(side);
             }
             Step::SplitByList => self.split(all.into_iter().filter(|it| self.lists.get(it) == Some(&newest)).collect()),
+            Step::RemoveCutOff => {
+                let kept = self.some_of(&newest & &running);
+                self.split(kept.clone());
+                self.edit(kept.clone());
+                kept.iter().for_each(|&host| self.give(host, kept.clone(), false));
+            }
             Step::Loss => {
                 let mut wires = self.site.wires.borrow_mut();
                 (wires.loss, wires.jitter) = (pick(&mut self.rng, &[0.02, 0.3]), pick(&mut self.rng, &[0, 400 * MS]));
