@@ -39,6 +39,7 @@ sent the record. One sweep passed with that.
 
 An old home gives no credit, so a replica keeps to 256 KiB, and sends only that much again. An old replica ignores credit, and a new home takes all that it sends.
 One run of two old and two new gateways, with 5 deploys, 6 pauses, 5 short cuts and 1,615 moves, had 481,261 deliveries, none wrong and none missing.
+Another, with kills and budgets of 6 MiB, had 409,171 and none wrong. Its killed homes lost their logs, each of which had one copy then.
 
 ## Cost
 
