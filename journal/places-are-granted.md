@@ -27,3 +27,5 @@ Only the design above was built, and it was not timed against the old one.
 ## With 0.2.0
 
 The counts are trailing fields, which 0.2.0 ignores. Its bare `Synced` counts as a grant of all that was asked. Its records come without a grant, and are adopted if there is room.
+
+Three gateways behind ECMP were restarted in turn from 0.2.0 to this build, and then back. All 600 phones stayed connected, each new process adopted about 200, and no move was refused.

@@ -10,4 +10,6 @@
 
 **Test.** `no_more_than_64_records_are_sent_to_a_target_that_has_died`, which sent 160 before.
 
+**Its script** lost 64 moves. It was adapted to restart the target after 4 s, since a move counts as lost only then.
+
 **Cost.** Each batch of moves waits a round trip for its grant, as it did for the sign of life before. Not timed.

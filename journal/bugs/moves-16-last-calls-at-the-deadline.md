@@ -10,4 +10,6 @@
 
 **Test.** `a_source_that_leaves_owes_an_unanswered_record_past_its_deadline`, which failed before.
 
+**Its script** stored every echoed byte, and exited with 0 after 28.8 s. It was adapted to heal the cut after 28 s, past the deadline, since the source now waits for that.
+
 **Cost.** A source whose target is dead and not restarted does not finish its evacuation. `moorline gateway` then fails a minute after its timeout.

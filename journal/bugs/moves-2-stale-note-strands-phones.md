@@ -10,4 +10,6 @@
 
 **Test.** `a_bystander_does_not_send_a_phones_packets_to_where_its_connection_once_was`, which failed before.
 
+**Its script** kept 1,500 of 1,500 in one run. It is a race, which showed in 3 runs of 4.
+
 **Cost.** One more hop for such packets until the phone settles. Not timed.

@@ -10,4 +10,6 @@
 
 **Test.** `an_evacuation_moves_the_phones_that_come_behind_many_that_cannot_move`, which failed before.
 
+**Its script** moved 100 of 100.
+
 **Cost.** A step looks at up to 1,024 connections. Not timed.

@@ -12,4 +12,6 @@ A sibling was found by reading: another worker could read the answer, and open t
 
 **Test.** `an_evacuation_after_a_stop_moves_a_connection_or_leaves_its_state_to_its_task`, which failed before.
 
+**Its script** moved 100 of 100 in 1 s.
+
 **Cost.** After a stop a connection has only one try. Not timed.

@@ -10,4 +10,6 @@
 
 **Test.** `a_connection_that_chooses_its_own_gateway_does_not_leave_by_an_earlier_invitation`, which failed before.
 
+**Its script** had none of 5,555 leave its chosen gateway.
+
 **Cost.** None known. Not timed.

@@ -10,4 +10,6 @@
 
 **Test.** `an_evacuation_takes_the_busier_sibling_if_the_other_is_full_or_refuses_or_is_cut_off`, which failed before.
 
+**Its script** disconnected 0 of 200.
+
 **Cost.** Each batch of moves waits a round trip for its grant, as it did for the sign of life before. Not timed.

@@ -1,7 +1,7 @@
 //! A source keeps a record until its answer, or until the target's process has ended.
 
 use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
-use moorline_core::ConnectionError;
+use moorline_core::{ConnectionError, Instant};
 use moorline_sim::cluster::moves::IDLE_TIMEOUT;
 use moorline_sim::world::{MS, SECOND};
 use std::time::Duration;
@@ -69,4 +69,23 @@ fn an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced() {
 #[test]
 fn the_ferry_seed_whose_phone_had_moved_to_a_gateway_that_restarted_passes() {
     assert_eq!(moorline_sim::run_ferry(9_200_000_081).violation, None);
+}
+
+/// Open: journal/bugs/ops-15-going-back-resets-moved-phones.md.
+#[test]
+#[should_panic(expected = "it has timed out after a refusal")]
+fn a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address() {
+    for (refusals, history) in [(0.0, "one move"), (1.0, "a refusal")] {
+        let (mut scene, [source, target, _], phone) = scene();
+        enter_tunnel(&mut scene, phone);
+        for refusals in [refusals, 0.0] {
+            scene.record().plan.refusals = refusals;
+            ask_for(&mut scene, target);
+        }
+        scene.restart(source, |setup| setup.cluster.as_mut().unwrap().shared_addresses.clear());
+        scene.site.world[source].partitions().for_each(|partition| partition.hold_resets_until(Instant::NEVER));
+        scene.balancer.borrow_mut().tunnels.clear();
+        run(&mut scene, 3 * IDLE_TIMEOUT);
+        assert_eq!(scene.holder(phone), Some(target), "it has timed out after {history}");
+    }
 }
