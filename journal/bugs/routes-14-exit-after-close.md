@@ -8,6 +8,6 @@
 
 **Fix.** It is told once TCP has taken all of that route's bytes, or after 250 ms.
 
-**Test.** `a_close_is_told_once_tcp_has_taken_it_or_after_250_ms`, which failed without the fix. The finder's script has not been run again.
+**Test.** `a_close_is_told_once_tcp_has_taken_it_or_after_250_ms`, which failed without the fix. The finder's script passed twice, with 0 of 400 closes lost each time, and so did its control.
 
 **Cost.** A close on TCP ends about a millisecond, or one frame, later, and 250 ms later on a blocked tunnel. It was not timed.

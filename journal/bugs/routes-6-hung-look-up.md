@@ -8,6 +8,6 @@
 
 **Fix.** A look-up answers only dials that were made before it began. Up to 16 run for one name, and further dials share the next.
 
-**Test.** `a_dial_does_not_wait_for_an_earlier_dials_look_up`, which failed without the fix. The finder's script passed in one run, as did its control: all 5 dials connected within 0.1 s.
+**Test.** `a_dial_does_not_wait_for_an_earlier_dials_look_up`, which failed with the fix turned off by its constant. The finder's script passed in one run, as did its control: all 5 dials connected within 0.1 s.
 
 **Cost.** A burst of dials makes more look-ups. It was not timed.

@@ -8,6 +8,6 @@
 
 **Fix.** If that takes 250 ms, IPv4 is asked for alone too, and joins the race when it comes. One call for each family from the start was rejected: for a name that the hosts file gives only IPv4, the other call would ask DNS.
 
-**Test.** `a_dial_begins_with_ipv4_while_ipv6_is_unanswered`, which failed without the fix. The finder's script passed in one run, as did its control: all 4 dials connected within 0.3 s.
+**Test.** `a_dial_begins_with_ipv4_while_ipv6_is_unanswered`, which failed with the fix turned off by its constant. The finder's script passed in one run, as did its control: all 4 dials connected within 0.3 s.
 
 **Cost.** A second thread while a look-up runs. Windows still waits for both families. It was not timed.
