@@ -142,8 +142,9 @@ impl Partition {
     fn make_room(&mut self) {
         while let Some(oldest) = self.intake.begun.front() {
             let unfinished = self.cx.handshakes.get(&oldest.client).copied().filter(|&key| key == oldest.key);
-            // A pause of ours is not the client's fault.
-            let is_old = self.cx.now - oldest.at.max(self.cx.resumed_at) > CROWDED_PATIENCE;
+            // A pause of ours is not the client's fault. A take-over's is short, and must not make them all new again.
+            let resumed_at = Some(self.cx.resumed_at).filter(|&at| self.fan_out.thawed_at != Some(at));
+            let is_old = self.cx.now - oldest.at.max(resumed_at.unwrap_or_default()) > CROWDED_PATIENCE;
             if unfinished.is_some() && !(is_old && self.is_crowded()) {
                 return;
             }
@@ -152,6 +153,15 @@ impl Partition {
                 return self.connections.with(&mut self.cx, key.slot, Connection::expire_handshake);
             }
         }
+    }
+
+    /// At a take-over's commit: the predecessor's handshakes make way as this partition's own would.
+    pub(in crate::partition) fn list_inherited_handshakes(&mut self) {
+        let begun = |(&client, &key): (_, &Key)| {
+            Some(Begun { at: self.connections.get(key.slot)?.handshake_began()?, client, key })
+        };
+        self.intake.begun = self.cx.handshakes.iter().filter_map(begun).collect();
+        self.intake.begun.make_contiguous().sort_unstable_by_key(|it| (it.at, it.key.slot));
     }
 
     fn has_room(&self) -> bool {

@@ -140,3 +140,21 @@ fn a_take_over_leaves_its_gateway_in_the_cluster() {
     let out = scene.world.now - committed;
     assert!(out <= 150 * MS, "the successor was out for {out} µs");
 }
+
+#[test]
+fn abandoned_handshakes_that_have_passed_still_make_way() {
+    let mut scene =
+        Scene::bare(0, Arc::new(Feed::default()), |setup| (setup.partitions, setup.config.handshakes_max) = (1, 8));
+    let (flood, gateway) = (scene.world.add_client(|_| {}), scene.world[scene.gateway].address);
+    let address = scene.world[flood].address;
+    scene.world.lose(move |datagram| datagram.to == address && datagram.has_level(Level::Handshake));
+    (0..8).for_each(|_| drop(scene.world.dial_with(flood, gateway, scene.world.client_tls())));
+    scene.world.run_for(2 * SECOND);
+    scene.deploy();
+    scene.world.run_for(1500 * MS);
+    assert_eq!(scene.world[scene.gateway].count(Metric::Connections), 8);
+    let host = scene.world.add_client(|_| {});
+    let newcomer = scene.world.dial_with(host, gateway, scene.world.client_tls());
+    scene.world.run_for(SECOND);
+    assert!(newcomer.log().confirmed);
+}
