@@ -69,7 +69,8 @@ impl Connection {
             return;
         }
         let is_fenced = cx.endpoint().would_fence(self.key);
-        let some_wait = (self.apply_early(cx, Operation::writes) || is_fenced) && self.is_open();
+        let some_wait =
+            (self.apply_early(cx, |it| it.writes() || it.is_handlers_join()) || is_fenced) && self.is_open();
         if some_wait && is_fenced {
             cx.endpoint().prolong_memberships(self.key, true);
         }
@@ -79,16 +80,14 @@ impl Connection {
         }
     }
 
-    /// Queues a turn's own call. A queue that refuses it ends the connection.
+    /// Queues a turn's own call. It has succeeded, so it goes ahead of any close. A queue that refuses it ends the connection.
     pub(super) fn put_off(&mut self, cx: &mut Context, operation: Operation) {
-        // The operation that makes this call goes ahead of a close, and so does the call.
-        if self.close_awaits_queue()
-            && let Some((_, rest)) = lent(cx).filter(|(key, _)| *key == self.key)
-            && let Some(close) = rest.iter().position(|it| matches!(it, Operation::Close(..)))
+        if let Some((_, rest)) = lent(cx).filter(|(key, _)| *key == self.key)
+            && let Some(close) = rest.iter().position(Operation::is_close)
         {
             return rest.insert(close, operation);
         }
-        _ = cx.endpoint().push(self.key, operation);
+        _ = cx.endpoint().push_ahead_of(self.key, operation, Some(Operation::is_close));
     }
 
     fn has_queued(&self, cx: &mut Context, is_wanted: impl Fn(&Operation) -> bool) -> bool {

@@ -3,6 +3,7 @@
 //! An old process holds a *claim* from before such a call returns until the successor has it. While any claim is as old as
 //! an inherited connection's ending, that ending waits here, and so do the connection's later operations.
 
+use super::queue::AheadOf;
 use super::{Cost, Key, Operation, Queued, lock};
 use crate::cpu::usual::rare;
 use crate::{Code, Endpoint, Instant, Micros, SECOND};
@@ -118,20 +119,26 @@ impl Endpoint {
 
     /// Gives the operation back, unless it must wait.
     #[inline]
-    pub(super) fn pass_fence(&self, key: Key, operation: Operation) -> Option<Operation> {
+    pub(super) fn pass_fence(&self, key: Key, operation: Operation, ahead_of: AheadOf<Operation>) -> Option<Operation> {
         let begins = operation.is_ending() && self.would_fence(key);
-        if rare!(begins || self.0.fence.holds_any()) { self.hold(key, operation, begins) } else { Some(operation) }
+        if rare!(begins || self.0.fence.holds_any()) {
+            self.hold(key, operation, ahead_of, begins)
+        } else {
+            Some(operation)
+        }
     }
 
     #[cold]
-    fn hold(&self, key: Key, operation: Operation, begins: bool) -> Option<Operation> {
+    fn hold(&self, key: Key, operation: Operation, ahead_of: AheadOf<Operation>, begins: bool) -> Option<Operation> {
         let (fence, name) = (&self.0.fence, (key.slot, key.tag));
         let (claims, mut held) = (fence.claims.get().expect("nothing waits without them"), lock(&fence.held));
         let is_exempt = matches!(operation.cost(), Cost::Packet(_)) || self.late().is_some();
         if is_exempt || !(begins || held.contains_key(&name)) {
             return Some(operation);
         }
-        held.entry(name).or_default().push_back((operation.is_ending().then(|| claims.now()), operation));
+        let held = held.entry(name).or_default();
+        let place = ahead_of.and_then(|must_follow| held.iter().position(|it| must_follow(&it.1)));
+        held.insert(place.unwrap_or(held.len()), (operation.is_ending().then(|| claims.now()), operation));
         if !fence.holds_any.swap(true, SeqCst) {
             claims.review(self);
         }

@@ -2,6 +2,7 @@
 
 use super::{BareWriter, Operation};
 use crate::connection::Blueprint;
+use crate::wire::PREFIX_LEN;
 use crate::{ConnectionRef, Direction, Framing, Side, StreamId, StreamWriter, Turn};
 
 /// Opens a connection's streams from any thread. Get it from [`Turn::opener`].
@@ -68,14 +69,12 @@ impl StreamOpener {
         let available = self.available[index].checked_sub(1)?;
         let (stream, (link, hold)) =
             (StreamId::new(self.side, direction, self.next[index]), self.blueprint.link(direction));
-        self.connection.push(Operation::Open(stream, hold)).ok()?;
+        // A post alone would hold the first send up until the worker had seen it.
+        let reserved = self.framing.map(|_| link.reserve(PREFIX_LEN as u64));
+        reserved.inspect(|reserved| link.count_post(PREFIX_LEN as u64 - reserved));
+        self.connection.push(Operation::Open(stream, hold, reserved.unwrap_or(0) as usize)).ok()?;
         (self.next[index], self.available[index]) = (self.next[index] + 1, available);
-        let mut writer = BareWriter::new(stream, link);
-        if let Some(framing) = self.framing {
-            // The writer's next call gives the same error.
-            _ = writer.begin_with(&self.connection, &framing.stream_prefixes[index]);
-        }
-        Some(writer)
+        Some(BareWriter::new(stream, link))
     }
 
     /// If none is available, tells the peer so, once for each limit.

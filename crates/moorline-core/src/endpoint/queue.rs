@@ -82,6 +82,9 @@ impl QueueMemory {
     }
 }
 
+/// Picks the queued operations that a new one goes ahead of.
+pub(crate) type AheadOf<O> = Option<fn(&O) -> bool>;
+
 pub(crate) type Operations<O> = SmallVec<[O; INLINE]>;
 
 pub(super) struct Queue<O> {
@@ -142,6 +145,16 @@ impl<O: Queued> Queue<O> {
             memory.total.fetch_add(counted, Relaxed);
         }
         self.operations.push(operation);
+    }
+
+    /// Puts it ahead of the first that `must_follow`, or last.
+    #[cold]
+    pub fn insert(&mut self, operation: O, must_follow: fn(&O) -> bool, memory: &QueueMemory) {
+        let Self { posted, droppable, .. } = *self;
+        let mut all = self.take(memory);
+        all.insert(all.iter().position(must_follow).unwrap_or(all.len()), operation);
+        all.into_iter().for_each(|operation| self.push(operation, memory));
+        (self.posted, self.droppable) = (posted, droppable);
     }
 
     /// What it takes still counts against the bounds, until the rest is taken.

@@ -172,3 +172,29 @@ fn a_turns_close_begins_at_once_and_still_takes_all_that_was_queued() {
         },
     );
 }
+
+#[test]
+fn a_turns_fin_or_join_that_waits_for_posts_still_goes_ahead_of_a_queued_close() {
+    let calls: [fn(&mut Turn<'_>, StreamId); 2] = [
+        |turn, stream| turn.finish(stream).unwrap(),
+        |turn, stream| turn.join_with(stream, &turn.group(1), b"2").unwrap().finish(),
+    ];
+    for ((call, expected), is_in_batch) in
+        calls.into_iter().zip([&b"1"[..], b"12"]).flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&server);
+        let post_and_close = move |to: &moorline_core::ConnectionRef| {
+            to.message(Box::new(0u32)).and(to.post(stream, "1".into())).and(to.close(0, "")).unwrap();
+        };
+        let job = move |turn: &mut Turn<'_>| {
+            (!is_in_batch).then(|| post_and_close(&turn.handle()));
+            call(turn, stream);
+        };
+        server.connection.run(job).unwrap();
+        is_in_batch.then(|| post_and_close(&server.connection));
+        world.quieten();
+        assert_eq!(client.read(stream), whole(expected));
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
+    }
+}

@@ -227,3 +227,31 @@ fn what_a_stream_has_taken_is_counted_without_its_prefix() {
     world.run_for(10 * SECOND);
     assert_eq!(world.turn(&server, move |turn| streams.map(|it| turn.written(it))), [5; 4]);
 }
+
+#[test]
+fn a_handler_that_greets_an_openers_stream_does_so_behind_the_prefix() {
+    use moorline_core::{Handler, StreamWriter, Turn};
+    struct Greeter(Option<StreamWriter>);
+    impl Handler for Greeter {
+        fn on_datagram(&mut self, turn: &mut Turn<'_>, _: &[u8]) {
+            self.0 = turn.opener().unwrap().open(Unidirectional);
+        }
+
+        fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+            turn.post(stream, b"hello").unwrap();
+        }
+
+        fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+            data.len()
+        }
+    }
+    let mut world = world_with(|setup| {
+        with_layer(setup);
+        setup.server.as_mut().unwrap().1 = Arc::new(|_: &mut Turn<'_>| Greeter(None));
+    });
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    open_raw(&mut world, raw);
+    world[raw].send(&[Frame::Datagram(b"\0open")]);
+    world.quieten();
+    assert_eq!(received(&world[raw], 7), b"\x40\x54\0hello");
+}
