@@ -133,7 +133,7 @@ Wrong answers, and the rest:
 - Heavy loss with wide windows, a damaged datagram after a Retry, or very many client roots ended good connections.
 - The gateway never echoed full-size datagrams, and kept the memory that an overload had taken.
 - Beside a paused or restarted gateway, a client's automatic rebinds used up its IDs and ended the connection before its timeout.
-- A client's connection to a dead server kept its others from a new socket. A client that sends did not leave a port that was blocked only outbound. One that only listens to a slow tick [still does not](../docs/known-issues.md).
+- A client's connection to a dead server kept its others from a new socket. A client that sends did not leave a port that was blocked only outbound. One that only listens to a slow tick [still does not](../README.md#known-issues).
 - After `rebind` the old network's window and round trip stayed.
 - Two `keys` commands at once lost a secret. Lost hints and capped socket buffers drew no warning. `fleet` passed gateways that refused everybody.
 - Junk hid the warning of an unknown secret, and `connections` read low in a move. Lost log lines are now counted in `log_lines_dropped_total`.

@@ -1,68 +1,111 @@
 # What shows each open bug
 
-One row for each of the [known issues](../docs/known-issues.md), in their order. A test is expected to fail (`#[should_panic]`), so a fix
-makes itself known. A case is one of [`testbed/known/run`](../testbed/known/README.md), on real processes. **None** means that nothing
-in the repository shows the bug, so nothing would notice a fix or a change for the worse.
+One row for each of the [known issues](../README.md#known-issues), in their order. A test is expected to fail (`#[should_panic]`), so a fix
+makes itself known. A case is one of [`testbed/known`](../testbed/known/README.md), on real processes. **None** means that nothing
+in the repository is expected to fail for it, so nothing would notice a fix or a change for the worse. Where an ID's file in
+[bugs/](bugs/README.md) tells of a fix, the row is what that left.
+
+## Lost data
+
+| ID | Issue | Shown by |
+|---|---|---|
+| known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
+| known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
+| known-1 | A message that waited on a cut-off gateway is … | **None.** [The design](second-copy.md). |
+| known-4 | A replaced process loses what it still relays if … | Case `known-4` |
+| known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
+| web-12 | Nobody reads streams that came ahead of a session's … | **None.** [The roll-back](bugs/web-12-early-streams-in-a-take-over.md). |
+| parked-1 | In a deploy to or from 0.2.0, a stream … | **None.** By reading. |
+
+## Wrong answers
+
+| ID | Issue | Shown by |
+|---|---|---|
+| known-7 | A fresh start while gateways off its list run … | **None.** [Why](one-cluster.md). |
+| known-9 | If a move's target is killed before it answers … | `no_parked_state_is_resumed_twice_after_an_unanswered_move` |
+| pages-4 | When a Firefox page is reloaded, a cut upload … | Case `pages-4` |
+| known-8 | quinn can take an upload that the server stopped … | **None.** It is quinn's, and `quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it` shows that. |
+| known-11 | A sender gets an error for a stream that … | `a_stream_that_was_read_whole_is_confirmed_although_an_outage_covers_its_readers_close` |
+| known-13 | A quiet peer that loses a close gets a … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
+| known-14 | A close says `delivered: false` with nothing lost, for … | **None.** `page_never_reads` in `testbed/browsers` plays it. |
+| known-15 | A second drain shortens a phone's time with no … | `a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time`, `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
+| ops-15 | A gateway that comes back without its cluster resets … | `a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address`. None for the resets. |
+| known-12 | Just after a gateway's pause, a close over TCP … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
+
+## One stranger harms others
+
+| ID | Issue | Shown by |
+|---|---|---|
+| ledgers-3 | On an uplink that is slower than its workers … | Case `ledgers-3` |
+| known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
+| known-37 | No budget counts handshakes, of up to 250 KB … | `its_home_counts_the_part_that_has_arrived`. None for the rest. |
+| guards-6 | A move's target does not run its own `client_verifier` … | `a_client_certificate_must_pass_the_targets_own_verifier` |
+| guards-4 | With `from_rustls`, a stranger on the ferry's port can … | `so_is_it_with_a_rustls_configuration` |
+| known-34 | A start with an empty state directory takes a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
 
 ## Overload
 
-| Issue | Tests | Cases |
+| ID | Issue | Shown by |
 |---|---|---|
-| [Streams wait under a quota](cost-of-being-behind.md) | Its scripted scene passes, but fails in 3 of 8 shifted starts | `quota` |
-| A slow moment near full load | **None.** [The trace](short-backlogs.md). | |
-| 125,000 phones change network | | `all-move` |
-| Loud halls, and a port that changes every second, on an overloaded worker | | `halls`, `hopping` |
-| Quiet phones beside a surge or loud rooms | | `bystanders` |
-| [A deep overload delivers less than 0.1.0](skimming.md#real-sockets) | | |
-| A surge on a small budget | **None.** [The figures](skimming.md). | |
-| The process passes its budget at its peak | | `memory` |
-| More stops than a packet holds | `accepted_bytes_leave_in_time_beside_more_finished_streams_than_one_packet_can_stop` | |
+| known-38 | With a quarter of the CPU that they need … | Case `quota` |
+| known-66 | Past half of the memory budget, a room of … | `a_room_of_only_long_messages_goes_on_while_its_log_shrinks` |
+| known-44 | Once a surge or unread streams have filled the … | `senders_wait_before_any_unread_byte_goes_for_memory`. None for the surge. |
+| ledgers-1 | With stock socket buffers, rooms that fill a home's … | Case `ledgers-1` |
+| known-41 | When 125,000 phones of one worker change network at … | Case `all-move` |
+| known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls`, `hopping` |
+| known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
+| known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
+| known-45 | From twice its capacity a worker delivers up to … | Case `bystanders`, for the requests |
+| known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
+| known-58 | At its peak the process passes its memory budget … | Case `memory` |
 
-## Streams and paths
+## Stalls and lost connections
 
-| Issue | Tests | Cases |
+| ID | Issue | Shown by |
 |---|---|---|
-| Many changes in one outage | **None.** [7 of 6,000 random runs](bugs/routes-that-stick.md) showed it. | |
-| A port that changes every round trip or two | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` | |
-| [Five untraced seeds](old-bugs-at-0.2.0.md#the-last-sweep): two hangs, a pause taken for a round trip, and a missed turn | `the_seeds_that_failed_in_a_large_sweep_pass` | |
-| Stopped requests slow a quinn phone's upload | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets` | |
-| A late flight is repeated | `a_probe_does_not_have_a_quarter_of_a_late_flight_sent_again` | |
-| A phone takes more memory than with 0.1.0 | **None.** [The figures](speed-of-0.2.0.md#measured-again-with-the-flat-record). | |
-
-## Clients
-
-| Issue | Tests | Cases |
-|---|---|---|
-| A stepped client on a lossy path with a short buffer | **None.** [The figures](senders-with-frames.md). | |
-| Matches take over 3 s to meet again | | `parted-matches` |
-| A first look-up on a dead default network | **None.** [Only Android can ask a given network](dialling-a-name.md). | |
-| A large client chain | `a_client_with_a_large_chain_resumes` | |
-| tokio prints a panic | `nor_does_anything_panic_beside_a_runtime_that_has_one` | |
-
-## Browsers and the cluster
-
-| Issue | Tests | Cases |
-|---|---|---|
-| Safari, and the later drafts' real clients | **None.** [We have neither](reliable-reset.md#the-settings). | |
-| Chromium gives up sooner | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. | |
-| Chromium crashes at a drain's deadline | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it. | |
-| What was sent to a home that is lost | It follows from [one copy of each log](a-lost-homes-messages.md#what-cannot-be-saved). `a_game_server_is_told_once_that_its_messages_were_lost_with_their_log` passes, and pins it | |
-| Dozens of faults among 400 gateways on one machine | **None.** [The runs](replacements-traced.md#400-gateways-again). | |
-| A replacement at 80% load | **None.** [The runs](replacements-traced.md#at-80-load). | |
-| A move over a link that is an idle timeout behind | **None.** [The cause](bugs/record-waits-for-the-window.md). | |
-| An early code 1, and an undelivered close over TCP | **None.** [One run of each](outside-check-of-0.2.0.md#the-last-two-runs), untraced. | |
-| Newcomers with low numbers that are most of the list | `newcomers_that_displace_the_judges_leave_no_two_majorities_in_a_split_up_to_half_of_the_list` passes, and pins both sides of the bound | |
-| A take-over is refused in a cluster | `a_take_over_leaves_its_gateway_in_the_cluster` | |
+| pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
+| pages-3 | After one empty datagram, a Chromium page gets no … | Case `pages-3` |
+| known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
+| known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
+| known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
+| known-54 | After an outage, a quinn phone with a full … | Case `first-data-cut`, `heavy-loss`, `held-finished` |
+| rooms-8 | A long message holds up the other rooms on … | `another_room_on_its_link_goes_on` |
+| known-20 | A target that dies in a move ends up … | **None.** [Why](unanswered-moves.md). |
+| known-22 | Chromium ends a session after 6 s without an … | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. |
+| known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
+| known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate |
+| known-25 | A member that reads promptly is reset as too … | **None.** `moorline-sim --room` counts it. |
+| known-28 | Behind a balancer that rewrites addresses, a phone that … | **None.** |
 
 ## Deploys and restarts
 
-| Issue | Tests | Cases |
+| ID | Issue | Shown by |
 |---|---|---|
-| A take-over delays messages | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms` | `deploy`, `starved-deploy` |
-| Megabytes of parked state | **None** | |
-| AF_XDP queues on a frozen disk | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` | |
-| Silent phones that restart hints miss. It has no known issue, since its likely cause was reverted | None | [One run of the audit](words-and-hooks.md#the-audits-unjudged-rules) |
+| ops-3 | A deploy of a cluster of two loses rooms … | Case `ops-3` |
+| runbooks-3 | A ferry's `/readyz` stays 200 while its gateway leaves … | Case `runbooks-3` |
+| known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
+| known-26 | A cluster's first start that takes over 6 s … | **None.** |
+| known-27 | A process that is replaced or drained waits while … | **None.** |
+| known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
+| web-9 | Without `--cluster`, a dial fails if the balancer changes … | `a_rehash_after_a_retry_fails_no_handshake` |
+| known-59 | Megabytes of parked state that change just before the … | **None.** |
+| known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
+| known-29 | A gateway that is killed on a frozen disk … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
+
+## Clients
+
+| ID | Issue | Shown by |
+|---|---|---|
+| engine-3 | A dial without a failover fails if it is … | `a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout` |
+| specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
+| specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
+| known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |
+| known-62 | A client whose chain is over 8 KiB never … | `a_client_with_a_large_chain_resumes` |
+|  | A client that is stepped once a frame gets … | **None.** [The figures](senders-with-frames.md). |
+| known-30 | tokio prints one panic if you connect in a … | `nor_does_anything_panic_beside_a_runtime_that_has_one` |
 
 ## Expected failures with no row
 
 `halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic. So do two tests of `moorline-patience`.
+
+Silent phones that restart hints missed in [one run of the audit](words-and-hooks.md#the-audits-unjudged-rules) have no row, since the likely cause was reverted.

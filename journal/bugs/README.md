@@ -2,7 +2,7 @@
 
 Each file is one bug: who found it, how it showed, its cause, the fix and its test. Every tester was a model. An ID names the part that was tested,
 and `K` marks what the manual had admitted before. The subjects are taken from the titles' words, so look under a neighbour too.
-[The known issues](../../docs/known-issues.md) says which are still open.
+[The known issues](../../README.md#known-issues) says which are still open.
 
 ## Browsers
 

@@ -31,7 +31,7 @@ def now_us() -> int:
 
 
 def prepare_machine(number: int) -> None:
-    """As docs/ferry.md and docs/known-issues.md ask."""
+    """As docs/ferry.md and the README's known issues ask."""
     inside = " ".join(network.inside(f"gateway{number}"))
     network.shell(
         f"{inside} sysctl -qw net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=2",

@@ -158,7 +158,7 @@ fn waits(member @ (connection, stream): Member<'_>, sent: &SendTimes<'_>, harms:
     }
 }
 
-/// Chromium ends a session whose packets go unanswered, though it may still hear (docs/known-issues.md).
+/// Chromium ends a session whose packets go unanswered, though it may still hear (a known issue).
 /// Its tries grow further apart, so a fault that lasts for part of that time is enough.
 pub fn browser_gave_up(connection: &Connection, harms: &[Harm]) -> bool {
     let since = connection.ended - BROWSERS_PATIENCE;

@@ -1,0 +1,13 @@
+# ops-11: the manual's check before each step of a roll could never pass
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** From 2 minutes after `retire`, `keys show` listed a secret that no gateway did.
+
+**Cause.** A gateway erases a retired secret, and the file keeps it until the next `add`. Both are right, and the procedure was not.
+
+**Fix.** The manual says to compare only the secrets that are not retired.
+
+**Test.** None. The new procedure has not been run as written.
+
+**Cost.** None.
