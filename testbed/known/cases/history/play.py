@@ -19,7 +19,7 @@ if "HISTORY_INSIDE" not in os.environ:
 env = os.environ.get
 NEW, OLD = (
     os.path.abspath(env(k, v))
-    for k, v in [("MOORLINE", "target/release/moorline"), ("MOORLINE_OLD", "target/moorline-0.1.0")]
+    for k, v in [("MOORLINE", "target/release/moorline"), ("MOORLINE_OLD", "target/quick/moorline-previous")]
 )
 BIN = os.path.abspath("target/cases/release")
 NAME, DIR, SECONDS, SEED = sys.argv[1], Path(sys.argv[2]), float((sys.argv + [60])[3]), int((sys.argv + [1, 1])[4])
