@@ -8,6 +8,6 @@
 
 **What is left.** The reliable bytes of an early stream that has also been reset are told from the layer's own copy, which the rate does not count.
 
-**Test.** `a_stream_that_came_ahead_of_the_request_keeps_to_the_rate`.
+**Test.** `a_stream_that_came_ahead_of_the_request_keeps_to_the_rate`. The finder's script and its control pass.
 
 **Cost.** None is expected. Not timed.

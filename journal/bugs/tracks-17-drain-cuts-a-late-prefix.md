@@ -6,6 +6,6 @@
 
 **Fix.** Only the first three are, and only until any byte of theirs has come. One that turns out to be HTTP/3's own is lasting from then on.
 
-**Test.** `a_drain_waits_for_an_upload_whose_prefix_is_late`.
+**Test.** `a_drain_waits_for_an_upload_whose_prefix_is_late`. The finder's script and its control pass.
 
 **Cost.** A client that opens a later stream and never writes on it holds a drain, as a native one does. Not timed.
