@@ -10,4 +10,6 @@
 
 **Test.** `a_target_adopts_nobody_whose_dial_it_would_refuse`, which failed before.
 
+**Its script** had 0 of 5 such clients served.
+
 **Cost.** A chain is verified at each move, and a client whose certificate has expired since its handshake is drained. Not timed.

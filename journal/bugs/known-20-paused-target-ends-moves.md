@@ -10,4 +10,4 @@
 
 **Test.** `a_connection_outlasts_a_pause_that_puts_its_target_out` and `nothing_is_given_back_that_a_target_serves_behind_a_cut`, which failed before.
 
-**Cost.** The phones of a dead target are reset only once it is replaced or off the list. Until then they may time out.
+**Cost.** The phones of a dead target are reset only once it is replaced or off the list. Until then they may time out, where they were reset in 3 s: `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A gateway that is relayed a packet for a connection that it lacks tells the issuer, which [searches](../unanswered-moves.md#the-search) for that name.
 
-**Test.** `an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced` and `the_ferry_seed_whose_phone_had_moved_to_a_gateway_that_restarted_passes`, which failed before.
+**Test.** `an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced`, which failed before. The ferry seed failed before this fix and passed with it. Later changes have it play another story, so it is not kept.
 
 **Cost.** One question to each member for each batch of such names. While a member runs 0.2.0, such phones time out as before. Not timed.

@@ -10,4 +10,6 @@
 
 **Test.** `streams_that_were_confirmed_before_a_stop_are_read_although_their_request_comes_after_it`, which failed before.
 
+**Its script** read 15 of 15.
+
 **Cost.** `accept` can give `Stopped` up to `handshake_timeout` later.

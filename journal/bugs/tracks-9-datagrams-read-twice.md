@@ -10,4 +10,6 @@
 
 **Test.** `no_datagram_is_read_twice_after_an_unanswered_move`, which failed before.
 
+**Its script** read 0 of 59,559 datagrams twice, in one run. It is a race, which showed in 1 run of 7.
+
 **Cost.** None.

@@ -66,9 +66,15 @@ fn an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced() {
     }
 }
 
+/// Open: journal/bugs/known-20-paused-target-ends-moves.md.
 #[test]
-fn the_ferry_seed_whose_phone_had_moved_to_a_gateway_that_restarted_passes() {
-    assert_eq!(moorline_sim::run_ferry(9_200_000_081).violation, None);
+#[should_panic(expected = "it waits for its idle timeout")]
+fn a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead() {
+    let (mut scene, [source, target, _], phone) = scene();
+    send_to(&mut scene, source, target);
+    scene.site.kill(target);
+    run(&mut scene, 3 * SECOND);
+    assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "it waits for its idle timeout");
 }
 
 /// Open: journal/bugs/ops-15-going-back-resets-moved-phones.md.
