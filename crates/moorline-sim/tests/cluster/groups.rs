@@ -374,17 +374,26 @@ fn back_up(scene: &mut Scene, from: HostId, to: HostId) {
 
 #[test]
 fn a_member_waits_for_a_home_whose_answer_is_on_its_way() {
+    join_behind_a_slow_link(16 * SECOND);
+}
+
+/// A greeting may be behind the room's messages, for which the link's window needs three more round trips.
+#[test]
+#[should_panic(expected = "a greeting is late")]
+fn a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips() {
+    join_behind_a_slow_link(8 * SECOND);
+}
+
+fn join_behind_a_slow_link(limit: moorline_core::Micros) {
     for phase in 0..10 {
         let (mut scene, _, gateways, phones) = room();
         scene.run_for(phase * 130 * MS).unwrap();
         back_up(&mut scene, gateways[0], gateways[3]);
         let other = (1000..).find(|&name| scene.site.view(gateways[0]).unwrap().home(name) == 0).unwrap();
         scene.record().plan = Plan { rooms: vec![other], streams: 2, ..Plan::default() };
-        scene.run_for(8 * SECOND).unwrap();
-        // A greeting may be behind the room's messages, for which the link's window needs three more round trips.
-        scene.run_for(8 * SECOND).unwrap();
+        scene.run_for(limit).unwrap();
         assert_eq!(endings(&scene, phones[3]), [None, None]);
-        assert!(scene.record().parties.iter().all(|it| it.phone.is_none() || it.is_greeted()));
+        assert!(scene.record().parties.iter().all(|it| it.phone.is_none() || it.is_greeted()), "a greeting is late");
     }
 }
 
