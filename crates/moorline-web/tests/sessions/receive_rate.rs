@@ -82,8 +82,7 @@ impl Handler for Limiter {
     }
 }
 
-#[test]
-fn a_stream_that_came_ahead_of_the_request_keeps_to_the_rate() {
+fn send_ahead_of_the_request(is_reset: bool) {
     let limiter = Limiter::default();
     let mut world = world_with(|setup| {
         with_layer(setup);
@@ -91,7 +90,24 @@ fn a_stream_that_came_ahead_of_the_request_keeps_to_the_rate() {
     });
     let raw = add_raw(&mut world, SERVER, |_| {});
     send(&mut world, raw, 4, 0, &[PREFIX, &pattern(1000)].concat(), false);
+    if is_reset {
+        let (stream, code) = (StreamId(4), FIRST_CODE);
+        world[raw].send(&[Frame::ResetStreamAt { stream, code, final_size: 1003, reliable_size: 1003 }]);
+        world.quieten();
+    }
     open_raw(&mut world, raw);
     assert!(limiter.0.load(Relaxed) <= 300, "{:?} bytes passed", limiter.0);
     world.expect(5 * SECOND, |_| limiter.0.load(Relaxed) == 1000);
+}
+
+#[test]
+fn a_stream_that_came_ahead_of_the_request_keeps_to_the_rate() {
+    send_ahead_of_the_request(false);
+}
+
+/// They are told from the layer's own copy.
+#[test]
+#[should_panic(expected = "bytes passed")]
+fn the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate() {
+    send_ahead_of_the_request(true);
 }
