@@ -18,7 +18,7 @@ the planted bugs, or the unit tests of beats and of the record.
 | `a_new_list_revives_no_term_that_has_lapsed` | A new term in 1 s. It is 2 s, in a cluster of two. | Looser in time. Its point, that the term is new, stands. |
 | `a_message_that_meets_a_hand_over_takes_six_hops` | Four hops | The price of the second copy. |
 | `a_member_that_moves_to_a_newcomers_gateway_…` | Its scene with a slow *keeper* | As strict for the move. That a slow keeper now delays the whole room is a price. |
-| `without_a_receive_limit_unread_streams_are_kept_…` | That the *client* is told INTERNAL_ERROR | Its author did not list it here. The new test that is expected to fail sees only the server's end. |
+| `without_a_receive_limit_unread_streams_are_kept_…` | That the *client* is told INTERNAL_ERROR | Mended: it now demands that both ends are told, or neither. |
 | `the_ferry_seed_whose_phone_had_moved_to_a_gateway_that_restarted_passes` | Its fault | **It may show nothing,** since each ferry seed now plays hardships first. `an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced` scripts the case. |
 | `a_server_that_comes_back_without_its_cluster_…` | An echo through the server that came back | It still demands no reset, and the rest has a test that is expected to fail. |
 
