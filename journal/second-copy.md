@@ -68,6 +68,10 @@ is sent as before (`homes/unkept.rs`, which can go with that release). An old ga
 | After an outage of all, the first gateways to return began a new log before the keepers were back in their view. An inquiry now waits up to 600 ms for the last view's gateways. | A scripted test |
 | A mute home's own replica published, and the other keeper never heard that it had attached, so it forgot what that replica could repeat. A successor now always waits for its last home. | Seed 1098 with one fault |
 
+## The sweeps
+
+2,060 fresh seeds passed on the last code, 800 of them with one fault, and 1,000 just before its wait for stragglers. The four new planted bugs apply, and have not been run.
+
 ## Cost
 
 **Nothing was timed.** By count:

@@ -11,4 +11,6 @@ and then behind the logs that were handed over. Members' waits count while their
 
 **No test.** Three scripted restarts in the simulator all passed without the fix, so none was kept. The cause was read, not reproduced.
 
+**The script** `history/restart-on-slow-links` passed in one run: no code 3 in 1,931 joins and 11 restarts.
+
 **Cost.** None is expected. Not timed.

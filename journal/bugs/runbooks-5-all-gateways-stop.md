@@ -13,5 +13,6 @@ exited with the others' rooms, and with its vote.
 **Tests.** `when_all_gateways_stop_the_empty_ones_stay_for_the_others_rooms` failed before. `a_lone_gateway_that_drains_is_still_home_to_a_new_room` was written after the fix.
 
 **The script** `runbooks/stopping-all-drops-rooms` failed before, and passes with its control: no reset and no message unheard.
+`mends/last-gateway-homes-no-room` passes with its control too.
 
 **Cost.** Such gateways all exit with the slowest, up to a second after it has finished. One of 0.2.0 waits for nobody.

@@ -53,6 +53,14 @@ fn a_member_that_trails_one_on_another_gateway_is_reset_but_not_for_a_game_serve
 }
 
 #[test]
+fn a_member_that_trails_is_reset_although_its_home_tells_nothing_of_the_others() {
+    let mut stage = Stage::with_home_on_last_release(true);
+    let (slow, quick) = (reader(&mut stage, 1, 200_000), stage.member(2));
+    Speaker::default().speak(&mut stage, 500_000, 8 * SECOND);
+    assert_eq!((slow.ending(), quick.ending()), (TOO_SLOW, None));
+}
+
+#[test]
 fn a_member_that_catches_up_on_what_a_paused_home_kept_back_is_not_reset() {
     for (pace, ending) in [(2_150_000, None), (2_000_000, TOO_SLOW)] {
         let (mut stage, mut speaker) = (Stage::new(), Speaker::default());

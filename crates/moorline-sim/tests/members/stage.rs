@@ -172,6 +172,10 @@ impl Stage {
     pub const BUDGET: usize = 64 << 20;
 
     pub fn new() -> Self {
+        Self::with_home_on_last_release(false)
+    }
+
+    pub fn with_home_on_last_release(is_so: bool) -> Self {
         let (mut site, cast) = (Site::new(1), Arc::new(Cast::default()));
         site.workers = 2;
         site.world.set_network(Balancer(cast.clone(), site.wires.clone()));
@@ -183,6 +187,9 @@ impl Stage {
                 setup.cluster.as_mut().unwrap().shared_addresses = vec![FLEET.ip()];
                 setup.config.memory_budget = Self::BUDGET as u64;
             });
+        }
+        if is_so {
+            site.cluster(gateways[0]).pose_as_last_release();
         }
         assert!(site.run_until(20 * SECOND, |site| site.are_the_cluster(&gateways)).unwrap());
         site.run_for(SECOND).unwrap();

@@ -350,6 +350,8 @@ impl Desk {
             }
             Frame::Credit { name, len } => at.replica(name, |it, cx| it.on_credit(cx, len)),
             Frame::Others { name, members, lead } => at.replica(name, |it, _| it.on_others(members, lead)),
+            #[cfg(feature = "test-hooks")]
+            Frame::Pace { .. } if lock(siblings).poses_as_last_release => {}
             Frame::Pace { name, members, lead } => {
                 at.home(name, |homes, _| homes.log(name).into_iter().for_each(|it| it.on_pace(way, members, lead)));
             }

@@ -216,6 +216,12 @@ impl Cluster {
         self.all_shards(|shard| shard.replicas.unconfirmed() == 0 && !shard.replicas.keep_places())
     }
 
+    /// Like 0.2.0, it will not say that it keeps copies, nor tell replicas of each other's members.
+    #[cfg(feature = "test-hooks")]
+    pub fn pose_as_last_release(&self) {
+        lock(&self.groups().siblings).poses_as_last_release = true;
+    }
+
     /// The groups of whose logs it has a copy.
     #[cfg(feature = "test-hooks")]
     pub fn logs_kept(&self) -> BTreeSet<u64> {

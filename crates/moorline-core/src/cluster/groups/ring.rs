@@ -113,6 +113,8 @@ pub(super) struct Siblings {
     /// Of those that keep copies.
     statements: BTreeMap<(u16, u64), Statement>,
     witness: Witness,
+    #[cfg(feature = "test-hooks")]
+    pub poses_as_last_release: bool,
     own: Status,
     do_all_leave: bool,
     /// The members whose last link has ended, or whose last dial has failed.
@@ -191,6 +193,10 @@ impl Siblings {
     }
 
     fn testify(&self, way: &Arc<Way>) {
+        #[cfg(feature = "test-hooks")]
+        if self.poses_as_last_release {
+            return;
+        }
         let Some(process) = way.link.as_ref().map(process) else { return };
         let term = self.statuses.get(&process).and_then(|status| status.term);
         way.send(&Frame::Keeps { statement: self.witness.of(process, term) });

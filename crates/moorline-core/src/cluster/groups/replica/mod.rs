@@ -269,7 +269,7 @@ impl Replica {
         self.held.set(self.queue.len() + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.line.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
-        let is_busy = self.report_pace()
+        let is_busy = self.report_pace(cx.scope.ring)
             || !is_in
             || !is_settled
             || self.queue.len() > 0

@@ -5,6 +5,7 @@
 
 use super::{Replica, Tie};
 use crate::cluster::groups::frame::Frame;
+use crate::cluster::groups::ring::Ring;
 
 /// What the home has been told.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,8 +43,12 @@ impl Replica {
     }
 
     /// At each visit. Every report is answered. Returns whether it needs another visit.
-    pub(super) fn report_pace(&mut self) -> bool {
+    pub(super) fn report_pace(&mut self, ring: &Ring) -> bool {
         let (report, is_judging) = self.pace();
+        if is_judging && self.home().is_some_and(|home| ring.homes.contains(&home) && !ring.keeps(home)) {
+            // The release before does not answer, and takes the head for the furthest member.
+            self.group.note_others(1, 0);
+        }
         if report != self.reported || is_judging {
             self.send_report(report);
         }
