@@ -297,3 +297,17 @@ fn a_lone_gateway_that_drains_is_still_home_to_a_new_room() {
     let _server = attached(&mut scene, lone, 7);
     assert!(scene.run_until(3 * SECOND, |scene| scene.site.world[lone].endpoint.may_exit()).unwrap());
 }
+
+#[test]
+fn a_cut_between_the_only_two_upgraded_gateways_holds_up_no_other() {
+    let mut scene = Scene::new(1, 4, 2, 1 << 30);
+    let gateways = scene.gateways.clone();
+    gateways[2..].iter().for_each(|&it| scene.site.cluster(it).pose_as_last_release());
+    scene.run_for(3 * SECOND).unwrap();
+    let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
+    let mut server = attached(&mut scene, gateways[2], room);
+    scene.sever(gateways[0], gateways[1]);
+    server.publish(b"amid").unwrap();
+    scene.run_for(5 * SECOND).unwrap();
+    assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+}

@@ -102,7 +102,10 @@ impl Scope<'_> {
 
     /// Whether a log of that group that is here can have a second copy.
     fn can_be_kept(&self, name: u64) -> bool {
-        self.ring.keepers.iter().any(|&it| it != self.cluster.gateway())
+        // The release before relays nothing, so a cut between the only two keepers would stop its members too.
+        let lacks_relay = self.ring.keepers.len() < self.ring.homes.len().min(3);
+        !lacks_relay
+            && self.ring.keepers.iter().any(|&it| it != self.cluster.gateway())
             && self.ring.home(name).is_some_and(|home| self.ring.keeps(home))
     }
 

@@ -74,7 +74,7 @@ impl Lead {
             _ if is_forsaken => self.retire_all_but(kept, None),
             None => self.search.is_content = true,
             Some(home) if home == kept.own.gateway && (second.is_some() || !scope.can_be_kept(name)) => {
-                self.retire_all_but(kept, second);
+                self.retire_all_but(kept, second.filter(|_| scope.can_be_kept(name)));
                 self.search.is_content = self.followers.iter().all(|it| !it.is_retiring);
             }
             Some(home) if home != kept.own.gateway && !may_move => {}
