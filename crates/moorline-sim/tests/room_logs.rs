@@ -311,3 +311,26 @@ fn a_cut_between_the_only_two_upgraded_gateways_holds_up_no_other() {
     scene.run_for(5 * SECOND).unwrap();
     assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
 }
+
+/// The heir's copy cuts the third keeper's back, and never reaches the old home.
+#[test]
+fn an_heir_that_is_lost_amid_its_succession_forks_no_log() {
+    let failure = |phase: u64| {
+        let (mut scene, room, gateways) = busy_room(5);
+        let heir = gateways[0];
+        scene.kill(heir);
+        scene.run_for(3 * SECOND).unwrap();
+        let home = scene.homes().unwrap()[&room];
+        let second = scene.keepers(room).into_iter().find(|&it| it != home).unwrap();
+        scene.restart(heir);
+        assert!((0..100_000).any(|_| scene.site.run_for(100).is_ok() && scene.keepers(room).len() == 3));
+        scene.site.wires.borrow_mut().faults.insert((heir, second), Some(100 * MS));
+        scene.run_for(phase * 250).unwrap();
+        scene.site.wires.borrow_mut().cut_one_way(&[heir], &[home]);
+        scene.run_for(600 * MS).unwrap();
+        scene.kill(heir);
+        scene.site.wires.borrow_mut().faults.insert((second, home), Some(200 * MS));
+        scene.run_for(3 * SECOND).and_then(|()| scene.settle()).err()
+    };
+    assert_eq!((0..12).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}

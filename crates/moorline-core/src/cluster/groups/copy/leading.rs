@@ -26,6 +26,8 @@ pub(super) struct Lead {
     pub followers: Vec<Follower>,
     /// The version in which the keepers last changed.
     listed_at: u64,
+    /// The one in which one was last struck off.
+    struck_at: u64,
     /// What each follower with a way has been sent.
     sent_version: u64,
     sent_tail: Tail,
@@ -42,6 +44,7 @@ impl Lead {
         Self {
             followers: kept.others().map(Follower::new).collect(),
             listed_at: stamp.version,
+            struck_at: 0,
             sent_version: stamp.version,
             sent_tail: kept.log.tail(),
             is_accepted: false,
@@ -69,6 +72,7 @@ impl Lead {
             kept.roster.named.take_if(|named| *named == ticket);
             kept.roster.heir.take_if(|heir| *heir == ticket);
             self.relist(kept);
+            self.struck_at = self.listed_at;
         }
     }
 
@@ -110,7 +114,9 @@ impl Lead {
         let holders = || self.followers.iter().filter(|it| kept.roster.named != Some(it.keeper.ticket));
         let are_enough = holders().any(|it| !it.is_retiring) || !scope.can_be_kept(kept.log.name());
         self.is_accepted |= are_enough && self.is_heard(kept);
-        if are_enough && self.is_accepted {
+        // One that was struck off may have led, and overwritten what the others had acknowledged here.
+        let still_follow = holders().all(|it| it.version >= self.struck_at);
+        if are_enough && self.is_accepted && still_follow {
             kept.log.keep(scope, holders().map(|it| it.head).fold(kept.log.head(), u64::min));
         }
     }

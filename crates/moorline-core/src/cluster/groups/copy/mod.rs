@@ -4,7 +4,8 @@
 //! 1. Nobody gets an entry or a confirmation until every keeper has it, and there are two if there can be.
 //! 2. Any sure keeper may become the home, with a higher reign, and overwrites the others. Epoch and offsets stay. A
 //!    keeper follows only the highest reign among those on its own list.
-//! 3. A keeper is struck off only once its term has ended, or it has said that its copy has gone or lapsed.
+//! 3. A keeper is struck off only once its term has ended, or it has said that its copy has gone or lapsed. Nothing more
+//!    is given until the others have heard that.
 //! 4. A recruit issues a ticket, and gets its copy only after all keepers have heard its name.
 //!
 //! So each sure copy has all that anybody was given, and its keeper knows so without asking. Who leads and who is
