@@ -8,6 +8,6 @@
 
 **Fix.** The manual says to compare only the secrets that are not retired.
 
-**Test.** None. The new procedure has not been run as written.
+**Test.** None in the repository, since no code changed. The tester's script, which follows the manual's wording, failed before and now passes.
 
 **Cost.** None.
