@@ -26,6 +26,8 @@ what came after them. From the commit on, posts, publications and the FINs behin
 
 ## The fence
 
+**It was built in c7952fda, and [undone](bugs/freezes-1-to-7-the-fence.md).** What follows is its design.
+
 A successor's FIN or close must follow each post and publication that has returned in an earlier process.
 
 | option | why not, or why |
@@ -41,13 +43,12 @@ waits, with its connection's later calls behind it. After 2 s the connection fai
 
 ## The cost
 
-- One `fcntl` for each FIN and close of a connection that was inherited, for as long as it lives, and two flags for each queued call. Neither was timed.
 - A message or a closure in the last milliseconds before the commit now ends its connection. It used to get `Gone`.
 - One more thread in a server that can hand over, and another after a take-over.
 
 ## What remains
 
-- 0.2.0 neither holds claims nor looks at them, and takes only posts late. In a roll-back, another call after the last records resets its stream if it has
+- 0.2.0 takes only posts late. In a roll-back, another call after the last records resets its stream if it has
   one, and makes `is_complete` false.
-- Only inherited connections wait. A member on a new connection can finish just ahead of a late publication.
+- A FIN or a close can pass a late post or publication that is on its way.
 - Calls that one old process passes on are not ordered behind those of a still older one.

@@ -5,10 +5,9 @@
 **What can be done.** The streams and groups that they are for end with the successor, so nothing can deliver them. An answer is waited for without a limit, and so fails to come only then.
 What must not happen is that anybody believes that they arrived.
 
-**The fix.** A successor's FIN or close now waits for what its predecessors had accepted before it, or the connection fails
-([the fence](../calls-in-a-take-over.md#the-fence)). The old process logs the loss and has `is_complete` false, as before, and `moorline gateway` now exits with 1.
+**It is open.** [A fence](freezes-1-to-7-the-fence.md) was tried and undone. The old process logs the loss and has `is_complete` false, as before, and `moorline gateway` now exits with 1.
 
-**Tests.** `a_predecessor_that_is_paused_with_a_post_leads_to_an_error_and_no_clean_end` and `a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything`.
+**Tests.** `a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything`.
 
 **What remains.** An old process that is killed before its last calls have published loses those confirmed bytes, and their receivers get no error. The bug's script shows that,
 and still fails. The bytes are only in that process, as in any server that is killed, and the successor cannot know whom they were for.

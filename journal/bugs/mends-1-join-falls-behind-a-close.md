@@ -5,7 +5,7 @@ another thread's `close` in the queue, `Turn::join_with` and `Turn::finish` retu
 
 **The cause.** Such a call waits for the post's turn. It joined the end of the queue, where the close had come first and refused it.
 
-**The fix.** It goes ahead of the first close, in the batch, in the queue or at a take-over's fence. A turn's close also waits for such a join.
+**The fix.** It goes ahead of the first close, in the batch or in the queue. A turn's close also waits for such a join.
 
 **The test.** `a_turns_fin_or_join_that_waits_for_posts_still_goes_ahead_of_a_queued_close` failed before.
 

@@ -5,10 +5,9 @@ both streams, and each ended with a clean FIN and no line. It took a second depl
 
 **The cause.** Only the thread that hands over took late items, and it was away for seconds at a time. Nothing made a FIN wait for them.
 
-**The fix.** A thread of its own takes them, and only a freeze's last round holds it up. An inherited connection's FIN or close waits while an
-earlier process has a claim that is as old ([the design](../calls-in-a-take-over.md#the-fence)).
+**The fix.** A thread of its own takes them, and only a freeze's last round holds it up. That narrows the race from seconds to the item's way, and **the rest is open**.
+[A fence](../calls-in-a-take-over.md#the-fence) closed it, but [caused seven bugs](freezes-1-to-7-the-fence.md) and was undone.
 
-**Tests.** `a_successors_fin_follows_what_its_predecessor_has_just_posted_or_published` failed before, on its first stream.
-`faults/take_over/fence.rs` plays five ways to end on the virtual clock, and a predecessor that is paused.
+**Tests.** `late_posts_reach_a_successor_that_has_yet_to_accept_and_overflow_nothing`. `a_successors_fin_follows_the_predecessors_earlier_post` is expected to fail.
 
-**The cost.** One system call for each ending on an inherited connection. It was not timed.
+**The cost.** One more thread. It was not timed.

@@ -48,11 +48,10 @@ impl Batch {
 
 impl Connection {
     /// Applies what has been posted to `stream` through the queue so far, unless that could pass its writer's sends.
-    /// Returns whether some must wait for their turn, or may be on their way from a predecessor.
+    /// Returns whether some must wait for their turn.
     /// It fails if the stream is no longer the handler's behind those.
     pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) -> Result<bool, SendError> {
-        let is_fenced = cx.endpoint().would_fence(self.key);
-        let may_have_any = is_fenced || cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
+        let may_have_any = cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
         if !may_have_any || !self.streams.is_fed_by_handler(stream) {
             return Ok(false);
         }
@@ -60,7 +59,7 @@ impl Connection {
         if some_wait && self.has_queued(cx, |operation| operation.takes_from_handler() == Some(stream)) {
             return Err(SendError::NotOpen);
         }
-        Ok((some_wait || is_fenced) && self.is_open() && self.streams.is_fed_by_handler(stream))
+        Ok(some_wait && self.is_open() && self.streams.is_fed_by_handler(stream))
     }
 
     /// Closes, and still takes the writes that have been queued so far.
@@ -68,12 +67,7 @@ impl Connection {
         if self.close_awaits_queue() {
             return;
         }
-        let is_fenced = cx.endpoint().would_fence(self.key);
-        let some_wait =
-            (self.apply_early(cx, |it| it.writes() || it.is_handlers_join()) || is_fenced) && self.is_open();
-        if some_wait && is_fenced {
-            cx.endpoint().prolong_memberships(self.key, true);
-        }
+        let some_wait = self.apply_early(cx, |it| it.writes() || it.is_handlers_join()) && self.is_open();
         self.close(cx, code, reason);
         if some_wait && cx.endpoint().push(self.key, Operation::Close(code, reason.into())).is_ok() {
             self.await_queued_close();

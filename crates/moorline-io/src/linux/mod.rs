@@ -3,7 +3,6 @@
 #![allow(unsafe_code)]
 
 mod batch;
-mod claim_file;
 mod control;
 mod group;
 mod line;
@@ -15,7 +14,6 @@ mod steering;
 mod tcp;
 mod watch;
 
-pub use claim_file::ClaimFile;
 pub(crate) use control::ecn_of;
 pub(crate) use group::open_group;
 pub use line::{Line, LineListener, Message};

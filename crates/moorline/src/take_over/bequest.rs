@@ -1,6 +1,5 @@
 //! The thread on which a running server deals with successors, and with earlier processes' amendments.
 
-use super::claims::SharedClaims;
 use super::departure::Departure;
 use super::messages::{self, HELLO};
 use super::predecessor::Predecessor;
@@ -24,14 +23,12 @@ use std::time::{Duration, Instant};
 pub(crate) struct Estate {
     pub(super) port: Port,
     pub(super) listener: Arc<LineListener>,
-    /// From the first take-over on.
-    pub(super) claims: Option<Arc<SharedClaims>>,
 }
 
 impl Estate {
     pub fn of(datapaths: &[Box<dyn Io>], address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
         let listener = LineListener::bind(address, RandomState::new().hash_one(address))?;
-        Ok(Self { port: Port::of(datapaths, address, options)?, listener: Arc::new(listener), claims: None })
+        Ok(Self { port: Port::of(datapaths, address, options)?, listener: Arc::new(listener) })
     }
 }
 

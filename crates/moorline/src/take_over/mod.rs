@@ -1,10 +1,9 @@
 //! Rule 9: a server's port and connections pass to another process. The core has each worker's steps. Here they are put
 //! in order, by one thread in each process: `predecessor` in the old one and `successor` in the new. `messages` has
 //! what the two say, and `workers` how each reaches its own. `departure` is the old process from the commit to its
-//! exit: it sends what is `late` to the successor's `reception`, holds one of the `claims` meanwhile, and waits for its `dials`.
+//! exit: it sends what is `late` to the successor's `reception`, and waits for its `dials`.
 
 mod bequest;
-mod claims;
 mod departure;
 mod dials;
 mod import;

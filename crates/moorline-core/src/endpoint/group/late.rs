@@ -18,18 +18,6 @@ impl Endpoint {
         }
     }
 
-    /// Keeps a close that has begun from ending the connection's memberships, or lets it.
-    pub(in crate::endpoint) fn prolong_memberships(&self, connection: Key, prolongs: bool) {
-        for (group, index) in self.local_seats_of(connection) {
-            group.change(|roster, _| {
-                let is_its = Group::holder(roster, index).is_some_and(|(holder, _)| holder == connection);
-                if is_its && roster.entry(index).cursor.is_some() {
-                    roster.set_awaits_end(index, prolongs);
-                }
-            });
-        }
-    }
-
     /// Applies an [`Operation::Left`]. In a successor the member may have been given back or not, and be owed messages or not.
     pub(in crate::endpoint) fn end_member(&self, connection: &mut Connection, stream: StreamId, fin: bool) {
         let (name, is_open) = (Some((connection.key, stream)), !connection.has_begun_to_close());
@@ -52,17 +40,13 @@ impl Endpoint {
 
 impl Group {
     /// [`Member::finish`](super::Member::finish) in a local group. It goes by the connection's queue too if the group's
-    /// record has been written, and by that alone if an earlier process may still have something to publish.
+    /// record has been written.
     pub(super) fn finish_member(&self, index: Index) -> (Key, StreamId) {
-        let is_fenced = self.0.endpoint.would_fence(self.change(|roster, _| roster.entry(index).connection));
         let (is_saved, (connection, stream)) = self.change(|roster, effects| {
-            if is_fenced {
-                roster.set_awaits_end(index, true);
-            }
             roster.end_at_head(index, true, effects);
             (roster.is_saved, self.vacating(roster, index, Roster::drop_handle))
         });
-        if is_saved || is_fenced {
+        if is_saved {
             self.tell(connection, Operation::Left { stream, fin: true, _group: Some(self.clone()) });
         }
         (connection, stream)

@@ -2,8 +2,8 @@
 
 mod bystanders;
 mod calls;
-mod fence;
 mod gateway;
+mod late_endings;
 mod left_behind;
 mod phones;
 mod records;

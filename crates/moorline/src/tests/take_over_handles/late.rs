@@ -47,31 +47,3 @@ async fn an_amendment_that_waits_for_a_publisher_does_not_keep_it_waiting() {
     drop(tick);
     patiently(old.accept()).await.unwrap_err();
 }
-
-/// The successor ends each stream the moment that the old process's call has returned.
-#[tokio::test]
-async fn a_successors_fin_follows_what_its_predecessor_has_just_posted_or_published() {
-    let (mut scene, connection) = Scene::new().await;
-    let mut sends = Vec::from_iter(std::iter::from_fn(|| connection.try_open_uni().unwrap()).take(40));
-    let (posters, rooms) = (Vec::from_iter(sends.iter().map(SendStream::poster)), 0..20);
-    let join = |(mut send, room): (SendStream, u64)| send.join(&connection.group(room)).map(|it| (send, it).park(""));
-    let _members = Vec::from_iter(sends.split_off(20).into_iter().zip(rooms.clone()).map(join));
-    let _parked = park_all(sends);
-    // The claims must last through more than one take-over.
-    scene.deploy().await;
-    let successor = scene.deploy().await;
-    let mut sends = restored_uni::<40>(&successor).await;
-    for (send, poster) in sends.iter_mut().zip(&posters[..20]) {
-        poster.post("last".into()).unwrap();
-        send.finish().unwrap();
-    }
-    for (send, room) in sends[20..].iter_mut().zip(rooms) {
-        let member = send.join(&successor.group(room)).unwrap();
-        connection.group(room).publish(b"last").unwrap();
-        member.finish();
-    }
-    for _ in 0..40 {
-        let mut heard = patiently(scene.phone.accept_uni()).await.unwrap();
-        assert_eq!(patiently(heard.recv_to_end(9)).await.unwrap(), b"last", "on {heard:?}");
-    }
-}

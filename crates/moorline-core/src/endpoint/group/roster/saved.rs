@@ -167,7 +167,6 @@ impl Roster {
         if self.entry(index).place == super::Place::Ended {
             return false;
         }
-        self.set_awaits_end(index, false);
         self.end_at_head(index, true, effects);
         self.entry(index).rare.iter_mut().flat_map(|rare| &mut rare.end).for_each(|(_, fin)| *fin |= is_open);
         true
