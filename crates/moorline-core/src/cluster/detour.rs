@@ -28,10 +28,14 @@ const ECHO_WITHIN: Micros = SECOND;
 
 #[derive(Default)]
 struct Doubt {
+    /// When it was first probed. An earlier probe's relayed echo has been overtaken by a direct one.
+    since: Option<Instant>,
     turns: u32,
     silent_turns: u32,
     idle_turns: u32,
     via: Option<u16>,
+    /// The judge that the sibling's own detour takes, which is probed next. To follow it unasked would keep both on a detour for good.
+    hint: Option<u16>,
     /// Where a link sends to. A sibling that has dialled may have done so from another address than its roll's.
     link_address: Option<SocketAddr>,
 }
@@ -67,7 +71,9 @@ impl Detours {
         };
         if echo.via.is_none() {
             self.doubts.remove(&echo.target);
-        } else if doubt.via.is_none() || doubt.via == echo.via || doubt.silent_turns > SILENT_TURNS {
+        } else if doubt.since.is_some_and(|since| since <= echo.stamp.at)
+            && (doubt.via.is_none() || doubt.via == echo.via || doubt.silent_turns > SILENT_TURNS)
+        {
             (doubt.via, doubt.silent_turns) = (echo.via, 0);
         }
     }
@@ -86,15 +92,20 @@ impl Detours {
     }
 
     /// The siblings that are to be probed now, and through which judge.
-    fn round(&mut self, own: u16, listed: usize) -> Vec<(u16, Option<u16>)> {
+    fn round(&mut self, now: Instant, own: u16, listed: usize) -> Vec<(u16, Option<u16>)> {
         let in_turn = self.doubts.range(self.cursor..).chain(self.doubts.range(..self.cursor));
         let (mut probes, mut relayed) = (Vec::new(), 0);
         for gateway in Vec::from_iter(in_turn.map(|(&gateway, _)| gateway).take(PROBED_IN_A_ROUND)) {
             let doubt = self.doubts.entry(gateway).or_default();
+            doubt.since.get_or_insert(now);
             let others =
                 Judges::from_iter(self.judges.keys().copied().filter(|&judge| judge != own && judge != gateway));
             let next = others.get((usize::from(own) + doubt.turns as usize) % others.len().max(1)).copied();
-            let via = doubt.via.filter(|_| doubt.silent_turns < SILENT_TURNS).or(next.filter(|_| doubt.turns > 0));
+            let via = doubt
+                .via
+                .filter(|_| doubt.silent_turns < SILENT_TURNS)
+                .or(doubt.hint.take())
+                .or(next.filter(|_| doubt.turns > 0));
             probes.push((gateway, None));
             probes.extend(via.map(|via| (gateway, Some(via))));
             for count in [&mut doubt.turns, &mut doubt.silent_turns, &mut doubt.idle_turns] {
@@ -143,7 +154,7 @@ impl Cluster {
         let stamp = Stamp { incarnation: self.0.incarnation, at: now };
         let probe = |(target, via)| Probe { asker: own, target, via, is_echo: false, stamp };
         detours.judges = judges();
-        detours.round(own, links.listed).into_iter().map(probe).collect()
+        detours.round(now, own, links.listed).into_iter().map(probe).collect()
     }
 
     /// Where a sibling's envelopes go by the rolls, and whether that is a judge that must pass them on.
@@ -172,7 +183,7 @@ impl Cluster {
                 links.address_of(to).map_or(Detoured::Lost, |to| Detoured::Onward(to, datagram))
             }
             Hop::Last { from, via, datagram } => {
-                links.detours.doubts.entry(from).or_default().via.get_or_insert(via);
+                links.detours.doubts.entry(from).or_default().hint = Some(via);
                 links.address_of(from).map_or(Detoured::Lost, |from| Detoured::Arrived(from, datagram))
             }
         })

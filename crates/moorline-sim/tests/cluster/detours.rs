@@ -121,3 +121,20 @@ fn one_cut_link_costs_no_member_and_no_new_room_even_after_a_deploy() {
     assert_eq!(endings(&scene, phones[3]), [None; 12]);
     assert!(scene.record().parties.iter().all(|it| it.phone != Some(phones[3]) || it.is_greeted()));
 }
+
+#[test]
+fn a_detour_ends_with_its_cut_although_both_ends_keep_sending() {
+    let (mut site, hosts @ [one, other, _]) = cluster();
+    assert_linked(&mut site, one, other);
+    let chat = |site: &mut Site| {
+        for _ in 0..8000 {
+            _ = (site.send(one, other, 0, 10), site.send(other, one, 0, 10));
+            run(site, MS / 4);
+        }
+        detours(site, &hosts)
+    };
+    site.wires.borrow_mut().cut(&[one], &[other]);
+    assert_eq!(chat(&mut site), 2);
+    site.wires.borrow_mut().faults.clear();
+    assert_eq!(chat(&mut site), 0);
+}
