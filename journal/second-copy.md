@@ -66,11 +66,13 @@ is sent as before (`homes/unkept.rs`, which can go with that release). An old ga
 | Entries for a paused keeper piled up in its way, past the memory budget | A scripted test |
 | A new log was dropped as unread after 4 s, while its first attach still waited for a slow second keeper, again and again | Overloaded seed 383 |
 | After an outage of all, the first gateways to return began a new log before the keepers were back in their view. An inquiry now waits up to 600 ms for the last view's gateways. | A scripted test |
+| The cure for the stalled hand-over also let a home give entries right after a strike, which [forked logs](bugs/keepers-3-lost-heir-forks-a-log.md). Seeds with one fault should also aim at a gateway that is taking its rooms back. | A tester, on real processes |
 | A mute home's own replica published, and the other keeper never heard that it had attached, so it forgot what that replica could repeat. A successor now always waits for its last home. | Seed 1098 with one fault |
 
 ## The sweeps
 
-2,060 fresh seeds passed on the last code, 800 of them with one fault, and 1,000 just before its wait for stragglers. The four new planted bugs apply, and have not been run.
+2,060 fresh seeds passed as it was first merged, 800 of them with one fault, and 1,000 just before its wait for stragglers. 600 passed after the fix of the fork.
+The four new planted bugs apply, and have not been run.
 
 ## Cost
 

@@ -10,4 +10,6 @@
 
 **Test.** `a_cut_between_the_only_two_upgraded_gateways_holds_up_no_other` failed before.
 
+**The script** `keepers/cut-keepers-stop-their-rooms` passed one run, and so did its control.
+
 **Cost.** Logs keep 0.2.0's one copy for one more step of an upgrade.

@@ -14,4 +14,6 @@ dropped it for strikes too**. 3,000 seeds missed it: none aims its fault at a re
 
 **Test.** `an_heir_that_is_lost_amid_its_succession_forks_no_log` failed before, in 7 of its 12 phases.
 
+**The script** `keepers/lost-heir-forks-a-log` passed one run of 25 rounds, and so did its control.
+
 **Cost.** One round trip after a strike. Not timed.

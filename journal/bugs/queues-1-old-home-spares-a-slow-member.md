@@ -10,4 +10,6 @@
 
 **Test.** `a_member_that_trails_is_reset_although_its_home_tells_nothing_of_the_others` failed before.
 
+**The script** `queues/old-home-spares-a-slow-member` passed one run, and so did its control.
+
 **Cost.** Until its home is upgraded, a room keeps 0.2.0's fault that a large burst can reset a member who trails nobody. Not timed.
