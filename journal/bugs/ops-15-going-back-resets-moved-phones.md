@@ -6,15 +6,16 @@
 
 **Cause.** Only a process with shared addresses held its resets.
 
-**Fix.** Such a process leaves a note in its state directory. One without them that finds it sends no reset for as long as names are remembered. The phones' new gateways reach them with new IDs meanwhile.
+**Fix.** Such a process leaves a note in its state directory. One without them that finds it sends no reset for as long as names are remembered. Meanwhile it forwards packets with its own unknown IDs to any sibling, which knows where they have gone.
+
+The first fix only held the resets, on the guess that the phones' new gateways would reach them with new IDs. The test passed 47 times of 48, but in the script all 13 moved phones hung.
 
 The other cure is that the leaver stays until its IDs are retired. It was not built: one vanished phone would make nearly every evacuation take its whole 25 s, a phone may be silent for 30, and it does nothing after a kill.
 
 **Still open:** a next process that is 0.2.0 or older, has no restart hints or state directory, or takes over from one that is waiting.
-And a phone that was moved twice without signal, or refused once, is not reset but times out if all its packets land on that process: one change of IDs waits for the last to be answered.
-The test met that in 1 of 48 runs, when a sibling that was still starting refused the first try. It now ends through a sibling, and
-`a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address` is expected to fail.
 
-**Test.** `a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that_has_moved`, which failed before.
+**Test.** `a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that_has_moved`, which failed before, and `a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address`, which failed with the first fix.
+
+**Its script** keeps all 60 phones with `plain`, which starts this build without `--cluster`. That was one run.
 
 **Cost.** That one start sends no reset for 109 s by default, so its dead connections' phones time out.

@@ -77,9 +77,7 @@ fn a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead() {
     assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "it waits for its idle timeout");
 }
 
-/// Open: journal/bugs/ops-15-going-back-resets-moved-phones.md.
 #[test]
-#[should_panic(expected = "it has timed out after a refusal")]
 fn a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address() {
     for (refusals, history) in [(0.0, "one move"), (1.0, "a refusal")] {
         let (mut scene, [source, target, _], phone) = scene();

@@ -144,13 +144,7 @@ fn a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that
     drop(source);
     let next = first().siblings(list.clone()).serve(address, echo).unwrap();
     signal.change(|plan| plan.black_hole = false);
-    let probes = client.endpoint().total(Metric::ProbeTimeouts);
-    phone.ask(10);
-    let has_tried = || client.endpoint().total(Metric::ProbeTimeouts) > probes + 1 || !phone.connection.is_open();
-    eventually(|| next.endpoint().total(Metric::Forwarded) > 0 || has_tried());
-    // If a sibling that was still starting refused it once, it gets new IDs only once it has reached the cluster.
-    port.store(list[&1].port(), Relaxed);
-    phone.expect_reply(10);
+    phone.expect_echo(10);
     assert_eq!(next.endpoint().total(Metric::ResetsSent), 0);
     port.store(0, Relaxed);
 }

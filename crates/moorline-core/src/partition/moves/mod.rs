@@ -12,7 +12,8 @@ use crate::connection::Key;
 use crate::endpoint::Mail;
 use crate::keys::IdContents;
 use crate::{Incoming, Instant, MILLISECOND, Metric, Micros, SECOND, micros};
-use std::collections::{BTreeMap, VecDeque};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// Less than the time by which a gateway is out before its judges say so.
@@ -92,6 +93,16 @@ impl Partition {
     /// For a server that follows such a one within that time, and has no shared address. It cannot ask which IDs are in use.
     pub fn hold_resets_until(&mut self, until: Instant) {
         self.moving.holds_resets_until = until;
+    }
+
+    pub(super) fn has_lent_ids(&self) -> bool {
+        self.cx.now < self.moving.holds_resets_until
+    }
+
+    /// Every member is told where the names are whose issuer is out.
+    pub(super) fn any_sibling(&mut self) -> Option<u16> {
+        let others = BTreeSet::from_iter(self.cx.siblings.keys().copied().filter(|&it| it != self.cx.keys.gateway()));
+        others.into_iter().choose(&mut self.cx.rng)
     }
 
     pub(super) fn moves_deadline(&self) -> Instant {
@@ -229,12 +240,12 @@ impl Partition {
 
     /// Whether this process has yet to learn which of its number's IDs are in use elsewhere.
     pub(super) fn holds_resets(&self) -> bool {
-        self.cx.now < self.moving.holds_resets_until || self.moves().is_some_and(|moves| moves.ledger().holds_resets())
+        self.has_lent_ids() || self.moves().is_some_and(|moves| moves.ledger().holds_resets())
     }
 
     /// Whether a connection that had this key here may have moved, and still use its IDs.
     pub(super) fn may_have_moved(&self, key: Key) -> bool {
-        if self.cx.now < self.moving.holds_resets_until {
+        if self.has_lent_ids() {
             return true;
         }
         let ledger = self.moves().map(Moves::ledger);
