@@ -10,4 +10,6 @@
 
 **Test.** `a_stranger_does_not_hold_up_the_drain_of_a_listener_that_has_never_accepted`, which failed before.
 
+**Its script** exits with 0.
+
 **Cost.** A server that is drained before its first `accept` does not wait for what has arrived. It can still accept and read that afterwards.

@@ -10,6 +10,6 @@
 
 **Test.** `no_connection_moves_to_a_machine_that_lacks_its_shared_address` and `a_server_has_only_its_machines_addresses_of_its_own_family`.
 
-**Its script** had no adoption there, and lost 0 of 200.
+**Its script** had no adoption there, and lost 0 of 200. That of `runbooks-1` lost 0 of 60.
 
 **Cost.** Five system calls for each address, at most ten times a second while moves are asked for. Not timed.
