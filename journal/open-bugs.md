@@ -11,11 +11,12 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
-| known-1 | A message that waited on a cut-off gateway is … | **None.** [The design](second-copy.md). |
+| known-2 | Acknowledged messages on a gateway that is cut off … | Case `known-2` |
 | known-4 | A replaced process loses what it still relays if … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
 | web-12 | Nobody reads streams that came ahead of a session's … | **None.** [The roll-back](bugs/web-12-early-streams-in-a-take-over.md). |
-| parked-1 | In a deploy to or from 0.2.0, a stream … | **None.** By reading. |
+| parked-1 | After a take-over, the successor's FIN or close can … | `a_successors_fin_follows_the_predecessors_earlier_post` |
+| freezes-8 | After a deploy and a roll-back to 0.2.0, a … | Case `freezes-8` |
 
 ## Wrong answers
 
@@ -29,7 +30,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-13 | A quiet peer that loses a close gets a … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
 | known-14 | A close says `delivered: false` with nothing lost, for … | **None.** `page_never_reads` in `testbed/browsers` plays it. |
 | known-15 | A second drain shortens a phone's time with no … | `a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time`, `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
-| ops-15 | A gateway that comes back without its cluster resets … | `a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address`. None for the resets. |
+| ops-15 | A gateway that comes back without its cluster resets … | **None.** |
 | known-12 | Just after a gateway's pause, a close over TCP … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
 ## One stranger harms others
@@ -42,6 +43,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | guards-6 | A move's target does not run its own `client_verifier` … | `a_client_certificate_must_pass_the_targets_own_verifier` |
 | guards-4 | With `from_rustls`, a stranger on the ferry's port can … | `so_is_it_with_a_rustls_configuration` |
 | known-34 | A start with an empty state directory takes a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
+| guards-5 | The reliable bytes of streams that are reset ahead … | `the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate` |
 
 ## Overload
 
@@ -70,7 +72,9 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
 | known-54 | After an outage, a quinn phone with a full … | Case `first-data-cut`, `heavy-loss`, `held-finished` |
 | rooms-8 | A long message holds up the other rooms on … | `another_room_on_its_link_goes_on` |
-| known-20 | A target that dies in a move ends up … | **None.** [Why](unanswered-moves.md). |
+| keepers-4 | A room's keeper that sends but cannot receive holds … | Case `keepers-4` |
+|  | On a link between gateways with a round trip … | `a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips` |
+| known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead` |
 | known-22 | Chromium ends a session after 6 s without an … | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. |
 | known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate |
@@ -82,6 +86,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | ops-3 | A deploy of a cluster of two loses rooms … | Case `ops-3` |
+| history-2 | An orderly restart may give members code 3 behind … | Case `history-2` |
 | runbooks-3 | A ferry's `/readyz` stays 200 while its gateway leaves … | Case `runbooks-3` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | **None.** |

@@ -459,3 +459,187 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A dial by TCP failed if its tunnel was cut before it opened](tunnel-cut-before-it-opens.md)
 - [Messages that an unanswered move took along unread](unread-in-an-unanswered-move.md)
 - [A new worker took the host's uptime for its first period](uptime-as-first-period.md)
+
+## Found in 0.2.0, and in its fixes
+
+`known` marks what that release had admitted. Some of these IDs were also used above, for other bugs.
+
+- crush-1: [A burst of 5 s left an empty cluster refusing everybody for minutes](crush-1-burst-shuts-a-cluster.md)
+- crush-2: [Six slow listeners kept every newcomer out](crush-2-slow-listeners-keep-all-out.md)
+- crush-3: [Members under 1 KiB behind took the gateway to six times its budget](crush-3-slivers-pin-logs.md)
+- endings-1: [`drop(recv); send.finish()` wedged a stream](endings-1-finish-behind-a-dropped-reader.md)
+- endings-3: [A `discard` during a close stalled it](endings-3-discard-in-a-close.md)
+- endings-4: [A quiet peer was never told of a dropped reader](endings-4-held-stop-had-no-timer.md)
+- endings-5: [A stream forgot its second largest message](endings-5-second-largest-post.md)
+- endings-6: [A close and its peer waited for each other over a caveat](endings-6-caveat-awaits-no-fin.md)
+- endings-7: [A drain waited for a stream that had ended both ways](endings-7-drain-waits-for-a-kept-reader.md)
+- engine-1: [a ferry's restart killed a C game](engine-1-sigpipe-kills-the-game.md)
+- engine-2: [calls overran a fiber's stack if that was a local array](engine-2-fiber-within-its-thread.md)
+- engine-3: [a long frame made a failover skip a healthy first server](engine-3-long-frame-skips-first-server.md)
+- engine-4: [a suspend of over 30 s made a failover leave its healthy server](engine-4-suspend-leaves-healthy-server.md)
+- engine-5: [DRAINING overstated its time by a long frame](engine-5-notice-that-waited.md)
+- engine-6: [A hosted server with ten frames a second often could not hand over](engine-6-hosted-server-cannot-hand-over.md)
+- freezes-1: [the fence for late posts lost more than it saved](freezes-1-to-7-the-fence.md)
+- freezes-8: [after a roll-back, one late `finish` loses the posts behind it](freezes-8-late-finish-in-a-roll-back.md)
+- guards-1: [empty fragments passed the ferry's rate](guards-1-empty-fragments.md)
+- guards-2: [one address held 14,000 of a ferry's sockets](guards-2-unrun-tunnels.md)
+- guards-3: [a slow certificate resolver stalled established tunnels](guards-3-resolver-on-the-ferrys-threads.md)
+- guards-4: [a tunnel's TLS had no bound on chains](guards-4-tunnel-searches-any-chain.md)
+- guards-5: [Streams ahead of a session's request passed the receive rate](guards-5-early-streams-pass-the-rate.md)
+- guards-6: [A move passed the target's admission](guards-6-move-passes-admission.md)
+- history-2: [a restarted gateway was told of its own absence as a fault](history-2-stale-word-of-a-cut.md)
+- judges-1: [Two low newcomers and a rolling restart gave two clusters in a split](judges-1-restarted-judges-make-two-clusters.md)
+- judges-2: [After a change with a bystander down, losing two judges put everybody out](judges-2-dead-bystander-keeps-the-quorum-high.md)
+- judges-3: [A waiting twin hung rooms all over the cluster once judges restarted](judges-3-twin-hangs-rooms.md)
+- judges-4: [Removing several gateways in a split gave two clusters for a second](judges-4-removal-outruns-leases.md)
+- judges-5: [A link whose path narrowed hung its rooms for a minute](judges-5-narrow-link-hangs-rooms.md)
+- keepers-1: [amid an upgrade, a cut between two keepers silenced their rooms](keepers-1-no-relay-amid-an-upgrade.md)
+- keepers-2: [A detour outlasted its cut](keepers-2-detour-outlasts-its-cut.md)
+- keepers-3: [an heir that was lost amid its succession forked the log](keepers-3-lost-heir-forks-a-log.md)
+- keepers-4: [a keeper that cannot receive holds its rooms for over 2 s](keepers-4-deaf-keeper.md)
+- known-1: [one fault lost a room's confirmed messages](known-1-one-copy-of-a-log.md)
+- known-2: [a log and its senders were dropped by the clock](known-2-a-home-forgets-who-is-away.md)
+- known-2: [A gateway that reached no home for a minute gave up its messages](known-2-replica-gives-up-after-a-minute.md)
+- known-3: [a killed gateway loses what it has acknowledged](known-3-acknowledged-then-killed.md)
+- known-4: [Late posts are dropped if the successor ends first](known-4-successor-ends-first.md)
+- known-5: [A take-over from 0.1.0 could lose a last call's bytes](known-5-take-over-with-0.1.0.md)
+- known-6: [`delivered` is `Ok` for bytes that a page never gets](known-6-unread-by-a-page.md)
+- known-7: [Newcomers that were cut off formed a second cluster (K7, W5)](known-7-newcomers-found-a-second-cluster.md)
+- known-10: [A lone FIN that crossed a lost stop was confirmed](known-10-fin-crosses-a-lost-stop.md)
+- known-15: [A second drain was not announced](known-15-second-drain-untold.md)
+- known-16: [Stops kept a narrow path from being given up](known-16-stops-hide-a-narrow-path.md)
+- known-20: [A target that was only paused ended the connections on their way to it](known-20-paused-target-ends-moves.md)
+- known-21: [A phone got no reset if its new gateway died before it had settled](known-21-no-reset-after-an-answered-move.md)
+- known-49: [Accepted bytes left late beside many stopped streams](known-49-split-ack.md)
+- known-53: [A pause in a path's validation was taken for its round trip](known-53-pause-in-a-path-validation.md)
+- known-61: [A probe had a quarter of a late flight sent again](known-61-probe-gives-up-a-late-flight.md)
+- ledgers-1: [rooms that fill a home's uplink stop its own phones](ledgers-1-links-starve-phones.md)
+- ledgers-2: [After a deploy, abandoned handshakes no longer made way](ledgers-2-inherited-handshakes-keep-their-places.md)
+- ledgers-3: [answers to abandoned handshakes stall established streams](ledgers-3-answers-fill-the-uplink.md)
+- ledgers-4: [A member that moved heard nothing until its room's whole backlog had passed](ledgers-4-mover-waits-out-the-backlog.md)
+- mends-1: [A turn's `join` or `finish` fell behind a queued close](mends-1-join-falls-behind-a-close.md)
+- mends-2: [after a HelloRetryRequest the resolver ran on the ferry's own threads again](mends-2-second-hello-on-the-ferrys-threads.md)
+- mends-4: [an early stream lost its reliable bytes if its reset shared a packet with a new stream](mends-4-reset-beside-a-new-stream.md)
+- mends-5: [One byte from a stranger kept a game server from finishing its evacuation](mends-5-stranger-holds-a-game-server.md)
+- moves-1: [A full gateway destroyed its own connections when their move was refused](moves-1-full-source-loses-refused.md)
+- moves-2: [A rolling deploy stranded phones that had no signal](moves-2-stale-note-strands-phones.md)
+- moves-4: [A connection that was adopted as its listener stopped was never accepted](moves-4-adopted-after-accept-ended.md)
+- moves-5: [An evacuation offered its phones only to a sibling that refused them](moves-5-evacuation-ignores-room.md)
+- moves-6: [An evacuation drained movable phones before its sweep had come to them](moves-6-evacuation-gives-up-early.md)
+- moves-7: [After `Listener::stop`, an evacuation moved nobody](moves-7-stop-then-evacuate.md)
+- moves-8: [Each failed try of a move lifted the receive rate](moves-8-failed-tries-lift-receive-rate.md)
+- moves-9: [A connection followed its packets after `move_to_gateway`](moves-9-chosen-gateway-forgotten.md)
+- moves-11: [A source went on sending connections to a dead target](moves-11-moves-go-on-to-dead-target.md)
+- moves-12: [A listener whose backlog was full pulled phones from its siblings](moves-12-full-backlog-adopts.md)
+- moves-13: [A full gateway invited and refused the same phones for ever](moves-13-endless-refusals.md)
+- moves-14: [A member with no shared address made every evacuation take its whole timeout](moves-14-game-server-holds-up-exit.md)
+- moves-15: [After an unanswered move both gateways stored the same bytes](moves-15-unanswered-move-stores-twice.md)
+- moves-16: [Unanswered records came back in the instant of the exit](moves-16-last-calls-at-the-deadline.md)
+- old-wish: [A handler's wish kept its connection out of an evacuation](old-wish-holds-up-an-evacuation.md)
+- ops-1: [Turning a fleet into a cluster stopped rooms on each converted gateway](ops-1-becoming-a-cluster-stops-rooms.md)
+- ops-2: [A gateway whose machine lacked its shared address adopted phones](ops-2-target-lacks-the-address.md)
+- ops-4: [Removing a node by a rollout put the whole cluster out](ops-4-rollout-with-a-shorter-list.md)
+- ops-5: [A replacement's packets were forwarded to the old machine](ops-5-replacement-at-another-address.md)
+- ops-6: [a reload took a chain in which nothing had issued the leaf](ops-6-foreign-issuer.md)
+- ops-7: [`top --once` called a gateway down during a good deploy](ops-7-top-in-a-deploy.md)
+- ops-8: [The manifest's pods could not start with lists that the gateway reads](ops-8-manifest-misreads-the-list.md)
+- ops-9: [`--json` on a full disk left an empty file and status 0](ops-9-result-on-a-full-disk.md)
+- ops-10: [`phones`, `fleet` and `demo` panicked on their output](ops-10-println-panics.md)
+- ops-11: [the manual's check before each step of a roll could never pass](ops-11-check-before-a-rolls-step.md)
+- ops-12: [a gateway that a script had started outlived `phones`](ops-12-gateway-outlives-phones.md)
+- ops-13: [Links were dialled at old addresses after a reload](ops-13-reloaded-addresses-never-reach-links.md)
+- ops-14: [an idle gateway reported its last queue delay for ever](ops-14-idle-gateway-stays-late.md)
+- ops-15: [A gateway that came back without its cluster reset connections that it had moved away](ops-15-going-back-resets-moved-phones.md)
+- pages-1: [a tunnel that worked only downwards was kept for good](pages-1-half-dead-tunnel.md)
+- pages-2: [two cancelled downloads stall a Firefox session](pages-2-firefox-cancels.md)
+- pages-3: [one empty datagram deafens a Chromium page](pages-3-empty-datagram.md)
+- pages-4: [a reloaded Firefox page's cut upload reads as finished](pages-4-firefox-reload.md)
+- parked-1: [A stream ended cleanly without what the old process had posted to it](parked-1-fin-passes-late-messages.md)
+- parked-2: [After an abandoned freeze no stream was ever resumed again](parked-2-gates-stay-shut.md)
+- parked-3: [`Member::finish` in the freeze was lost](parked-3-members-finish-in-the-freeze.md)
+- parked-4: [`is_complete` was true although a backend never got the last calls' records](parked-4-complete-but-lost.md)
+- parked-5: [A deploy that failed in its last step ended connections](parked-5-failed-deploy-ends-connections.md)
+- parked-6: [A setting in the freeze cost a parked connection](parked-6-settings-in-the-freeze.md)
+- parked-7: [Newer work got 0.9 s, not 1 s](parked-7-newer-work-gets-its-second.md)
+- parked-8: [A deploy of a busy server delivered posts twice, and dropped others](parked-8-posts-twice.md)
+- parked-9: [An empty post gave `Gone` while posts still followed](parked-9-empty-post-gone.md)
+- post-ahead: [A post from `on_stream_opened` went ahead of WebTransport's prefix](post-ahead-of-an-openers-prefix.md)
+- queues-1: [with a home on 0.2.0, one slow member throttled its room](queues-1-old-home-spares-a-slow-member.md)
+- rooms-1: [A finished member that moved was reset with code 0](rooms-1-finished-mover-is-reset.md)
+- rooms-2: [A home that was short of memory heard only a gateway's oldest member](rooms-2-short-home-hears-one-seat.md)
+- rooms-3: [A cut's 60th second dropped messages that had waited only seconds](rooms-3-minute-drops-young-messages.md)
+- rooms-4: [One cut link failed new rooms on every gateway](rooms-4-one-cut-link-fails-rooms.md)
+- rooms-5: [A home's pause had members that keep up reset as too slow](rooms-5-paused-home-resets-members.md)
+- rooms-6: [A burst reset a cluster group's only member](rooms-6-burst-resets-the-only-member.md)
+- rooms-7: [Past half of the budget, a cluster room's first nine publishers shut out the others](rooms-7-first-publishers-shut-out-the-rest.md)
+- rooms-8: [One message of 200 MiB stopped every room on its link for 15 to 19 s](rooms-8-long-message-stalls-a-link.md)
+- rooms-9: [A member's FIN overtook a message that its own task had published](rooms-9-fin-overtakes-a-message.md)
+- rooms-10: [The gateway threw away acknowledged messages of a member that got code 3](rooms-10-code-3-drops-acknowledged.md)
+- rooms-11: [Gateways with two links gave code 3 after 7.8 s](rooms-11-late-code-3.md)
+- rooms-12: [After a shutdown, `Publisher::confirmed` hung for a minute](rooms-12-confirmed-hangs-after-shutdown.md)
+- rooms-13: [With no fault, one move in a few hundred gave a member code 3](rooms-13-move-loses-its-place.md)
+- rooms-14: [A cluster's large room waited 1 s for credit, and not 3](rooms-14-hall-resets-early.md)
+- rooms-15: [A slow member that moved just as it was cut off was never reset](rooms-15-cut-off-member-moves-untold.md)
+- routes-1: [short-lived tunnels left a gateway mute for good](routes-1-short-tunnels.md)
+- routes-2: [a close did not follow a phone to its new tunnel](routes-2-close-misses-new-tunnel.md)
+- routes-3: [`route()` named the old network for good after a move](routes-3-stale-route.md)
+- routes-4: [a failover on TCP ended a living connection after an outage](routes-4-failover-on-tcp.md)
+- routes-5: [streams on TCP stood still for over 4 s after an outage](routes-5-outage-on-tcp.md)
+- routes-6: [a dial was given the failure of an earlier look-up on a dead network](routes-6-hung-look-up.md)
+- routes-7: [one dial's verifier stopped all of a client's tunnels](routes-7-verifier-stops-tunnels.md)
+- routes-8: [a dead second network failed every dial by a slow tunnel](routes-8-slow-route-dial.md)
+- routes-9: [a phone with several routes could not wait for a slow certificate hook](routes-9-slow-hook-dial.md)
+- routes-10: [a tunnel with the UDP socket's port number was answered by UDP](routes-10-same-port-number.md)
+- routes-11: [a socket was replaced under a connection that only listened](routes-11-socket-closed-under-listener.md)
+- routes-12: [a listener on a listed network was deaf after joining another Wi-Fi](routes-12-relisted-network.md)
+- routes-13: [a connection never returned to a route with a round trip of over 500 ms](routes-13-slow-return.md)
+- routes-14: [on TCP, a program that awaited `close` and exited left its server untold](routes-14-exit-after-close.md)
+- runbooks-2: [A reload took a list that the next start refused](runbooks-2-reload-takes-a-list-without-the-gateway.md)
+- runbooks-3: [a ferry stays ready while its gateway leaves](runbooks-3-ferry-stays-ready.md)
+- runbooks-5: [a cluster that stopped as a whole lost its last messages](runbooks-5-all-gateways-stop.md)
+- runbooks-damaged: [A moved member's damaged record kept a worker spinning](runbooks-damaged-place-spins-a-worker.md)
+- specs-2: [every tunnel panicked with `from_rustls` on our own provider](specs-2-own-provider-panics-on-tcp.md)
+- specs-3: [behind a firewall that passes only handshakes, TCP was never used](specs-3-udp-cut-after-the-handshake.md)
+- specs-4: [a route that dropped full datagrams was kept until the connection ended](specs-4-narrow-route-is-kept.md)
+- specs-6: [a dial failed because AAAA was never answered](specs-6-unanswered-aaaa.md)
+- specs-7: [a connection knew only one address of the other IP version](specs-7-one-address-of-the-other-version.md)
+- specs-8: [a tunnel's `Host` named the default port](specs-8-host-names-port-443.md)
+- specs-9: [a ferry on `[::]` refused IPv4 under `bindv6only`](specs-9-ferry-without-ipv4.md)
+- studio-1: [the guide's gateway dropped chat that `close` had confirmed](studio-1-guide-drops-last-words.md)
+- studio-2: [A phone whose requests overlap was never moved](studio-2-busy-phones-never-move.md)
+- studio-3: [`Listener::drain` returned while tasks held confirmed purchases](studio-3-drain-exits-before-the-store.md)
+- studio-4: [An evacuation confirmed requests until 200 ms before it told the process to exit](studio-4-evacuation-confirms-to-the-end.md)
+- studio-5: [An evacuation handed phones to a server that never accepts](studio-5-game-server-swallows-phones.md)
+- studio-6: [the guide's room held a phone that had left it](studio-6-guide-holds-a-leaver.md)
+- studio-7: [the guide's login timeout ended a failover for good](studio-7-login-ends-a-failover.md)
+- studio-8: [an example confirmed lines that it had dropped](studio-8-relay-confirms-dropped-lines.md)
+- studio-9: [the manual's `Tally` never ended a stream](studio-9-tally-never-finishes.md)
+- studio-10: [A task that stayed behind was told "the connection was abandoned"](studio-10-replaced-reads-as-abandoned.md)
+- tracks-1: [A turn's `writer`, `finish`, `join` and `close` broke one thread's order](tracks-1-turns-reorder-queued-calls.md)
+- tracks-2: [A member got, behind its greeting, what its own task had published before it joined](tracks-2-member-hears-the-past.md)
+- tracks-3: [One task's messages to a cluster group arrived as 0, 2, 4, 1, 3, 5](tracks-3-one-tasks-messages-swap.md)
+- tracks-4: [After a cut, a member got a clean FIN without what a neighbour had said 2 s before](tracks-4-fin-passes-a-neighbour.md)
+- tracks-5: [`close` was `Ok` although a member never got what was published just before it](tracks-5-close-ok-without-the-result.md)
+- tracks-6: [After a stop, a session was aborted with its confirmed streams unread](tracks-6-drain-drops-early-streams.md)
+- tracks-7: [A replaced process deadlocked in its amendment](tracks-7-amendment-deadlock.md)
+- tracks-8: [A finished member that moved was sent a local group's messages](tracks-8-mover-hears-a-local-group.md)
+- tracks-9: [After an unanswered move both gateways read the same datagrams](tracks-9-datagrams-read-twice.md)
+- tracks-10: [Late posts reset a reader that kept up](tracks-10-late-posts-overflow.md)
+- tracks-11: [Memory pressure discarded bytes that were readable](tracks-11-overflow-emptied-the-inbox.md)
+- tracks-12: [Going back from a failed change of the list left everybody out](tracks-12-going-back-stays-out.md)
+- tracks-13: [A cut of 25 s gave up a game server's messages, although their home lived](tracks-13-cut-gives-up-a-game-server.md)
+- tracks-14: [the guide's login refused a good token, and dropped the message behind it](tracks-14-login-drops-messages.md)
+- tracks-17: [A drain cut an upload whose prefix was late](tracks-17-drain-cuts-a-late-prefix.md)
+- tracks-18: [A short evacuation offered everybody to a target that was cut off](tracks-18-evacuation-aims-at-cut-target.md)
+- web-1: [`Turn::written` counted WebTransport's prefix](web-1-written-counts-the-prefix.md)
+- web-2: [A close starved a writing page of ACKs](web-2-close-starves-a-page.md)
+- web-3: [An uploading page's close never arrived](web-3-pages-close-behind-a-full-window.md)
+- web-4: [one session grew a server without limit](web-4-ended-streams-lose-their-slots.md)
+- web-5: [A refused unidirectional stream was offered and confirmed](web-5-refused-stream-offered.md)
+- web-6: [A stream's prefix was read as the page's first bytes](web-6-prefix-that-fills-a-gap.md)
+- web-7: [A drain gave a far page "Connection lost" in place of its code](web-7-close-on-the-capsules-heels.md)
+- web-8: [A page with paused downloads got no close code](web-8-no-credit-for-the-capsule.md)
+- web-9: [A change of the balancer failed handshakes (web-9, moves-10, history-1)](web-9-rehash-splits-a-hello.md)
+- web-10: [Chromium failed to open streams below the limit](web-10-slots-kept-from-a-browser.md)
+- web-11: [a reliable reset ahead of the request lost its bytes](web-11-early-reliable-bytes.md)
+- web-12: [a take-over closed a session whose streams had come ahead of its request](web-12-early-streams-in-a-take-over.md)

@@ -18,6 +18,6 @@ process that still published, to any group, and each control passed.
 **Fix.** It is undone, since it took plain use to lose data, where [parked-1](parked-1-fin-passes-late-messages.md) now takes a narrow race. The next try should keep the claims,
 apply every call at once, and hold back only the one stream's FIN, in the stream's own state.
 
-**Test.** None in the repository, since the code is gone. The tester's nine scripts are in the history, in the commit before the undoing, for that next try. RESULTS
+**Test.** None in the repository, since the code is gone. The tester's nine scripts are in the history, in the commit before the undoing, for that next try. Each passed one run without the fence, and so did those of parked-1, 3 and 8.
 
 **Cost.** The rest of parked-1 is open again.
