@@ -57,7 +57,9 @@ async fn main() {
             for room in first..first + rooms {
                 let connection = connection.clone();
                 tokio::task::spawn_local(async move {
-                    while member(&connection, room, size, linger).await && !OVER.load(Relaxed) { std::hint::spin_loop() }
+                    while member(&connection, room, size, linger).await && !OVER.load(Relaxed) {
+                        std::hint::spin_loop()
+                    }
                 });
             }
         });
