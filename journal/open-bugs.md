@@ -69,6 +69,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | pages-3 | After one empty datagram, a Chromium page gets no … | Case `pages-3` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
+| known-51 | Among hundreds of streams that poll `try_send` on a … | **None.** [The figures](turns.md#the-limit-for-pollers). |
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
 | known-54 | After an outage, a quinn phone with a full … | Case `first-data-cut`, `heavy-loss`, `held-finished` |
 | rooms-8 | A long message holds up the other rooms on … | `another_room_on_its_link_goes_on` |
@@ -108,6 +109,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-62 | A client whose chain is over 8 KiB never … | `a_client_with_a_large_chain_resumes` |
 |  | A client that is stepped once a frame gets … | **None.** [The figures](senders-with-frames.md). |
 | known-30 | tokio prints one panic if you connect in a … | `nor_does_anything_panic_beside_a_runtime_that_has_one` |
+| known-64 | To confirm no discarded byte, some ACKs wait past … | **None.** [Why](withheld-acks.md). |
 
 ## Expected failures with no row
 
