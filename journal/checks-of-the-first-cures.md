@@ -43,7 +43,7 @@ Each has a script in `testbed/known/cases`, and a file in [bugs/](bugs/README.md
 
 ## Leads that nobody has traced
 
-- known-2's script still fails: four messages of one stream on a cut-off gateway went unheard, in a room whose one other member got code 3. The same checker flagged 25 streams in a record of cuts before the second copy, and two records since. Their rooms may have had no listener left.
+- known-2's script failed in one of its last two runs: four messages of one stream on a cut-off gateway went unheard, in a room whose one other member got code 3. The same checker flagged 25 streams in a record of cuts before the second copy, and two records since. Their rooms may have had no listener left.
 - That checker still demands code 3 of a room whose home is lost, which the second copy has made wrong.
 - In a cluster that mixes both releases, repeated kills or cuts of an upgraded gateway gave code 3 and unheard messages in 6 of 10 rounds.
 - A gateway with 50% loss stalled other gateways' members for 12 s, with no error. One run of keepers-3, before its fix, left a member without its FIN.

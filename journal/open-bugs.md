@@ -67,6 +67,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
 | pages-3 | After one empty datagram, a Chromium page gets no … | Case `pages-3` |
+|  | In 1 of 500 simulated clusters, the two remaining … | `a_cluster_whose_last_two_gateways_stay_out_heals` |
+|  | In 1 of 200 simulated rooms, a member 678 … | `a_member_that_is_far_behind_its_room_is_reset` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
 | known-51 | Among hundreds of streams that poll `try_send` on a … | **None.** [The figures](turns.md#the-limit-for-pollers). |
