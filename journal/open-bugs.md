@@ -88,6 +88,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
+| known-7 | After all gateways have stopped, as in a power … | **None.** It is the price of [one cluster](one-cluster.md). |
 | ops-3 | A deploy of a cluster of two loses rooms … | Case `ops-3` |
 | history-2 | An orderly restart may give members code 3 behind … | Case `history-2` |
 | runbooks-3 | A ferry's `/readyz` stays 200 while its gateway leaves … | Case `runbooks-3` |
