@@ -89,8 +89,8 @@ pub(crate) trait Part: Send {
     fn receive_for_link(&mut self, cx: &Context, wait: Micros, wrapped: &mut Incoming<'_>);
 
     /// Does a bounded share of the links' work, ahead of the players', and all of the clerk's. `beats` is for datagrams
-    /// to machines that may be off.
-    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox);
+    /// to machines that may be off. The links have turns only if they `may_send`.
+    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, beats: &mut Outbox);
 
     fn move_steps(&self) -> &'static MoveSteps;
 
@@ -248,7 +248,7 @@ impl Part for Share {
         self.links.receive(cx.now, &mut [datagram], &mut self.unwrapped);
     }
 
-    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox, beats: &mut Outbox) {
+    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, beats: &mut Outbox) {
         if cx.endpoint().is_shut_down() && !std::mem::replace(&mut self.has_retired, true) {
             self.clerk.iter_mut().for_each(Clerk::retire);
             self.links.endpoint().shut_down();
@@ -257,7 +257,11 @@ impl Part for Share {
         // Before the clerk's look at its inbox, since this takes the mail that woke it.
         self.links.set_socket_wait(0);
         _ = (0..HANDSHAKES_PER_STEP).all(|_| self.links.start_handshake(cx.now, &mut self.unwrapped));
-        self.links.run(cx.now, &mut self.unwrapped);
+        if may_send {
+            self.links.run(cx.now, &mut self.unwrapped);
+        } else {
+            self.links.gather(cx.now);
+        }
         self.wrap(cx, out);
         if let Some(clerk) = &mut self.clerk {
             clerk.step(cx, clock, beats);

@@ -1,4 +1,4 @@
-//! What each partition tells the others about itself, for the memory budget and for balancing.
+//! What each partition tells the others about itself, for the memory budget, admission and balancing.
 //!
 //! Metrics repeat some of this, but any program can write to those, so no decision reads them.
 
@@ -32,6 +32,9 @@ pub(crate) struct Usage {
     pub load_permille: Gauge,
     /// The instant at which its last stall ended.
     pub resumed_at: Gauge,
+    /// From its [`Tally`](crate::connection::Tally).
+    pub acked: Gauge,
+    pub missed: Gauge,
 }
 
 impl Usage {

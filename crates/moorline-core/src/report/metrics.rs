@@ -81,6 +81,8 @@ metrics! {
     RefusedForConnections "refusals_total{cause=\"connections\"}" "Initials refused at the most connections allowed.",
     RefusedForMemory "refusals_total{cause=\"memory\"}" "Initials refused for the memory budget.",
     RefusedForTime "refusals_total{cause=\"time\"}" "Initials refused because the worker had no time for more handshakes.",
+    RefusedForUplink "refusals_total{cause=\"uplink\"}" "Initials refused because established connections lost packets while many handshakes stayed unfinished.",
+    HandshakeDatagramsWithheld "handshake_datagrams_withheld_total" "Datagrams of unfinished handshakes that were not sent, for the same reason.",
     RetriesSent "retries_sent_total" "Retry packets sent.",
     VersionNegotiationsSent "version_negotiations_sent_total" "Version Negotiation packets sent.",
     EndedByApplication "connections_ended_total{cause=\"application\"}" "Established connections that this end closed.",

@@ -16,3 +16,4 @@ mod restart;
 mod siblings;
 mod stalls;
 mod starved_phones;
+mod uplink;

@@ -196,11 +196,18 @@ impl Partition {
         }
     }
 
+    fn is_uplink_full(&self) -> bool {
+        self.intake.uplink.verdict(self.cx.now) == Admission::Refuse
+    }
+
     /// Whether it refuses everybody, whatever the service's `admit` would say.
     fn refuses_all(&self) -> bool {
         let strained = self.is_out_of_time() || self.memory_is_short() || self.has_no_free_place();
         let ask = |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.is_overloaded()));
-        strained || !self.has_room() || self.cx.service().is_some_and(|it| ask(it).unwrap_or(true))
+        strained
+            || self.is_uplink_full()
+            || !self.has_room()
+            || self.cx.service().is_some_and(|it| ask(it).unwrap_or(true))
     }
 
     /// What to tell a client that the partition itself refuses. The cause is counted.
@@ -209,6 +216,7 @@ impl Partition {
             () if !self.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
             () if self.has_no_free_place() => (Refused::Overloaded, Metric::RefusedForConnections),
             () if self.memory_is_short() => (Refused::Overloaded, Metric::RefusedForMemory),
+            () if self.is_uplink_full() => (Refused::Overloaded, Metric::RefusedForUplink),
             () => (Refused::Overloaded, Metric::RefusedForTime),
         };
         self.cx.metrics.count(cause);
@@ -227,7 +235,7 @@ impl Partition {
                 if waited > patience.retry_after || self.is_crowded() {
                     Admission::Retry
                 } else {
-                    Admission::Accept
+                    self.intake.uplink.verdict(self.cx.now)
                 }
             }
             Some(Ok(verdict)) => verdict,
@@ -306,6 +314,7 @@ impl Partition {
         self.connections.insert(cx, connection, Standing::default());
         // The rest of a handshake is done in its turns. Unpriced, a rush of them would make the worker seem slow.
         self.connections.scheduler.done += HANDSHAKE / 3;
+        self.intake.uplink.on_handshake_begun();
         self.intake.begun.push_back(Begun { at: cx.now, client: (route.remote, destination), key });
         Some(key)
     }
