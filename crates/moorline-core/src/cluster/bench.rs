@@ -68,11 +68,13 @@ impl InForce {
         (!self.is_known() || self.0.iter().all(|it| it == bench || it.generation < bench.generation)).then_some(bench)
     }
 
-    /// At a first start lists may differ, and then none follows another.
-    pub fn followed_by(&self, judges: &Judges) -> Self {
-        let last = self.0.last().filter(|_| self.is_known());
-        let generation = last.map_or(FIRST_GENERATION, |it| it.generation.saturating_add(1));
-        self.0.iter().cloned().chain([Bench { generation, judges: judges.clone() }]).collect()
+    /// `None` at a first start. Lists may differ then, and none follows another.
+    pub fn generation(&self) -> Option<u64> {
+        self.0.last().filter(|_| self.is_known()).map(|it| it.generation)
+    }
+
+    pub fn with(&self, bench: Bench) -> Self {
+        self.0.iter().cloned().chain([bench]).collect()
     }
 
     pub fn retiring_before(&self, bench: &Bench) -> Self {

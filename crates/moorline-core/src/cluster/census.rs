@@ -5,7 +5,7 @@
 
 use super::HOLD;
 use super::beat::{Beat, Summary};
-use super::bench::{InForce, JUDGES_MAX, Judges};
+use super::bench::{Bench, InForce, JUDGES_MAX, Judges};
 use super::view::mix;
 use crate::{Instant, Micros};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,8 @@ pub(super) struct Census {
     witnesses: BTreeMap<(u16, u64), Witness>,
     /// When judges that are off the list were first known to have its bench.
     informed: BTreeMap<u16, Instant>,
+    /// The highest generation that a gateway off the list has told of.
+    overheard: u64,
 }
 
 fn digest_of(gateway: u16) -> u64 {
@@ -58,26 +60,35 @@ impl Census {
         (self.witnesses, self.informed) = Default::default();
     }
 
-    /// Takes a beat that is no replay.
-    pub fn on_beat(&mut self, now: Instant, Beat { entry, stamp, summary: said, .. }: &Beat, in_force: &InForce) {
+    /// A first start outranks such a gateway's benches, which it would otherwise go on counting, alone or beside the new one.
+    pub fn overhear(&mut self, theirs: &InForce, in_force: &InForce) {
+        let foreign = theirs.benches().iter().filter(|it| theirs.is_known() && !in_force.benches().contains(it));
+        self.overheard = foreign.map(|it| it.generation).fold(self.overheard, u64::max);
+    }
+
+    /// Takes a beat that is no replay. A judge that `is_out` does not wait for the end of a change by one gateway.
+    pub fn on_beat(&mut self, now: Instant, beat: &Beat, in_force: &InForce, is_out: bool) {
+        let Beat { entry, stamp, summary: said, .. } = beat;
+        let covers = |list| list == self.digest || is_out && self.hears_the_difference(list, beat);
         let process = (entry.peer.gateway, entry.peer.term.incarnation);
         let agrees = match (said.list, in_force.newest_with(&self.judges)) {
             (None, _) => said.judges == self.judges && said.is_ready,
-            (Some(list), None) => self.covers(list, in_force) && said.is_ready,
-            (Some(list), Some(bench)) => self.covers(list, in_force) && said.in_force.benches().contains(bench),
+            (Some(list), None) => covers(list) && said.is_ready,
+            (Some(list), Some(bench)) => covers(list) && said.in_force.benches().contains(bench),
         };
         if agrees {
-            let new = Witness { since: now, until: stamp.at, has_first_list: said.has_first_list };
+            let has_first_list = said.has_first_list && said.judges == self.judges;
+            let new = Witness { since: now, until: stamp.at, has_first_list };
             self.witnesses.entry(process).or_insert(new).until = stamp.at;
         } else {
             self.witnesses.remove(&process);
         }
     }
 
-    /// Whether this census hears all of that list too. A first start need not wait for the end of a change by one gateway.
-    fn covers(&self, list: u64, in_force: &InForce) -> bool {
-        let is_the_difference = |&(gateway, _): &(u16, u64)| list ^ self.digest == digest_of(gateway);
-        list == self.digest || !in_force.is_known() && self.witnesses.keys().any(is_the_difference)
+    /// Whether that list differs by one gateway, which this census hears too. A judge of the longer list takes its own.
+    fn hears_the_difference(&self, list: u64, Beat { entry, summary: said, .. }: &Beat) -> bool {
+        let sender = (said.judges == self.judges).then_some(entry.peer.gateway);
+        self.witnesses.keys().map(|&(gateway, _)| gateway).chain(sender).any(|it| list ^ self.digest == digest_of(it))
     }
 
     pub fn on_answer(&mut self, now: Instant, judge: u16, said: &Summary, in_force: &InForce) {
@@ -113,8 +124,10 @@ impl Census {
         if self.unheard().next().is_some() {
             return None;
         }
-        let Some(bench) = in_force.newest_with(&self.judges) else {
-            return Some(in_force.followed_by(&self.judges));
+        let is_high_enough = |bench: &&Bench| in_force.is_known() || bench.generation > self.overheard;
+        let Some(bench) = in_force.newest_with(&self.judges).filter(is_high_enough) else {
+            let generation = in_force.generation().unwrap_or(self.overheard).saturating_add(1);
+            return Some(in_force.with(Bench { generation, judges: self.judges.clone() }));
         };
         // All must have known at one instant, or one that restarts could learn the older benches alone from another.
         let instant = self.witnesses.values().map(|it| it.since).chain(self.informed.values().copied()).max()?;

@@ -218,13 +218,15 @@ impl Standing {
     pub fn on_beat(&mut self, now: Instant, beat: &Beat) {
         self.learn(beat.entry.peer.gateway, &beat.summary.in_force);
         if self.takes_census() {
-            self.census.on_beat(now, beat, &self.in_force);
+            self.census.on_beat(now, beat, &self.in_force, self.phase == Phase::Out);
         }
     }
 
     /// No census has heard a gateway that is off the list, so all that it knows may have been retired.
     fn learn(&mut self, gateway: u16, theirs: &InForce) {
-        if *theirs != self.in_force && (self.list.contains_key(&gateway) || self.seats.contains_key(&gateway)) {
+        if !self.list.contains_key(&gateway) && !self.seats.contains_key(&gateway) {
+            self.census.overhear(theirs, &self.in_force);
+        } else if *theirs != self.in_force {
             self.enforce(self.in_force.merged(theirs));
         }
     }

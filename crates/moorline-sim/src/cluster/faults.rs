@@ -1,6 +1,6 @@
 //! What happens to a cluster in a seed.
 
-use super::{OUT_WITHIN, Run};
+use super::{IN_WITHIN, JUDGES, OUT_WITHIN, Run};
 use crate::check::{Verdict, demand};
 use crate::choice::pick;
 use crate::world::{Costs, Datagram, HostId, MS, SECOND};
@@ -189,6 +189,7 @@ impl Run {
             self.edit = Some((host, self.listed.clone()));
         }
         self.note(("is to be added or removed", host));
+        self.recent_lists.extend([self.listed.clone(), self.hosts()]);
         if self.is_mild { self.settle() } else { Ok(()) }
     }
 
@@ -198,18 +199,55 @@ impl Run {
         for &host in &self.listed {
             self.site.set_list(host, if stays { &with } else { &self.listed });
         }
+        let is_calm = self.is_mild || self.is_calm();
         self.chat_for(3 * SECOND)?;
         self.edit = None;
-        self.was_hasty = self.listed.iter().any(|&host| self.site.world[host].count(Metric::ClusterListPending) > 0);
-        demand!(!(self.is_mild && self.was_hasty), "list in force", "not within 3 s of the last reload");
+        let has_it =
+            |&host| self.site.view(host).is_some() && self.site.world[host].count(Metric::ClusterListPending) == 0;
+        let is_in_force = self.listed.iter().all(has_it);
+        demand!(is_in_force || !is_calm, "list in force", "not within 3 s of the last reload");
         if stays {
             self.listed = with;
         } else {
             self.excused[usize::from(edited.0)] += 1;
             self.site.kill(edited);
         }
+        if is_in_force {
+            self.recent_lists = vec![self.listed.clone()];
+        }
         *self.reached.entry("a change of the list").or_default() += 1;
         Ok(())
+    }
+
+    /// Whether no harsh fault lasts.
+    fn is_calm(&self) -> bool {
+        let (wires, hosts) = (self.site.wires.borrow(), self.hosts());
+        let are_wires_sound = wires.faults.is_empty() && wires.loss < 0.1;
+        are_wires_sound && self.site.are_the_cluster(&hosts) && hosts.iter().all(|&it| !self.site.world[it].paused)
+    }
+
+    fn judges_of(&self, list: &[HostId]) -> Vec<HostId> {
+        let mut judges = list.to_vec();
+        judges.sort_by_key(|&host| self.site.machine(host).number);
+        judges.truncate(JUDGES);
+        judges
+    }
+
+    /// Whether most judges of a list that may be in force have been stopped for good. The others cannot tell that from a
+    /// split, so they must refuse their list: `look_alikes` in the tests plays both.
+    pub(super) fn has_dropped_a_majority(&self) -> bool {
+        let (hosts, mut benches) = (self.hosts(), self.recent_lists.iter().map(|list| self.judges_of(list)));
+        benches.any(|judges| 2 * judges.iter().filter(|judge| !hosts.contains(judge)).count() > judges.len())
+    }
+
+    /// What docs/cluster.md says to do about a list that is refused.
+    pub(super) fn vouch_for_the_list(&mut self) -> Verdict {
+        self.note("the judges restart with one list");
+        let hosts = self.hosts();
+        hosts.iter().for_each(|&host| self.site.set_list(host, &hosts));
+        self.judges_of(&hosts).into_iter().for_each(|host| self.site.restart(host, |_| {}));
+        *self.reached.entry("excused: a list that drops a silent majority").or_default() += 1;
+        self.site.run_for(IN_WITHIN)
     }
 
     /// Those of `hosts` that are not ahead take a step, with the machines that have no process.

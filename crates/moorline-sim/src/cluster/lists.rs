@@ -2,7 +2,7 @@
 //!
 //! It waits for nothing, and keeps only the rules that docs/cluster.md has for gateways that are off the list.
 
-use super::{HASTE_MAX, IN_WITHIN, Site};
+use super::{HASTE_MAX, IN_WITHIN, JUDGES, Site};
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
 use crate::world::{HostId, MS, SECOND};
@@ -13,8 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 const STEPS: usize = 30;
-/// docs/cluster.md promises this.
-const JUDGES: usize = 8;
 
 /// In the order of their numbers.
 type Hosts = BTreeSet<HostId>;

@@ -33,6 +33,7 @@ const STORM: Micros = 20 * SECOND;
 /// docs/cluster.md promises these.
 const IN_WITHIN: Micros = 5 * SECOND;
 const OUT_WITHIN: Micros = 1700 * MS;
+const JUDGES: usize = 8;
 /// Two links that the sibling has forgotten may have to go unanswered first.
 const LINKED_WITHIN: Micros = 5 * SECOND;
 /// The thousandths by which clocks' rates may differ.
@@ -57,8 +58,8 @@ struct Run {
     listed: Vec<HostId>,
     /// A machine that is being added or removed, and the machines whose lists have it.
     edit: Option<(HostId, Vec<HostId>)>,
-    /// The last change of the list was ended before it was in force, so only a list that all have can follow it.
-    was_hasty: bool,
+    /// The last list that came into force, and each that faults have held up since.
+    recent_lists: Vec<Vec<HostId>>,
     /// Each machine's step of the keyring's rolls.
     keyring_steps: Vec<u8>,
     /// In a mild seed: how many terms each machine has had reason to end.
@@ -89,9 +90,9 @@ impl Run {
             rng,
             site,
             is_mild,
+            recent_lists: vec![listed.clone()],
             listed,
             edit: None,
-            was_hasty: false,
             keyring_steps,
             excused,
             reached: BTreeMap::new(),
@@ -123,7 +124,11 @@ impl Run {
             self.chat_for(span)?;
         }
         self.heal();
-        self.settle()?;
+        self.site.run_for(IN_WITHIN)?;
+        if self.has_dropped_a_majority() && self.hosts().iter().all(|&host| self.site.view(host).is_none()) {
+            self.vouch_for_the_list()?;
+        }
+        self.check_views()?;
         self.check_links()?;
         self.check_diaries()
     }
@@ -153,9 +158,6 @@ impl Run {
         (wires.faults, wires.loss, wires.jitter) = Default::default();
         drop(wires);
         for host in self.hosts() {
-            if self.was_hasty {
-                self.site.set_list(host, &self.hosts());
-            }
             if !self.site.machine(host).is_alive {
                 self.site.restart(host, |_| {});
             }
@@ -166,8 +168,12 @@ impl Run {
 
     /// Waits until all are in, and have been for long enough that nothing from before can put one out.
     fn settle(&mut self) -> Verdict {
-        let hosts = self.hosts();
         self.site.run_for(IN_WITHIN)?;
+        self.check_views()
+    }
+
+    fn check_views(&self) -> Verdict {
+        let hosts = self.hosts();
         let views = Vec::from_iter(hosts.iter().map(|&host| self.site.view(host)));
         demand!(self.site.are_the_cluster(&hosts), "cluster heals", "the views are {views:?}");
         Ok(())

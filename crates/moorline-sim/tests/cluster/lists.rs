@@ -344,3 +344,50 @@ fn an_old_list_on_one_disk_founds_no_cluster_when_all_of_its_gateways_restart_in
     run(&mut site, 8 * SECOND);
     assert!(site.are_the_cluster(&hosts[3..]));
 }
+
+#[test]
+fn a_cluster_that_has_lost_half_of_its_judges_comes_back_amid_the_push_of_a_newcomer() {
+    let (mut site, hosts) = site_of(1, 4);
+    hosts[2..].iter().for_each(|&host| site.kill(host));
+    let all = start_newcomers(&mut site, &hosts[..2], 4..5);
+    site.set_list(hosts[0], &all);
+    site.set_list(hosts[1], &hosts[..2]);
+    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all));
+}
+
+#[test]
+fn all_can_restart_amid_a_push_that_has_reached_no_judge() {
+    let (mut site, old) = site_of(1, 9);
+    let all = start_newcomers(&mut site, &old, 9..10);
+    site.set_list(old[8], &all);
+    all.iter().for_each(|&host| site.restart(host, |_| {}));
+    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all));
+}
+
+#[test]
+fn a_newcomer_that_outlives_all_the_others_joins_the_cluster_that_they_found() {
+    let (mut site, hosts) = site_of(1, 5);
+    hosts[2..].iter().for_each(|&host| site.kill(host));
+    reload(&mut site, &hosts[..2], &hosts[..2]);
+    let all = start_newcomers(&mut site, &hosts[..2], 5..6);
+    run(&mut site, 500 * MS);
+    hosts[..2].iter().for_each(|&host| site.restart(host, |_| {}));
+    within(&mut site, 5 * SECOND, |site| site.are_the_cluster(&all));
+    reload(&mut site, &all, &all);
+    run(&mut site, 3 * SECOND);
+    assert!(site.are_the_cluster(&all) && site.terms_ended(all[2]) == 0);
+}
+
+#[test]
+fn a_fresh_start_that_unlisted_gateways_hear_leaves_no_two_majorities_in_a_later_split() {
+    let (mut site, old) = site_of(1, 4);
+    let all = start_newcomers(&mut site, &old, 4..5);
+    reload(&mut site, &old, &all);
+    run(&mut site, 5 * SECOND);
+    reload(&mut site, &all[..2], &all[..2]);
+    all[..2].iter().for_each(|&host| site.restart(host, |_| {}));
+    run(&mut site, 5 * SECOND);
+    split_anew(&mut site, &all, 2);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&all[..2]));
+}

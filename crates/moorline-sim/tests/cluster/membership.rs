@@ -217,6 +217,22 @@ fn in_a_cluster_of_over_200_a_pause_of_600_ms_puts_nobody_out_and_a_lost_judge_i
 
 #[test]
 fn a_new_list_revives_no_term_that_has_lapsed() {
+    let (mut site, [paused, judge, lost]) = cluster::<3>();
+    site.set_list(paused, &[judge, lost]);
+    run(&mut site, 3 * SECOND);
+    site.kill(lost);
+    site.wires.borrow_mut().cut(&[paused], &[judge]);
+    run(&mut site, 800 * MS);
+    site.world[paused].paused = true;
+    within(&mut site, 400 * MS, |site| site.view(paused).is_none());
+    site.wires.borrow_mut().faults.clear();
+    site.set_list(paused, &[judge]);
+    site.world[paused].paused = false;
+    within(&mut site, SECOND, |site| events(site, paused, "in") == 2);
+}
+
+#[test]
+fn nor_does_a_list_whose_judges_come_into_force() {
     let (mut site, [paused, lost]) = cluster::<2>();
     run(&mut site, 3 * SECOND);
     site.kill(lost);
