@@ -7,17 +7,20 @@ import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from ipaddress import IPv4Network
+from ipaddress import IPv4Address, IPv4Network
 from pathlib import Path
 from urllib.parse import urlencode
 
 import network
 from lab import Lab, wait_until
-from network import FLEET_IP, PHONE_RANGE, PHONES, PORT
+from network import FLEET_IP, PHONE_RANGE, PHONES
 
 ALL = "udp,session,tcp,two-networks,quinn,chromium"
 # The phones' addresses on each are 10.N.0.0/16.
 NETWORKS = {"wifi": 4, "cell": 5}
+# As in check/src/wire.rs, the low bits of an address or an alias are its phone's number.
+PHONES_MAX = 1 << 11
+ALIASES = IPv4Network("10.8.0.0/16")
 PAGE = "127.0.0.1:8000"
 # What is dropped, in turn. Each failure is followed by a time in which all works.
 WEATHER = [
@@ -34,7 +37,10 @@ CHROMIUM = (
 
 
 def build() -> None:
-    """A phone that does not choose its address gets a random one for each flow, so the balancer spreads those too."""
+    """A phone that does not choose its address gets a random one for each flow, so the balancer spreads those too.
+
+    It dials an alias of the fleet's address, from which the NAT takes its number.
+    """
     ranges = {"10.0.0.2": PHONE_RANGE}
     for name, number in NETWORKS.items():
         near, far = f"10.3.{number}.1", f"10.3.{number}.2"
@@ -51,20 +57,24 @@ def build() -> None:
         )
     rules = ""
     for own, others in ranges.items():
-        addresses = ", ".join(f"{index} : {IPv4Network(others)[256 * index + 1]}" for index in range(256))
-        rules += f"ip saddr {own} snat to numgen random mod 256 map {{ {addresses} }}; "
+        firsts = range(0, IPv4Network(others).num_addresses, PHONES_MAX)
+        for index, first in enumerate(firsts):
+            address = f"ip daddr & {IPv4Address(PHONES_MAX - 1)} | {IPv4Network(others)[first]}"
+            rules += f"ip saddr {own} numgen random mod {len(firsts) - index} == 0 snat to {address}; "
     table = f"table ip carrier {{ chain out {{ type nat hook postrouting priority srcnat; {rules}}}; }}"
     subprocess.run([*network.inside(PHONES), "nft", table], check=True)
+    rule = f"type nat hook prerouting priority dstnat; ip daddr {ALIASES} dnat to {FLEET_IP};"
+    subprocess.run(["nft", f"table ip aliases {{ chain in {{ {rule} }}; }}"], check=True)
 
 
 def phones_flags() -> str:
     links = json.loads(subprocess.check_output(["ip", "-json", "-n", PHONES, "link"]))
     indexes = (f"--{link['ifname']} {link['ifindex']}" for link in links if link["ifname"] in NETWORKS)
-    return f"--page {PAGE} {' '.join(indexes)}"
+    return f"--page {PAGE} --aliases {ALIASES[0]} {' '.join(indexes)}"
 
 
 def start_browser(lab: Lab) -> None:
-    site = {"url": f"https://{FLEET_IP}:{PORT}/harbor", "hash": lab.certificate_hash, "orders": f"ws://{PAGE}"}
+    site = {"hash": lab.certificate_hash, "orders": f"ws://{PAGE}"}
     page = Path(__file__).resolve().with_name("browser.html").as_uri()
     sockets = [*network.inside(PHONES), "ss", "-Ht", "dst", PAGE]
 

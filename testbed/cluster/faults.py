@@ -1,6 +1,6 @@
 """Records phones while a cluster's gateways fail, and checks the record against the promises.
 
-testbed/cluster/run builds what it needs, and plays everything. journal/outside-check-of-0.2.0.md has the rules.
+testbed/cluster/run builds what it needs, and plays everything. README.md says where the rules are.
 """
 
 import argparse
@@ -36,6 +36,8 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--floods", type=int, default=6, help="further rooms, with a publisher that is held back")
     parser.add_argument("--hall", type=int, default=200, help="listeners in one further room")
     parser.add_argument("--plant-lies", action="store_true", help="also check that each rule can fail")
+    parser.add_argument("--store-ms", type=int, default=5, help="the most that the store usually takes, each way")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="draws the victims and the pauses")
     parser.add_argument("--list", action="store_true", help="only print the scenarios")
     flags = parser.parse_args()
     known = [name for name in scenarios.ALL if not (flags.handles and name in scenarios.WITH_PREVIOUS)]
@@ -48,14 +50,16 @@ def parse_flags() -> argparse.Namespace:
 def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
     moorline, check = (flags.programs.resolve() / program for program in ("moorline", "cluster-check"))
     handlers = [str(moorline), *f"gateway --webtransport --no-pin {CHURN}".split()]
-    handles = [str(check), *f"gateway --store store.json {CHURN}".split()]
+    handles = [str(check), *f"gateway --store store.json --store-ms {flags.store_ms} {CHURN}".split()]
     numbers = numbers[:1] if name in scenarios.ALONE else numbers
     directory = flags.out.resolve() / (name + "-handles" * flags.handles)
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    print(directory.name, flush=True)
+    print(f"{directory.name}, with --seed {flags.seed}", flush=True)
+    random.seed(f"{name} {flags.seed}")
     with Lab(moorline, handles if flags.handles else handlers, numbers, directory) as lab:
         lab.start(*numbers)
+        watch = lab.spawn("", [str(check), "watch", "sightings.json"], "watch")
         words = (
             f"phones --connect {network.FLEET_IP}:{network.PORT} --sources {network.PHONE_RANGE.split('/')[0]} "
             f"--ca cert.pem --rooms {flags.rooms} --floods {flags.floods} --hall {flags.hall} --record record.json "
@@ -71,9 +75,10 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
         time.sleep(3)
         lab.note("the phones leave")
         phones.communicate(timeout=180)
+        watch.communicate(timeout=60)
         for line in (directory / "phones.log").read_text().splitlines()[-1:]:
             print(f"  {line}")
-        (directory / "harms.json").write_text(json.dumps(lab.harms))
+        (directory / "faults.json").write_text(json.dumps({"gateways": numbers, "harms": lab.harms}))
         totals = lab.totals()
         (directory / "metrics.json").write_text(json.dumps(totals, indent=0))
         print("  in the gateways that are left:", {it: totals[f"cluster_{it}_total"] for it in SHOWN}, flush=True)
@@ -85,10 +90,13 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
         if wrong := {it: count for it, count in lab.totals().items() if it in NEVER + LEFT_OVER}:
             print("  BROKEN:", wrong, flush=True)
         # Only now has every connection ended in the gateways too, and the store all its rows.
-        judge = [check, "judge", "record.json", "harms.json", *["--plant-lies"] * flags.plant_lies]
+        judge = [check, "judge", "record.json", "faults.json", "sightings.json", *["--plant-lies"] * flags.plant_lies]
         judge += ["--store", "store.json"] * flags.handles
         is_kept = subprocess.run(judge, check=False, cwd=directory, timeout=600).returncode == 0
-        return is_kept and not wrong
+    if wrong or not is_kept:
+        # The next run would remove it.
+        print(f"  kept in {directory.rename(f'{directory}-failed-{time.time_ns()}')}")
+    return is_kept and not wrong
 
 
 def main() -> None:

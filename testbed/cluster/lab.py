@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from http.client import HTTPConnection, HTTPException
+from ipaddress import IPv4Network
 from pathlib import Path
 
 import network
@@ -31,9 +32,10 @@ def now_us() -> int:
 
 
 def prepare_machine(number: int) -> None:
-    """As docs/ferry.md and the README's known issues ask."""
+    """As docs/ferry.md and the README's known issues ask. The balancer's watch knows it by its MAC address."""
     inside = " ".join(network.inside(f"gateway{number}"))
     network.shell(
+        f"{inside} ip link set eth0 address 02:00:00:00:00:{number:02x}",
         f"{inside} sysctl -qw net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=2",
         f"{inside} nft table inet quiet {{ chain out {{ type filter hook output priority 0; "
         "icmp type destination-unreachable icmp code port-unreachable drop; }; }",
@@ -56,6 +58,7 @@ class Lab(contextlib.ExitStack):
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.ferries: dict[int, subprocess.Popen[bytes]] = {}
         self.harms: list[dict[str, object]] = []
+        self.absent_since: dict[int, int] = {}
         self.write_list(numbers)
         for number in numbers:
             prepare_machine(number)
@@ -81,8 +84,9 @@ class Lab(contextlib.ExitStack):
             print(now_us(), text, file=log)
 
     def spawn(self, namespace: str, command: list[str], name: str = "") -> subprocess.Popen[bytes]:
+        """With no namespace, it runs on the balancer."""
         with (self.directory / f"{name or namespace}.log").open("ab") as log:
-            command = [*network.inside(namespace), *command]
+            command = [*network.inside(namespace), *command] if namespace else command
             process = subprocess.Popen(
                 command, cwd=self.directory, stdin=subprocess.PIPE, stdout=log, stderr=log, process_group=0
             )
@@ -147,6 +151,8 @@ class Lab(contextlib.ExitStack):
             return metrics["cluster_members"] == len(self.numbers) if len(self.numbers) > 1 else bool(metrics)
 
         wait_until("all are in", lambda: all(map(is_in, self.numbers)))
+        for number in self.absent_since.keys() & self.numbers:
+            self.add_harm("absence", self.absent_since.pop(number), [number])
 
     def balance_without(self, *numbers: int) -> None:
         self.note(f"balance without {numbers}")
@@ -155,6 +161,8 @@ class Lab(contextlib.ExitStack):
     def send(self, how: signal.Signals, *numbers: int) -> None:
         self.note(f"{how.name} {numbers}")
         for number in numbers:
+            if how in (signal.SIGTERM, signal.SIGKILL):
+                self.absent_since.setdefault(number, now_us())
             self.processes[number].send_signal(how)
 
     def await_exit(self, *numbers: int) -> None:
@@ -163,15 +171,23 @@ class Lab(contextlib.ExitStack):
                 raise RuntimeError(f"gateway {number} exited with {status}")
             self.note(f"exited {number}")
 
+    def add_harm(self, cost: str, began: int, gateways: Sequence[int], **more: object) -> None:
+        self.harms.append({"from": began, "until": now_us(), "cost": cost, "gateways": gateways, "killed": [], **more})
+
     @contextlib.contextmanager
-    def harm(self, *costs: str, killed: Sequence[int] = ()) -> Iterator[None]:
-        """Tells the judge what a fault may cost. Any other fault may cost only time."""
+    def harm(
+        self, gateways: Sequence[int], *costs: str, phones: str = "", killed: Sequence[int] = ()
+    ) -> Iterator[None]:
+        """Tells the judge what a fault may cost those on these gateways, or in this range. Others may lose only time."""
         began = now_us()
         yield
-        self.harms += [{"from": began, "until": now_us(), "cost": cost, "killed": killed} for cost in costs]
+        addresses = [str(IPv4Network(phones)[end]) for end in (0, -1)] if phones else None
+        for cost in costs:
+            self.add_harm(cost, began, gateways, addresses=addresses, killed=killed)
 
     def kill(self, *numbers: int) -> None:
-        with self.harm("rooms", "closes", "dials", "connections", killed=[self.processes[it].pid for it in numbers]):
+        processes = [self.processes[it].pid for it in numbers]
+        with self.harm(numbers, "rooms", "closes", "dials", "connections", killed=processes):
             self.send(signal.SIGKILL, *numbers)
             for number in numbers:
                 self.processes[number].wait(PATIENCE_S)

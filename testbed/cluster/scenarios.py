@@ -70,7 +70,7 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
     for number, pause_s in zip(drawn, [1.2, 2, 6], strict=False):
         lab.balance_without(drawn[-1])
         sleep(0.3)
-        with lab.harm("rooms", "closes", "dials"), lab.paused(number):
+        with lab.harm([number], "rooms", "closes", "dials"), lab.paused(number):
             sleep(pause_s)
         lab.balance_without()
         lab.await_all()
@@ -81,7 +81,7 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
 def barely_out(lab: Lab, drawn: list[int]) -> None:
     """A home wakes just after it has gone out, and has its rooms back while old messages are still on their way."""
     for number in drawn * 2:
-        with lab.harm("rooms"), lab.paused(number):
+        with lab.harm([number], "rooms"), lab.paused(number):
             sleep(random.uniform(1.1, 1.5))
         lab.await_all()
         sleep(1.5)
@@ -114,7 +114,10 @@ def killed_amid_moves(lab: Lab, drawn: list[int]) -> None:
 def cut_off(lab: Lab, drawn: list[int]) -> None:
     """A machine loses its phones as well as its siblings, and the balancer drops it until it is back."""
     for number, cut_s in zip(drawn, [0.5, 2, 8], strict=False):
-        with lab.harm("rooms", "closes", "dials"), lab.dropping(f"iifname gateway{number}", f"oifname gateway{number}"):
+        with (
+            lab.harm([number], "rooms", "closes", "dials"),
+            lab.dropping(f"iifname gateway{number}", f"oifname gateway{number}"),
+        ):
             sleep(0.5)
             lab.balance_without(number)
             sleep(cut_s)
@@ -130,11 +133,26 @@ def partitions(lab: Lab, drawn: list[int]) -> None:
         for one, other in [(drawn[:1], drawn[1:]), (drawn[-2:], drawn[:-2]), (drawn[1:2], drawn[2:3])]:
             lab.balance_without(drawn[3])
             sleep(0.3)
-            with lab.harm("rooms", "closes"), lab.cut(one, other, one_way):
+            # A judge makes a detour between two, so their cut may cost nothing.
+            with lab.harm(one if len(other) > 1 else [], "rooms", "closes"), lab.cut(one, other, one_way):
                 sleep(5)
             lab.balance_without()
             lab.await_all()
             sleep(1)
+
+
+@scenario
+def one_partitioned(lab: Lab, drawn: list[int]) -> None:
+    """One at a time is cut from all amid moves, both ways and then one way. No room loses both keepers."""
+    for number, one_way in zip(drawn, [False, True], strict=False):
+        lab.balance_without(drawn[-1])
+        sleep(0.3)
+        others = [other for other in drawn if other != number]
+        with lab.harm([number], "rooms", "closes"), lab.cut([number], others, one_way):
+            sleep(4)
+        lab.balance_without()
+        lab.await_all()
+        sleep(5)
 
 
 @scenario
@@ -159,7 +177,7 @@ def frozen_then_killed(lab: Lab, drawn: list[int]) -> None:
     for leaving, target in [drawn[:2], drawn[2:4]]:
         lab.send(SIGTERM, leaving)
         sleep(random.uniform(0.005, 0.04))
-        with lab.harm("rooms", "closes", "dials", "connections"):
+        with lab.harm([target], "rooms", "closes", "dials", "connections"):
             lab.send(SIGSTOP, target)
             lab.balance_without(leaving)
             sleep(0.5)
@@ -180,7 +198,7 @@ def hindered_evacuations(lab: Lab, drawn: list[int]) -> None:
         lab.balance_without(leaving)
         lab.await_exit(leaving)
         lab.start(leaving)
-    with lab.harm("rooms", "closes"), lab.cut(drawn[3:4], drawn[4:5]):
+    with lab.cut(drawn[3:4], drawn[4:5]):
         lab.send(SIGTERM, drawn[3])
         lab.balance_without(drawn[3])
         sleep(8)
@@ -220,7 +238,7 @@ def homes_killed_in_turn(lab: Lab, drawn: list[int]) -> None:
     lab.kill(drawn[1])
     lab.balance_without(*drawn[:2])
     sleep(4)
-    with lab.harm("rooms", "closes"):
+    with lab.harm(drawn, "rooms", "closes"):
         lab.kill(drawn[2])
         lab.balance_without(*drawn[:3])
         sleep(3)
@@ -232,7 +250,7 @@ def killed_behind_a_fault(lab: Lab, drawn: list[int]) -> None:
     """Homes die while another gateway cannot hear of it, as it is cut off from all, cut from one, or paused."""
     away = drawn[0]
     for home, fault in enumerate([lab.cut([away], drawn[1:]), lab.cut([away], drawn[-1:]), lab.paused(away)], 1):
-        with lab.harm("rooms", "closes"), fault:
+        with lab.harm([away], "rooms", "closes"), fault:
             sleep(random.uniform(0, 1.5))
             lab.kill(drawn[home])
             lab.balance_without(drawn[home])
@@ -244,7 +262,7 @@ def killed_behind_a_fault(lab: Lab, drawn: list[int]) -> None:
 @scenario
 def leaves_with_unconfirmed(lab: Lab, drawn: list[int]) -> None:
     """Members move while their home is paused and goes out. Then a gateway that is out itself has to drain."""
-    with lab.harm("rooms", "closes", "dials"), lab.paused(drawn[0]):
+    with lab.harm(drawn[:1], "rooms", "closes", "dials"), lab.paused(drawn[0]):
         sleep(0.3)
         lab.send(SIGTERM, drawn[1])
         lab.balance_without(*drawn[:2])
@@ -252,7 +270,7 @@ def leaves_with_unconfirmed(lab: Lab, drawn: list[int]) -> None:
     lab.await_exit(drawn[1])
     lab.start(drawn[1])
     sleep(8)
-    with lab.harm("rooms", "closes", "dials", "drains"):
+    with lab.harm(drawn[-1:], "rooms", "closes", "dials", "drains"):
         with lab.cut(drawn[-1:], drawn[:-1]):
             sleep(0.3)
             lab.send(SIGTERM, drawn[-1])
@@ -265,7 +283,8 @@ def leaves_with_unconfirmed(lab: Lab, drawn: list[int]) -> None:
 @scenario
 def tunnel(lab: Lab, drawn: list[int]) -> None:
     """A quarter of the phones have no signal while gateways are replaced, so they come back with old IDs."""
-    with lab.harm("closes", "dials"), lab.dropping("ip saddr 10.1.0.0/18", "ip daddr 10.1.0.0/18"):
+    phones = "10.1.0.0/18"
+    with lab.harm([], "closes", "dials", phones=phones), lab.dropping(f"ip saddr {phones}", f"ip daddr {phones}"):
         replace(lab, *drawn[:2], dropped_after_s=0)
         sleep(3)
     sleep(10)
@@ -281,7 +300,7 @@ def take_overs(lab: Lab, drawn: list[int]) -> None:
                 lab.take_over(*drawn)
                 sleep(1.5)
                 lab.take_over(*drawn)
-        with lab.harm("tunnels"):
+        with lab.harm(drawn, "tunnels"):
             lab.stop_ferries(SIGKILL, *drawn)
             lab.start_ferry(*drawn)
 
@@ -308,7 +327,7 @@ def release_take_overs(lab: Lab, drawn: list[int]) -> None:
 @scenario
 def all_leave(lab: Lab, drawn: list[int]) -> None:
     """Nobody has anywhere to go, so all are drained."""
-    with lab.harm("rooms", "closes", "dials", "drains"):
+    with lab.harm(drawn, "rooms", "closes", "dials", "drains"):
         lab.send(SIGTERM, *drawn)
         lab.await_exit(*drawn)
         lab.start(*drawn)

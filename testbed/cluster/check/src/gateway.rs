@@ -52,6 +52,8 @@ pub struct Flags {
     /// Only this gateway has one.
     #[arg(long)]
     store: PathBuf,
+    #[arg(long)]
+    store_ms: u64,
 }
 
 struct Backend {
@@ -89,7 +91,8 @@ pub async fn run(flags: Flags) -> Result<()> {
         false => builder.take_over(flags.take_over).hand_over(|_| {}),
     };
     // One run has gateways of both kinds.
-    let backend = Arc::new(Backend { store: Store::open(&flags.store)?, moves_unread: flags.id % 2 == 1 });
+    let backend =
+        Arc::new(Backend { store: Store::open(&flags.store, flags.store_ms)?, moves_unread: flags.id % 2 == 1 });
     let options = ListenerOptions::default().carry_over(()).moves_unread(backend.moves_unread);
     let mut listener = builder.listen_with(flags.listen, options)?;
     for scrapes in listener.take_tcp_listeners() {

@@ -1,9 +1,10 @@
 //! The promises, as rules over a record. They know nothing of the gateways but the faults that were dealt to them.
 
+use crate::faults::{AFTERMATH, Cost, Faults};
 use crate::record::{Connection, Device, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
 use crate::store::{self, Row};
 use crate::stored;
-use serde::Deserialize;
+use crate::wire::Sighting;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::PathBuf;
@@ -11,8 +12,10 @@ use std::path::PathBuf;
 const BACKLOG_MAX: usize = 256 << 10;
 pub const CODE_TOO_SLOW: u64 = 1;
 pub const CODE_ROOM_LOST: u64 = 3;
-/// docs/cluster.md gives `GroupLost` 7 s, and a healed cluster 5 s.
-const AFTERMATH: Time = 7 * SECOND;
+/// docs/cluster.md, for a room that has lost both keepers.
+pub const ROOM_LOST_WITHIN: Time = 2 * SECOND;
+/// P2: the idle timeout and one keep-alive interval. The rest is for the phone's timer and its note.
+pub const TIMEOUT_MAX: Time = 40 * SECOND + SECOND / 2;
 /// P5 gives a stream 2 s and three round trips once its path works, and 3 s under overload. An echo needs both ways.
 pub const WAIT_MAX: Time = 6 * SECOND;
 const BROWSERS_PATIENCE: Time = 6 * SECOND;
@@ -20,36 +23,14 @@ const BROWSERS_PATIENCE: Time = 6 * SECOND;
 #[derive(clap::Args)]
 pub struct Flags {
     record: PathBuf,
-    harms: PathBuf,
+    faults: PathBuf,
+    sightings: PathBuf,
     /// What the gateways stored, if they have a store.
     #[arg(long)]
     store: Option<PathBuf>,
     /// Also checks that each rule catches a lie that is planted in the record.
     #[arg(long)]
     plant_lies: bool,
-}
-
-/// What the manual allows a fault to cost, beside time.
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Cost {
-    Rooms,
-    /// A phone's close may give up.
-    Closes,
-    Dials,
-    Drains,
-    Connections,
-    /// No ferry listens.
-    Tunnels,
-}
-
-#[derive(Deserialize)]
-pub struct Harm {
-    from: Time,
-    until: Time,
-    cost: Cost,
-    /// Process IDs.
-    pub killed: Vec<u32>,
 }
 
 /// The cases against each rule.
@@ -75,36 +56,28 @@ pub fn streams(record: &[Connection]) -> impl Iterator<Item = Member<'_>> {
     record.iter().flat_map(|connection| connection.streams.iter().map(move |stream| (connection, stream)))
 }
 
-struct SendTimes<'a>(HashMap<u32, &'a [Time]>);
+struct SendTimes<'a>(HashMap<u32, Member<'a>>);
 
 impl<'a> SendTimes<'a> {
     fn new(record: &'a [Connection]) -> Self {
-        Self(streams(record).map(|(_, it)| (it.id, &it.sent[..])).collect())
+        Self(streams(record).map(|it| (it.1.id, it)).collect())
     }
 
-    fn of(&self, Message(sender, number): Message) -> Option<Time> {
-        self.0.get(&sender)?.get(number as usize).copied()
+    fn of(&self, Message(sender, number): Message) -> Option<(&'a Connection, Time)> {
+        let (connection, stream) = self.0.get(&sender)?;
+        Some((connection, *stream.sent.get(number as usize)?))
     }
 }
 
-fn is_harmed(harms: &[Harm], cost: Cost, from: Time, until: Time) -> bool {
-    harms.iter().any(|harm| harm.cost == cost && harm.from <= until && from <= harm.until + AFTERMATH)
-}
-
-/// Whether what a gateway had acknowledged by then may have died with it.
-pub fn was_killed_near(harms: &[Harm], at: Time) -> bool {
-    harms.iter().any(|it| it.cost == Cost::Connections && it.from <= at + SECOND && at <= it.until + SECOND)
-}
-
-pub fn judge(record: &[Connection], rows: Option<&[Row]>, harms: &[Harm]) -> Findings {
+pub fn judge(record: &[Connection], rows: Option<&[Row]>, faults: &Faults) -> Findings {
     let (mut findings, mut rooms) = (Findings::default(), BTreeMap::<u64, Vec<Member<'_>>>::new());
     for connection in record {
         match connection.established {
-            Some(_) => connection_end(connection, harms, &mut findings),
-            None => failed_dial(connection, harms, &mut findings),
+            Some(_) => connection_end(connection, faults, &mut findings),
+            None => failed_dial(connection, faults, &mut findings),
         }
     }
-    rows.into_iter().for_each(|rows| stored::judge(record, rows, harms, &mut findings));
+    rows.into_iter().for_each(|rows| stored::judge(record, rows, faults, &mut findings));
     let sent = SendTimes::new(record);
     for member @ (_, stream) in streams(record) {
         if stream.damaged > 0 {
@@ -112,108 +85,141 @@ pub fn judge(record: &[Connection], rows: Option<&[Row]>, harms: &[Harm]) -> Fin
         }
         match stream.kind {
             Kind::Room(name) => rooms.entry(name).or_default().push(member),
-            Kind::Echo | Kind::Tick | Kind::Request => numbered(member, &mut findings),
+            Kind::Echo | Kind::Tick | Kind::Request => numbered(member, faults, &mut findings),
         }
-        waits(member, &sent, harms, &mut findings);
+        waits(member, &sent, faults, &mut findings);
     }
-    for members in rooms.values() {
-        room_ends(members, harms, &mut findings);
+    for (&room, members) in &rooms {
+        room_ends(room, members, faults, &mut findings);
+        unheard_closes(room, members, faults, &mut findings);
         one_order(members, &mut findings);
-        runs(members, harms, &mut findings);
+        runs(members, faults, &mut findings);
     }
     findings
 }
 
-fn failed_dial(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
+fn failed_dial(connection: &Connection, faults: &Faults, findings: &mut Findings) {
     let Connection { dialled, ended, .. } = *connection;
-    let has_no_way = connection.device == Device::Tcp
-        && harms.iter().any(|it| it.cost == Cost::Tunnels && it.from <= ended && dialled <= it.until);
-    if connection.end == End::Stalled || !(has_no_way || is_harmed(harms, Cost::Dials, dialled, ended)) {
+    let has_no_way =
+        connection.device == Device::Tcp && faults.allow(connection, Cost::Tunnels, ended, ended - dialled);
+    // The balancer takes a moment to drop a dead machine.
+    let was_struck = faults.allow(connection, Cost::Dials, ended, ended - dialled + SECOND);
+    if connection.end == End::Stalled || !(has_no_way || was_struck) {
         findings.add_connection("dial failed", connection, format!("dialled {dialled}"));
     }
 }
 
+/// The longest part of a wait in which nothing was in its way.
+fn unhindered(from: Time, until: Time, mut hindrances: Vec<(Time, Time)>) -> Time {
+    hindrances.sort_unstable();
+    let (mut longest, mut since) = (0, from);
+    for (start, end) in hindrances.into_iter().filter(|it| it.0 < until).chain([(until, until)]) {
+        (longest, since) = (start.saturating_sub(since).max(longest), end.max(since));
+    }
+    longest
+}
+
 /// For an answer, a greeting, the next tick, or a room's next message once that has been sent.
-fn waits(member @ (connection, stream): Member<'_>, sent: &SendTimes<'_>, harms: &[Harm], findings: &mut Findings) {
+fn waits(member @ (connection, stream): Member<'_>, sent: &SendTimes<'_>, faults: &Faults, findings: &mut Findings) {
     let end = stream.end.map_or(connection.ended, |(_, at)| at);
     let got = stream.got.iter().map(|&(_, at)| at).chain([end]);
+    let own = |(from, until)| (from, until, connection);
     let mut waits = match stream.kind {
+        // A slow reader makes its own waits.
+        _ if connection.manner == Manner::Slow => return,
         Kind::Room(_) if connection.manner == Manner::GameServer => Vec::new(),
         Kind::Room(_) => {
-            let next = |pair: &[(Message, Time)]| Some((sent.of(pair[1].0)?.max(pair[0].1), pair[1].1));
-            stream.got.windows(2).filter_map(next).chain([(stream.opened, stream.greeted.unwrap_or(end))]).collect()
+            let next = |pair: &[(Message, Time)]| {
+                let (sender, sent) = sent.of(pair[1].0)?;
+                Some((sent.max(pair[0].1), pair[1].1, sender))
+            };
+            let greeting = own((stream.opened, stream.greeted.unwrap_or(end)));
+            stream.got.windows(2).filter_map(next).chain([greeting]).collect()
         }
-        Kind::Tick => [stream.opened].into_iter().chain(got.clone()).zip(got).collect(),
-        Kind::Echo | Kind::Request => stream.sent.iter().copied().zip(got).collect(),
+        Kind::Tick => [stream.opened].into_iter().chain(got.clone()).zip(got).map(own).collect(),
+        Kind::Echo | Kind::Request => stream.sent.iter().copied().zip(got).map(own).collect(),
     };
-    waits.extend(stream.finished.map(|at| (at, end)));
-    let is_long = |&(from, until): &(Time, Time)| {
-        from + WAIT_MAX < until && !is_harmed(harms, Cost::Closes, until - WAIT_MAX, until)
-    };
-    // A slow reader makes its own waits. A connection that is lost waits for its timeout, which another rule judges.
-    let is_lost = matches!(connection.end, End::Reset | End::TimedOut | End::Other(_));
-    waits.retain(|&(_, until)| connection.manner != Manner::Slow && !(is_lost && until == connection.ended));
-    for (from, until) in waits.into_iter().filter(is_long) {
-        findings.add("long wait", member, format!("{} ms from {from}", (until - from) / 1000));
+    waits.extend(stream.finished.map(|at| own((at, end))));
+    for (from, until, sender) in waits.into_iter().filter(|&(from, until, _)| from + WAIT_MAX < until) {
+        let clear = unhindered(from, until, [connection, sender].map(|it| faults.hindrances(it)).concat());
+        if clear > WAIT_MAX {
+            let what = format!("{} ms from {from}, {} of them unhindered", (until - from) / 1000, clear / 1000);
+            findings.add("long wait", member, what);
+        }
     }
 }
 
 /// Chromium ends a session whose packets go unanswered, though it may still hear (a known issue).
 /// Its tries grow further apart, so a fault that lasts for part of that time is enough.
-pub fn browser_gave_up(connection: &Connection, harms: &[Harm]) -> bool {
+pub fn browser_gave_up(connection: &Connection, faults: &Faults) -> bool {
     let since = connection.ended - BROWSERS_PATIENCE;
     let was_answered = |stream: &Stream| match stream.kind {
         Kind::Room(_) => stream.greeted.is_some() && stream.opened > since,
         _ => stream.sent.iter().take(stream.got.len()).any(|&at| at > since),
     };
-    let is_cause = |it: &Harm| it.cost == Cost::Closes && it.from <= since && since + BROWSERS_PATIENCE / 3 <= it.until;
-    connection.device == Device::Chromium && !connection.streams.iter().any(was_answered) && harms.iter().any(is_cause)
+    let mut causes = faults.on(connection, Cost::Closes, connection.ended, BROWSERS_PATIENCE * 2 / 3);
+    connection.device == Device::Chromium
+        && !connection.streams.iter().any(was_answered)
+        && causes.any(|it| it.from <= since)
 }
 
-fn connection_end(connection: &Connection, harms: &[Harm], findings: &mut Findings) {
-    let (from, until) = (connection.established.unwrap_or(0), connection.ended);
-    // A dead gateway sends nothing, so a phone that got more afterwards was on another. A slow one may have read it late.
-    let heard = connection.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max();
-    let heard = heard.filter(|_| connection.manner != Manner::Slow).unwrap_or(from);
-    let may_be_dead =
-        harms.iter().any(|it| it.cost == Cost::Connections && it.from <= until && heard <= it.until + SECOND);
-    let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
-    let has_reset = connection.streams.iter().any(|it| matches!(it.end, Some((StreamEnd::Reset(_), _))));
-    let may_unsettle = |it: &Harm| it.cost == Cost::Rooms && (it.from..it.until + SECOND).contains(&until);
+fn connection_end(connection: &Connection, faults: &Faults, findings: &mut Findings) {
+    let (from, until, death) = (connection.established.unwrap_or(0), connection.ended, faults.death(connection));
+    let was_stopped = connection.streams.iter().any(|it| it.stopped.is_some());
+    let may_cost = |cost, after| faults.allow(connection, cost, until, after);
     let rule = match &connection.end {
         End::Delivered | End::Abandoned => return,
         End::Stalled => "stall",
-        _ if may_be_dead || browser_gave_up(connection, harms) => return,
-        End::Other(why) if why.contains("kept the IDs") && is_harmed(harms, Cost::Rooms, until, until) => return,
+        _ if death.is_some_and(|kill| kill.until + TIMEOUT_MAX < until) => "stall",
+        _ if death.is_some() || browser_gave_up(connection, faults) => return,
+        End::Other(why) if why.contains("kept the IDs") && may_cost(Cost::Rooms, AFTERMATH) => return,
         // A page is not given that reason.
-        End::Other(_) if connection.device == Device::Chromium && harms.iter().any(may_unsettle) => return,
-        End::Undelivered if has_reset || is_harmed(harms, Cost::Closes, until, until) => return,
-        End::Drained if is_harmed(harms, Cost::Drains, until, until) => return,
+        End::Other(_) if connection.device == Device::Chromium && may_cost(Cost::Rooms, SECOND) => return,
+        // A close answers for a stream that was stopped. Another rule judges the stop.
+        End::Undelivered if was_stopped || may_cost(Cost::Closes, AFTERMATH) => return,
+        End::Drained if may_cost(Cost::Drains, AFTERMATH) => return,
         End::Reset => "false reset",
         End::Undelivered | End::Drained | End::TimedOut | End::Other(_) => "connection ended",
     };
-    findings.add_connection(rule, connection, format!("established {from}, last got {heard}, open {open:?}"));
+    let open = Vec::from_iter(connection.streams.iter().filter(|it| it.end.is_none()).map(|it| (it.id, it.kind)));
+    let heard = connection.last_got();
+    findings.add_connection(rule, connection, format!("established {from}, last got {heard:?}, open {open:?}"));
 }
 
-fn numbered(member @ (_, stream): Member<'_>, findings: &mut Findings) {
+fn numbered(member @ (connection, stream): Member<'_>, faults: &Faults, findings: &mut Findings) {
     let sender = if stream.kind == Kind::Tick { 0 } else { stream.id };
     if let Some((due, got)) = (0..).zip(&stream.got).find(|&(due, got)| got.0 != Message(sender, due)) {
         findings.add("sequence", member, format!("{got:?} in place of {due}"));
     }
     let is_short = stream.kind != Kind::Tick && stream.got.len() != stream.sent.len();
-    if stream.end.is_some_and(|(end, _)| end != StreamEnd::Fin || stream.finished.is_none() || is_short) {
+    let is_cut = stream.end.is_some_and(|(end, _)| end != StreamEnd::Fin || stream.finished.is_none() || is_short);
+    if is_cut || stream.stopped.is_some_and(|(_, at)| !faults.allow(connection, Cost::Drains, at, AFTERMATH)) {
         findings.add("stream ended", member, format!("got {} for {}", stream.got.len(), stream.sent.len()));
     }
 }
 
-fn room_ends(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
-    for &member @ (_, stream) in members {
+fn may_lose_room(connection: &Connection, room: u64, at: Time, faults: &Faults) -> bool {
+    // These hear late: their own networks and tunnels keep failing, or they share one page.
+    let is_prompt = !matches!(connection.device, Device::Tcp | Device::TwoNetworks | Device::Chromium);
+    let within = if is_prompt { ROOM_LOST_WITHIN } else { AFTERMATH };
+    faults.put_out(connection, at) || faults.took_keepers(room, at.saturating_sub(within), at)
+}
+
+fn room_ends(room: u64, members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
+    for &member @ (connection, stream) in members {
+        let has_cause = |code, at| match code {
+            CODE_ROOM_LOST => may_lose_room(connection, room, at, faults),
+            _ => code == CODE_TOO_SLOW && backlog(members, stream, at) > BACKLOG_MAX,
+        };
         match stream.end {
             None => {}
             Some((StreamEnd::Fin, _)) if stream.finished.is_some() => {}
-            Some((StreamEnd::Reset(CODE_ROOM_LOST), at)) if is_harmed(harms, Cost::Rooms, at, at) => {}
-            Some((StreamEnd::Reset(CODE_TOO_SLOW), at)) if backlog(members, stream, at) > BACKLOG_MAX => {}
+            Some((StreamEnd::Reset(code), at)) if has_cause(code, at) => {}
             Some(_) => findings.add("stream ended", member, format!("got {}", stream.got.len())),
+        }
+        let is_drained = |at| faults.allow(connection, Cost::Drains, at, AFTERMATH);
+        if let Some((code, at)) = stream.stopped.filter(|&(code, at)| !has_cause(code, at) && !is_drained(at)) {
+            findings.add("stream ended", member, format!("stopped with code {code} at {at}"));
         }
     }
 }
@@ -262,7 +268,7 @@ fn ordered_by(members: &[Member<'_>]) -> HashMap<u32, Vec<Time>> {
 }
 
 /// A member gets each sender's messages once and in turn, and all that were sent and ordered while it was in.
-fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
+fn runs(members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
     let senders = BTreeMap::from_iter(members.iter().filter(|it| !it.1.sent.is_empty()).map(|&it| (it.1.id, it)));
     let ordered_by = ordered_by(members);
     for &member @ (connection, stream) in members {
@@ -288,7 +294,7 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
             let was_closed = source.end == End::Delivered && sender.end.is_none() && Some(source.ended) < stayed_until;
             if lacks(ordered) {
                 findings.add("gap", member, format!("got {run:?} of {id}, and was owed {first}..{ordered}"));
-            } else if was_closed && lacks(sender.sent.len()) && !was_killed_near(harms, source.ended) {
+            } else if was_closed && lacks(sender.sent.len()) && !faults.killed_near_end(source) {
                 let (count, at, phone) = (sender.sent.len(), source.ended, source.phone);
                 let what =
                     format!("got {run:?} of the {count} that {id} of phone {phone} had sent by its close at {at}");
@@ -298,13 +304,29 @@ fn runs(members: &[Member<'_>], harms: &[Harm], findings: &mut Findings) {
     }
 }
 
-/// What the excuses of the rule "last words" let pass, and closes in rooms that had lost every member.
-fn unheard_closes(record: &[Connection]) -> usize {
-    let members = || streams(record).filter(|(_, it)| matches!(it.kind, Kind::Room(_)));
-    let heard = HashSet::<_>::from_iter(members().flat_map(|(_, it)| &it.got).map(|it| it.0));
-    let closed = members().filter(|(connection, it)| connection.end == End::Delivered && it.end.is_none());
-    let last_words = closed.filter_map(|(_, it)| Some(Message(it.id, it.sent.len().checked_sub(1)? as u32)));
-    last_words.filter(|it| !heard.contains(it)).count()
+/// Somebody hears the last words of a close that was delivered, even if no member goes on without an error.
+/// The manual excepts a kill of the sender's own gateway, and the loss of both keepers.
+fn unheard_closes(room: u64, members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
+    let heard = HashSet::<_>::from_iter(members.iter().flat_map(|(_, it)| &it.got).map(|it| it.0));
+    for &member @ (source, sender) in members.iter().filter(|it| it.0.end == End::Delivered && it.1.end.is_none()) {
+        let Some(&said) = sender.sent.last() else { continue };
+        let last_words = Message(sender.id, sender.sent.len() as u32 - 1);
+        // The room may have had them while this member was away, for a cause of its own.
+        let listened = |&(connection, stream): &Member<'_>| {
+            let stayed = stream.end.is_some_and(|(end, at)| match end {
+                StreamEnd::Fin => connection.manner == Manner::Witness,
+                StreamEnd::Reset(code) => code == CODE_ROOM_LOST && said < at && !faults.put_out(connection, at),
+            });
+            stayed && connection.manner != Manner::Slow && stream.greeted.is_some_and(|at| at < said)
+        };
+        if !heard.contains(&last_words)
+            && members.iter().any(listened)
+            && !faults.killed_near_end(source)
+            && !faults.took_keepers(room, said - ROOM_LOST_WITHIN, source.ended + SECOND)
+        {
+            findings.add("unheard close", member, format!("nobody got {last_words:?}"));
+        }
+    }
 }
 
 fn print_figures(record: &[Connection]) {
@@ -323,7 +345,7 @@ fn print_figures(record: &[Connection]) {
             if connection.manner != Manner::Witness || stream.kind == Kind::Request {
                 continue;
             }
-            let delay = |&(message, at): &(_, Time)| at.checked_sub(sent.of(message)?);
+            let delay = |&(message, at): &(_, Time)| at.checked_sub(sent.of(message)?.1);
             waits.entry("a witness's messages").or_default().extend(stream.got.iter().filter_map(delay));
             let outage = stream.greeted.and_then(|at| Some(at - lost_since.take()?));
             waits.entry("from a lost room's last message to its next greeting").or_default().extend(outage);
@@ -331,7 +353,6 @@ fn print_figures(record: &[Connection]) {
         }
     }
     println!("  {counts:?}");
-    println!("  closes that were delivered, and whose last words nobody heard: {}", unheard_closes(record));
     for (what, mut times) in waits.into_iter().filter(|(_, times)| !times.is_empty()) {
         times.sort_unstable();
         let [median, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100] / 1000);
@@ -357,11 +378,14 @@ fn ensure_all_met(record: &[Connection]) -> anyhow::Result<()> {
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let record: Vec<Connection> = serde_json::from_slice(&fs::read(&flags.record)?)?;
-    let harms: Vec<Harm> = serde_json::from_slice(&fs::read(&flags.harms)?)?;
+    let mut faults: Faults = serde_json::from_slice(&fs::read(&flags.faults)?)?;
+    serde_json::from_slice::<Vec<Sighting>>(&fs::read(&flags.sightings)?)?.into_iter().for_each(|it| faults.see(it));
     let rows = flags.store.as_deref().map(store::read).transpose()?;
     print_figures(&record);
+    let touched = record.iter().filter(|it| !faults.hindrances(it).is_empty()).count();
+    println!("  faults may have held up {touched} of {} connections", record.len());
     rows.iter().for_each(|rows| stored::print_figures(&record, rows));
-    let Findings(findings) = judge(&record, rows.as_deref(), &harms);
+    let Findings(findings) = judge(&record, rows.as_deref(), &faults);
     for (rule, cases) in &findings {
         println!("  BROKEN: {rule}, {} times", cases.len());
         cases.iter().take(4).for_each(|case| println!("    {case}"));

@@ -1,13 +1,23 @@
 //! Lies in a good record, which show that each of the judge's rules can fail.
+//!
+//! All are judged beside a lasting fault of every kind on a gateway that carries nobody, which must excuse none.
 
-use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, WAIT_MAX, judge};
-use crate::record::{Connection, End, Kind, Manner, Message, Stream, StreamEnd};
+use crate::faults::{Cost, Faults, Harm};
+use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, ROOM_LOST_WITHIN, TIMEOUT_MAX, WAIT_MAX, judge};
+use crate::record::{Connection, Device, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
 use crate::store::{Fact, Row};
+use crate::wire::{Flow, Sighting, address_of};
+use std::net::Ipv4Addr;
 
 type Lie = fn(&mut [Connection]);
+type FaultLie = fn(&mut [Connection], &mut Faults);
 type StoreLie = fn(&mut [Connection], &mut Vec<Row>);
 
-const LIES: [(&str, Lie); 16] = [
+/// Gateways that no run has.
+const ELSEWHERE: u8 = 255;
+const VICTIM: u8 = 254;
+
+const LIES: [(&str, Lie); 22] = [
     ("content", |record| longest(record, Manner::Witness).damaged = 1),
     ("content", |record| longest(record, Manner::Witness).got[0].0.0 = u32::MAX),
     ("sequence", |record| longest(record, Manner::Witness).got.extend_from_within(..1)),
@@ -23,6 +33,28 @@ const LIES: [(&str, Lie); 16] = [
     ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_ROOM_LOST), 0))),
     ("stream ended", |record| longest(record, Manner::Witness).finished = None),
     ("stream ended", |record| longest(record, Manner::Witness).end = Some((StreamEnd::Reset(CODE_TOO_SLOW), 0))),
+    ("unheard close", |record| say_more(record, Manner::Closer)),
+    ("stream ended", |record| {
+        let stream = longest(record, Manner::Witness);
+        stream.end = stream.answered().map(|at| (StreamEnd::Reset(CODE_ROOM_LOST), at));
+    }),
+    ("stream ended", |record| {
+        let stream = longest(record, Manner::Witness);
+        stream.stopped = Some((CODE_ROOM_LOST, stream.opened));
+    }),
+    // A reset of the other direction does not fail a close.
+    ("connection ended", |record| {
+        let connection = witness(record);
+        connection.streams[0].end = Some((StreamEnd::Reset(CODE_TOO_SLOW), connection.ended));
+        connection.streams.iter_mut().for_each(|it| it.stopped = None);
+        connection.end = End::Undelivered;
+    }),
+    ("connection ended", |record| end_one(record, End::TimedOut)),
+    ("connection ended", |record| {
+        let connection = witness(record);
+        connection.streams.truncate(1);
+        (connection.device, connection.end) = (Device::Chromium, End::Other("lost".into()));
+    }),
     ("stall", |record| end_one(record, End::Stalled)),
     ("false reset", |record| end_one(record, End::Reset)),
     ("connection ended", |record| end_one(record, End::Drained)),
@@ -31,10 +63,49 @@ const LIES: [(&str, Lie); 16] = [
     ("long wait", |record| longest(record, Manner::Witness).got[1..].iter_mut().for_each(|it| it.1 += WAIT_MAX + 1)),
 ];
 
-const STORE_LIES: [(&str, StoreLie); 9] = [
+/// A fault does touch these, but does not explain them.
+const FAULT_LIES: [(&str, FaultLie); 4] = [
+    ("stall", |record, faults| {
+        let connection = witness(record);
+        kill(connection, connection.ended, faults);
+        connection.ended += TIMEOUT_MAX + 1;
+    }),
+    // It had stood still before the kill.
+    ("long wait", |record, faults| {
+        let connection = witness(record);
+        connection.streams.iter_mut().rfind(|it| it.finished.is_some()).unwrap().end = None;
+        connection.ended += WAIT_MAX + 1;
+        kill(connection, connection.ended, faults);
+    }),
+    // The dead gateway only forwarded, and another went on answering.
+    ("false reset", |record, faults| {
+        let connection = witness(record);
+        connection.manner = Manner::Slow;
+        kill(connection, connection.ended - 2 * SECOND, faults);
+        carry(connection, 1, connection.ended, faults);
+    }),
+    // Both keepers were lost, but long before.
+    ("stream ended", |record, faults| {
+        let stream = longest(std::slice::from_mut(witness(record)), Manner::Witness);
+        let at = stream.answered().unwrap() + 3600 * SECOND;
+        stream.end = Some((StreamEnd::Reset(CODE_ROOM_LOST), at + ROOM_LOST_WITHIN + 1));
+        faults.gateways = vec![VICTIM, ELSEWHERE];
+        faults.harms = vec![harm(Cost::Rooms, VICTIM, at, at), harm(Cost::Rooms, ELSEWHERE, at, at)];
+    }),
+];
+
+const STORE_LIES: [(&str, StoreLie); 10] = [
     ("stored but not relayed", |record, _| longest(record, Manner::Witness).got.truncate(1)),
     ("gap", |record, _| say_more(record, Manner::GameServer)),
-    ("stored wrongly", |record, rows| rows.push(rows[row_of_request(record, rows)].clone())),
+    ("repeat", |record, rows| rows.push(rows[row_of_request(record, rows)].clone())),
+    // The gateway's own word that it was in doubt is not enough.
+    ("repeat", |record, rows| {
+        let mut row = Row { process: 0, ..rows[row_of_request(record, rows)].clone() };
+        if let Fact::Message { may_repeat, .. } = &mut row.fact {
+            *may_repeat = true;
+        }
+        rows.push(row);
+    }),
     ("stored wrongly", |record, rows| {
         let id = longest(record, Manner::Player).id;
         let [first, second] = [0, 1].map(|number| row_of(Message(id, number), rows));
@@ -95,10 +166,34 @@ fn end_one(record: &mut [Connection], end: End) {
     delivered(record).end = end;
 }
 
+fn witness(record: &mut [Connection]) -> &mut Connection {
+    let is_prompt = |it: &Connection| matches!(it.device, Device::Udp | Device::Session);
+    record.iter_mut().find(|it| it.manner == Manner::Witness && it.end == End::Delivered && is_prompt(it)).unwrap()
+}
+
+fn harm(cost: Cost, gateway: u8, from: Time, until: Time) -> Harm {
+    Harm { from, until, cost, gateways: vec![gateway], addresses: None, killed: Vec::new() }
+}
+
+fn carry(connection: &Connection, gateway: u8, until: Time, faults: &mut Faults) {
+    let address = address_of(connection.phone, Ipv4Addr::UNSPECIFIED);
+    let flow = Flow { address, gateway: Some(gateway), is_answer: true };
+    faults.see(Sighting { flow, from: connection.dialled, until });
+}
+
+fn kill(connection: &mut Connection, at: Time, faults: &mut Faults) {
+    connection.end = End::Reset;
+    carry(connection, VICTIM, at, faults);
+    faults.harms.extend([Cost::Closes, Cost::Connections].map(|cost| harm(cost, VICTIM, at, at)));
+}
+
 pub fn plant_each(record: &[Connection], rows: Option<&[Row]>) -> anyhow::Result<()> {
-    let (truth, mut planted) = (judge(record, rows, &[]).0, 0);
-    let mut expect = |rule, record: &[Connection], rows: Option<&[Row]>| {
-        let is_caught = judge(record, rows, &[]).0.get(rule).map(Vec::len) > truth.get(rule).map(Vec::len);
+    let mut faults = Faults::default();
+    let costs = [Cost::Rooms, Cost::Closes, Cost::Dials, Cost::Drains, Cost::Connections, Cost::Tunnels];
+    faults.harms.extend(costs.map(|cost| harm(cost, ELSEWHERE, 3600 * SECOND, Time::MAX / 4)));
+    let (truth, mut planted) = (judge(record, rows, &faults).0, 0);
+    let mut expect = |rule, record: &[Connection], rows: Option<&[Row]>, faults: &Faults| {
+        let is_caught = judge(record, rows, faults).0.get(rule).map(Vec::len) > truth.get(rule).map(Vec::len);
         anyhow::ensure!(is_caught, "the rule \"{rule}\" missed lie {planted}");
         planted += 1;
         Ok(())
@@ -106,12 +201,17 @@ pub fn plant_each(record: &[Connection], rows: Option<&[Row]>) -> anyhow::Result
     for (rule, lie) in LIES {
         let mut record = record.to_vec();
         lie(&mut record);
-        expect(rule, &record, None)?;
+        expect(rule, &record, None, &faults)?;
+    }
+    for (rule, lie) in FAULT_LIES {
+        let (mut record, mut faults) = (record.to_vec(), faults.clone());
+        lie(&mut record, &mut faults);
+        expect(rule, &record, None, &faults)?;
     }
     for ((rule, lie), rows) in STORE_LIES.into_iter().zip(rows.into_iter().cycle()) {
         let (mut record, mut rows) = (record.to_vec(), rows.to_vec());
         lie(&mut record, &mut rows);
-        expect(rule, &record, Some(&rows))?;
+        expect(rule, &record, Some(&rows), &faults)?;
     }
     println!("  all {planted} planted lies were caught");
     Ok(())

@@ -58,10 +58,11 @@ impl Page {
         Ok(page)
     }
 
-    pub fn dial(&self, Strings { mut orders, events }: Strings) {
+    pub fn dial(&self, server: SocketAddr, Strings { mut orders, events }: Strings) {
         let (mut sessions, to_page) = (self.sessions.lock().unwrap(), self.orders.clone());
         let session = sessions.len();
         sessions.push(events);
+        _ = to_page.send((session, Order::Dial(server)));
         tokio::spawn(async move {
             while let Some(order) = orders.recv().await {
                 _ = to_page.send((session, order));

@@ -1,8 +1,9 @@
 //! Moorline as a phone's stack. The phone is a handler, so that it can also be a WebTransport session.
 
-use crate::phone::{Link, PERIOD, Phone, address_near};
+use crate::phone::{Link, PERIOD, Phone};
 use crate::record::{Device, End, Way};
-use moorline::{ConnectionError, Direction, Handler, ReadError, StreamId, Turn, Watch};
+use crate::wire::address_near;
+use moorline::{ConnectionError, Direction, Handler, ReadError, SendError, StreamId, Turn, Watch};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -70,6 +71,12 @@ impl Handler for Phone {
 
     fn on_read_failed(&mut self, connection: &mut Turn<'_>, id: StreamId, error: ReadError) {
         self.hear_reset(connection, id, if let ReadError::Reset(code) = error { code } else { u64::MAX });
+    }
+
+    fn on_send_ended(&mut self, _: &mut Turn<'_>, id: StreamId, outcome: Result<(), SendError>) {
+        if let Err(SendError::Stopped(code)) = outcome {
+            self.hear_stop(id, code);
+        }
     }
 
     fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {

@@ -1,8 +1,8 @@
 //! quinn as a phone's stack.
 
-use crate::phone::address_near;
 use crate::puppet::{Event, Order, Strings};
 use crate::record::End;
+use crate::wire::address_near;
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::{ClientConfig, Connection, ConnectionError, Endpoint, ReadError, RecvStream, SendStream, TransportConfig};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -66,7 +66,7 @@ async fn obey(endpoint: Endpoint, connection: Connection, sources: Ipv4Addr, mut
                 socket.and_then(|it| endpoint.rebind(it)).expect("every source address can be bound");
             }
             Order::Close => connection.close(0_u8.into(), b""),
-            Order::Dial | Order::Migrate => {}
+            Order::Dial(_) | Order::Migrate => {}
         }
     }
 }

@@ -4,7 +4,6 @@ use crate::record::{self, Device, End, Kind, Manner, Message, SECOND, StreamEnd,
 use bytes::{Buf, BufMut};
 use moorline::StreamId;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
 
@@ -36,6 +35,8 @@ pub struct Phone {
     room: u64,
     makes_requests: bool,
     streams: BTreeMap<StreamId, Stream>,
+    /// Where the record has each stream that has ended, since a stop can follow a reset.
+    ended: BTreeMap<StreamId, usize>,
     /// When it next does what its manner is named for.
     next_act: Time,
     reads: bool,
@@ -102,8 +103,19 @@ impl Phone {
         must_leave: &'static AtomicBool,
         records: Sender<record::Connection>,
     ) -> Self {
-        let (streams, next_act, records) = (BTreeMap::new(), next_act(), Some(records));
-        Self { record, room, makes_requests, streams, next_act, reads: true, has_closed: false, must_leave, records }
+        let (streams, ended, next_act, records) = (BTreeMap::new(), BTreeMap::new(), next_act(), Some(records));
+        Self {
+            record,
+            room,
+            makes_requests,
+            streams,
+            ended,
+            next_act,
+            reads: true,
+            has_closed: false,
+            must_leave,
+            records,
+        }
     }
 
     fn open(&mut self, connection: &mut impl Link, kind: Kind) {
@@ -118,9 +130,9 @@ impl Phone {
             Kind::Request => b"Q".to_vec(),
             Kind::Tick => [&b"T"[..], &100_u32.to_be_bytes(), &(TICK_LEN as u16).to_be_bytes()].concat(),
         };
-        let (greeted, sent, lens, finished, got, damaged, end) = Default::default();
+        let (greeted, sent, lens, finished, stopped, got, damaged, end) = Default::default();
         let (id, opened) = (NEXT_STREAM.fetch_add(1, Relaxed), now());
-        let record = record::Stream { id, kind, opened, greeted, sent, lens, finished, got, damaged, end };
+        let record = record::Stream { id, kind, opened, greeted, sent, lens, finished, stopped, got, damaged, end };
         self.streams
             .entry(stream_id)
             .or_insert(Stream { record, unsent, is_ending: false })
@@ -128,8 +140,9 @@ impl Phone {
     }
 
     fn end(&mut self, id: StreamId, end: StreamEnd) {
-        let ended = self.streams.remove(&id).map(|it| record::Stream { end: Some((end, now())), ..it.record });
-        self.record.streams.extend(ended);
+        let Some(stream) = self.streams.remove(&id) else { return };
+        self.ended.insert(id, self.record.streams.len());
+        self.record.streams.push(record::Stream { end: Some((end, now())), ..stream.record });
     }
 
     pub fn device(&self) -> Device {
@@ -225,17 +238,19 @@ impl Phone {
         self.open(connection, Kind::Room(self.room));
     }
 
+    pub fn hear_stop(&mut self, id: StreamId, code: u64) {
+        let open = self.streams.get_mut(&id).map(|it| &mut it.record);
+        if let Some(stream) = open.or_else(|| self.record.streams.get_mut(*self.ended.get(&id)?)) {
+            stream.stopped = Some((code, now()));
+        }
+    }
+
     pub fn hear_end(&mut self, end: End) {
         self.record.streams.extend(std::mem::take(&mut self.streams).into_values().map(|it| it.record));
         if let Some(records) = self.records.take() {
             _ = records.send(record::Connection { end, ended: now(), ..self.record.clone() });
         }
     }
-}
-
-/// In the same /16.
-pub fn address_near(other: Ipv4Addr) -> IpAddr {
-    Ipv4Addr::from_bits(other.to_bits() & !0xffff | fastrand::u32(1..0xffff)).into()
 }
 
 fn next_act() -> Time {

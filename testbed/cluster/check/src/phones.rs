@@ -1,8 +1,9 @@
 //! The cast of phones, their dials, and the end of the run.
 
 use crate::on_chromium::Page;
-use crate::phone::{Phone, address_near};
+use crate::phone::Phone;
 use crate::record::{Connection, Device, End, Manner, now};
+use crate::wire::{PHONES_MAX, address_near, address_of};
 use crate::{on_quinn, puppet};
 use moorline::{Client, ClientTls, Dial, EndpointConfig, Network, Route};
 use moorline_web::http::Request;
@@ -33,6 +34,9 @@ pub struct Flags {
     /// Each dial comes from another address of this /16.
     #[arg(long)]
     sources: Ipv4Addr,
+    /// A phone that cannot choose its address dials its own alias of the fleet's in this /16, by which a NAT knows it.
+    #[arg(long)]
+    aliases: Ipv4Addr,
     #[arg(long)]
     rooms: usize,
     /// Further rooms, with flooders.
@@ -104,6 +108,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let builder = Client::builder(native.clone()).config(config).workers(4).source_addresses(true);
     let client = builder.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
     let (cast, (sender, ended)) = (cast(flags), mpsc::channel());
+    anyhow::ensure!(cast.len() <= PHONES_MAX as usize, "addresses tell only {PHONES_MAX} phones apart");
     let mut own_clients = HashMap::new();
     for (index, &(.., device)) in cast.iter().enumerate() {
         if matches!(device, Device::Tcp | Device::TwoNetworks) {
@@ -121,7 +126,9 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             Connection { phone, manner, device, dialled, ways, established, streams, end: End::Stalled, ended };
         let must_leave = &MUST_LEAVE[usize::from(manner == Manner::Witness)];
         let phone = Phone::new(record, room, flags.requests, must_leave, sender.clone());
-        let route = Route { remote: flags.connect, local: Some(address_near(flags.sources)) };
+        let [source, alias] = [flags.sources, flags.aliases].map(|range| address_of(index as u32, range));
+        let alias = SocketAddr::from((alias, flags.connect.port()));
+        let route = Route { remote: flags.connect, local: Some(address_near(source)) };
         let _runtime = runtime.enter();
         match device {
             Device::Udp => {
@@ -132,13 +139,13 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
                 client.endpoint().dial(Dial::new(browser.clone(), route, "localhost"), Box::new(session))?;
             }
             Device::Tcp | Device::TwoNetworks => {
-                let dial = Dial::new(native.clone(), flags.connect, "localhost");
+                let dial = Dial::new(native.clone(), alias, "localhost");
                 own_clients[&index].endpoint().dial(dial, Box::new(phone))?;
             }
             Device::Quinn => {
-                on_quinn::dial(quinn.clone(), flags.connect, flags.sources, puppet::dial(phone, stop.subscribe()))?
+                on_quinn::dial(quinn.clone(), flags.connect, source, puppet::dial(phone, stop.subscribe()))?
             }
-            Device::Chromium => page.as_ref().expect("it has come").dial(puppet::dial(phone, stop.subscribe())),
+            Device::Chromium => page.as_ref().expect("it has come").dial(alias, puppet::dial(phone, stop.subscribe())),
         }
         Ok(())
     };

@@ -5,6 +5,7 @@ use crate::record::End;
 use moorline::StreamId;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
@@ -14,7 +15,7 @@ use tokio::time::{MissedTickBehavior, interval};
 #[derive(Serialize)]
 #[serde(tag = "verb", content = "what", rename_all = "lowercase")]
 pub enum Order {
-    Dial,
+    Dial(SocketAddr),
     Open(u64),
     Send(u64, Vec<u8>),
     Finish(u64),
@@ -73,7 +74,6 @@ impl Link for Puppet {
 /// The phone gives up when `stop` changes.
 pub fn dial(phone: Phone, stop: watch::Receiver<()>) -> Strings {
     let ((to_stack, orders), (events, from_stack)) = (unbounded_channel(), unbounded_channel());
-    _ = to_stack.send(Order::Dial);
     tokio::spawn(play(phone, Puppet { orders: to_stack, opened: 0 }, from_stack, stop));
     Strings { orders, events }
 }

@@ -82,6 +82,8 @@ pub struct Stream {
     pub sent: Vec<Time>,
     pub lens: Vec<u16>,
     pub finished: Option<Time>,
+    /// With the code. Only Moorline phones note it.
+    pub stopped: Option<(u64, Time)>,
     pub got: Vec<(Message, Time)>,
     /// Messages whose bytes were not their sender's.
     pub damaged: u32,
@@ -123,4 +125,10 @@ pub struct Connection {
     pub streams: Vec<Stream>,
     pub end: End,
     pub ended: Time,
+}
+
+impl Connection {
+    pub fn last_got(&self) -> Option<Time> {
+        self.streams.iter().filter_map(|it| it.got.last()).map(|&(_, at)| at).max()
+    }
 }

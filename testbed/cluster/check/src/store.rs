@@ -28,20 +28,24 @@ pub struct Row {
     pub at: Time,
 }
 
-pub struct Store(File);
+pub struct Store {
+    file: File,
+    usual_ms_max: u64,
+}
 
 impl Store {
-    pub fn open(path: &Path) -> std::io::Result<Self> {
-        File::options().create(true).append(true).open(path).map(Self)
+    pub fn open(path: &Path, usual_ms_max: u64) -> std::io::Result<Self> {
+        File::options().create(true).append(true).open(path).map(|file| Self { file, usual_ms_max })
     }
 
     /// Takes some milliseconds each way, and now and then longer than a phone takes to send the next message.
     pub async fn put(&self, facts: impl IntoIterator<Item = Fact>) {
-        let way = || sleep(Duration::from_millis(fastrand::u64(..if fastrand::u8(..50) == 0 { 200 } else { 5 })));
+        let ms_max = || if fastrand::u8(..50) == 0 { 200 } else { self.usual_ms_max.max(1) };
+        let way = || sleep(Duration::from_millis(fastrand::u64(..ms_max())));
         way().await;
         let rows = facts.into_iter().map(|fact| Row { fact, process: std::process::id(), at: crate::record::now() });
         let lines = String::from_iter(rows.map(|row| serde_json::to_string(&row).expect("a row is plain data") + "\n"));
-        (&self.0).write_all(lines.as_bytes()).expect("the store's disk works");
+        (&self.file).write_all(lines.as_bytes()).expect("the store's disk works");
         way().await;
     }
 }
