@@ -35,3 +35,14 @@ member that is alone on its gateway slows the room's publishers once 16 MiB wait
 ## Cost
 
 Not timed. Each ack looks through the roster until it finds a member that keeps up.
+
+## Both rules were later narrowed
+
+Each had changed a promise of 0.2.0 further than its bug needed.
+
+| Rule | Now | Why the rest stays |
+|---|---|---|
+| A member that catches up is spared | Only in a cluster's group. A local group knows its own lateness, and has 0.2.0's rule: `a_member_that_trails_for_its_whole_time_is_reset_although_it_is_catching_up` | 0.2.0 also promised that lag of our own making does not count. A replica gets the same entries at the same times whether its home paused or a game server did, since entries bear no time. So it can keep only one of the two promises, and keeps the one that resets nobody wrongly. |
+| A member must take a sixteenth of its lag | Only while newcomers are refused: `a_member_that_reads_and_trails_nobody_is_not_reset_while_newcomers_get_in` | 0.2.0 promised a reset there for a member that keeps publishers waiting, and a log of over 32 KiB does. |
+
+Both tests failed before. The rooms' checker has lost its excuse for a reader whose window the room outruns.

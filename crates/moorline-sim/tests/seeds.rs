@@ -142,7 +142,6 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
 }
 
 #[test]
-#[should_panic(expected = "P5 held up")]
 fn a_member_that_is_far_behind_its_room_is_reset() {
     assert_eq!(run_room(179950450700044).violation, None);
 }

@@ -11,6 +11,8 @@ pub(crate) enum Mark {
     /// Senders share this much too. It is above `Pressure`, so that a lasting pressure does not switch on and off.
     EvictStopped = 10,
     Refuse = 12,
+    /// A full log takes no message that it has not earned.
+    LogsStop = 14,
     EvictAnyone = 16,
 }
 

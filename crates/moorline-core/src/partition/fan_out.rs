@@ -147,7 +147,9 @@ impl Partition {
         let scheduler = &self.connections.scheduler;
         let wait = Class::ALL.into_iter().map(|class| scheduler.wait(class)).fold(scheduler.socket_wait, u64::max);
         group.inspect(self.cx.partition, |key, stream| {
-            let Some(connection) = self.connections.get(key.slot).filter(|it| it.key == key && !has_stalled) else {
+            let connection = self.connections.get(key.slot).filter(|it| it.key == key);
+            let Some(connection) = connection.filter(|it| !has_stalled || it.had_stopped_before(&self.cx, stream))
+            else {
                 return Inspection::KeptWaiting(0).of_member(0, false);
             };
             // It gives credit for half of its window or more, for a round trip and a wait at each end of that.

@@ -397,3 +397,50 @@ fn nor_can_one_that_keeps_a_segment_in_each_of_many_rooms_for_a_few_bytes() {
     let newcomer = world.dial();
     world.expect(SECOND, |_| newcomer.log().confirmed);
 }
+
+#[test]
+fn our_pauses_give_no_more_time_to_a_member_that_had_stopped_before_them() {
+    let (mut world, group, phones) = room(80, |_| {});
+    phones[0].client.log().paused = true;
+    group.publish(&[0; 100_000]).unwrap();
+    world.run_for(2 * SECOND);
+    group.publish(&[0; BOUND]).unwrap();
+    for _ in 0..8 {
+        world.run_for(SECOND / 2);
+        world[SERVER].paused = true;
+        world.run_for(SECOND);
+        world[SERVER].paused = false;
+    }
+    assert_eq!((phones[0].server.send_end(phones[0].stream), group.members()), (OVERFLOWED, 79));
+}
+
+/// The search for such groups comes to each at another time.
+#[test]
+fn a_member_that_stops_while_memory_is_short_has_three_seconds_whenever_that_is() {
+    for start in 0..6 {
+        let (mut world, group, phones) = room(2, |config| config.memory_budget = 100 << 20);
+        let _charge = world.turn(&phones[1].server, |turn| turn.charge(65 << 20));
+        world.run_for(start * 400 * MS);
+        phones[0].client.log().paused = true;
+        group.publish(&[0; 100_000]).unwrap();
+        world.expect(3400 * MS, |_| phones[0].server.send_end(phones[0].stream) == OVERFLOWED);
+    }
+}
+
+#[test]
+fn a_member_that_trails_for_its_whole_time_is_reset_although_it_is_catching_up() {
+    let (mut world, group, _phones) = room(2, |_| {});
+    let far = join_far(&mut world, &group, 10 * MS, 150_000);
+    group.publish(&vec![0; 3 << 20]).unwrap();
+    world.expect(11 * SECOND, |_| far.server.send_end(far.stream) == OVERFLOWED);
+}
+
+#[test]
+fn a_member_that_reads_and_trails_nobody_is_not_reset_while_newcomers_get_in() {
+    let (mut world, group, _) = room(0, |config| config.memory_budget = 100 << 20);
+    let far = join_far(&mut world, &group, 10 * MS, 40_000);
+    group.publish(&vec![0; 8 << 20]).unwrap();
+    let _charge = world.turn(&far.server, |turn| turn.charge(60 << 20));
+    world.run_for(20 * SECOND);
+    assert_eq!(far.server.send_end(far.stream), None);
+}

@@ -116,7 +116,6 @@ fn a_long_message_gets_into_a_shrinking_log_once_the_slowest_member_has_been_sen
 }
 
 #[test]
-#[should_panic(expected = "the room stood still")]
 fn a_room_of_only_long_messages_goes_on_while_its_log_shrinks() {
     let (mut world, _, phones, _charge) = long_log(55);
     let long = vec![0; 512 << 10];
@@ -125,4 +124,31 @@ fn a_room_of_only_long_messages_goes_on_while_its_log_shrinks() {
         world.run_for(10 * MS);
     }
     assert!(phones[0].read_len() > 0, "the room stood still");
+}
+
+/// Not only its first message: earning each of these would take ten seconds.
+#[test]
+fn a_member_that_has_heard_all_never_waits_three_seconds_for_a_publisher_that_waits() {
+    for (percent_held, waits_in_line) in [(55, true), (55, false), (80, true)] {
+        let (mut world, group, phones, _charge) = long_log(percent_held);
+        let (long, mut heard) = (vec![0; 512 << 10], (0, world.now));
+        for _ in 0..1500 {
+            _ = if waits_in_line { phones[1].member().publish(&long) } else { group.publish(&long) };
+            world.run_for(10 * MS);
+            if phones[0].read_len() > heard.0 {
+                heard = (phones[0].read_len(), world.now);
+            }
+            assert!(world.now - heard.1 < 3 * SECOND, "the room stood still at {} bytes", heard.0);
+        }
+        assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0);
+    }
+}
+
+#[test]
+fn a_log_takes_only_what_it_has_earned_once_the_budget_is_nearly_spent() {
+    let (mut world, _, phones, _charge) = long_log(95);
+    for _ in 0..300 {
+        assert!(phones[1].member().publish(&vec![0; 512 << 10]).is_err());
+        world.run_for(10 * MS);
+    }
 }

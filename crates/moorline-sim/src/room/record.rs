@@ -69,8 +69,6 @@ pub(super) struct Record {
     pub seats: Vec<Seat>,
     log: Vec<Published>,
     head: u64,
-    /// Where that was at each beat.
-    heads: BTreeMap<Instant, u64>,
     pub verdict: Verdict,
     pub reached: BTreeMap<&'static str, u64>,
 }
@@ -150,13 +148,7 @@ impl Record {
         Ok(())
     }
 
-    /// Whether the room has said over half of a stream window in each round trip for 3 s, which is past its limit.
-    fn outruns_windows(&self, now: Instant) -> bool {
-        let Some((&then, head)) = self.heads.iter().rfind(|&(&at, _)| now - at >= 3 * SECOND) else { return false };
-        (self.head - head) * 2 * self.scene.one_way / (now - then) > u64::from(WINDOW_MAX) / 2
-    }
-
-    /// Within that limit only a member that has stopped is reset, for what it is owed or for keeping the log full.
+    /// Only a member that has stopped is reset, for what it is owed or for keeping the log full.
     pub fn on_overflow(&mut self, number: usize, now: Instant) -> Verdict {
         let Seat { owed, role, stopped_at, ref unread, .. } = self.seats[number];
         let kept = self.log.get(unread.start).map_or(0, |next| self.head - next.offset);
@@ -164,19 +156,14 @@ impl Record {
         let is_in_the_way =
             owed > bound || (stopped_bound < bound && kept > stopped_bound) || kept + (16 << 10) > self.scene.log_max();
         let has_stopped = stopped_at.is_some_and(|at| now - at < 2 * RESET_WITHIN);
-        demand!(
-            (has_stopped || self.outruns_windows(now)) && is_in_the_way,
-            "P5 needless end",
-            "member {number} as {role:?}, owed {owed}, was reset"
-        );
+        demand!(has_stopped && is_in_the_way, "P5 needless end", "member {number} as {role:?}, owed {owed}, was reset");
         (self.seats[number].is_cut, self.seats[number].is_out) = (true, true);
-        self.reach(if has_stopped { "judged: a member's reset" } else { "excused: a room outran a member's window" });
+        self.reach("judged: a member's reset");
         Ok(())
     }
 
     /// `served` is the time since the last call for which the gateway was not paused.
     pub fn on_beat(&mut self, now: Instant, served: Micros) -> Verdict {
-        self.heads.insert(now, self.head);
         let lag_max = self.scene.bound_if_stopped() + u64::from(WINDOW_MAX);
         let is_busy = self.scene.slowdown > 0;
         // A member that has stopped can keep the log full until it is reset.
@@ -217,15 +204,7 @@ pub(super) struct Shared(Arc<Mutex<Record>>);
 impl Shared {
     pub fn new(scene: Scene) -> Self {
         let (seats, log, reached) = Default::default();
-        Self(Arc::new(Mutex::new(Record {
-            scene,
-            seats,
-            log,
-            head: 0,
-            heads: BTreeMap::new(),
-            verdict: Ok(()),
-            reached,
-        })))
+        Self(Arc::new(Mutex::new(Record { scene, seats, log, head: 0, verdict: Ok(()), reached })))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Record> {

@@ -2,7 +2,7 @@
 
 use crate::stage::{Player, Stage};
 use moorline_core::{Micros, ReadError};
-use moorline_sim::world::{MS, SECOND};
+use moorline_sim::world::{Costs, MS, SECOND};
 
 const TOO_SLOW: Option<Result<(), ReadError>> = Some(Err(ReadError::Reset(1)));
 
@@ -85,4 +85,23 @@ fn a_hall_waits_three_seconds_for_credit_wherever_its_members_are() {
         speaker.speak(&mut stage, 500_000, 500 * MS);
         assert_eq!(member.ending(), ending, "{others} on {gateway}");
     }
+}
+
+#[test]
+fn a_room_goes_on_while_one_gateways_log_shrinks_to_a_bound_that_was_cut() {
+    let mut stage = Stage::new();
+    let behind = [(); 8].map(|()| reader(&mut stage, 1, 100_000));
+    stage.group(2).publish(&vec![b'.'; 4_000_000]).unwrap();
+    stage.run(2 * SECOND);
+    stage.occupy(1, 55);
+    let gateway = &mut stage.site.world[stage.gateways[1]];
+    (gateway.costs, gateway.slowdown) = (Costs::GATEWAY, 300);
+    behind.iter().for_each(|it| it.ends().pace = None);
+    let (ahead, mut speaker) = (stage.member(0), Speaker::default());
+    for _ in 0..2 {
+        let heard = ahead.heard().len();
+        speaker.speak(&mut stage, 500_000, 2500 * MS);
+        assert!(ahead.heard().len() > heard, "the room stood still");
+    }
+    assert!(behind.iter().all(|it| it.ending().is_none()));
 }

@@ -21,6 +21,9 @@ pub(super) struct Limits {
     pub log_max: u64,
     /// The endpoint is past [`Mark::EvictStopped`].
     pub evicts_stopped: bool,
+    pub refuses_newcomers: bool,
+    /// The endpoint is short of [`Mark::LogsStop`].
+    pub has_room: bool,
 }
 
 impl Limits {
@@ -29,14 +32,15 @@ impl Limits {
         // Publishers then wait for no member that is within its bound.
         let least = 2 * bound + LOG_LEN_MIN;
         let is_under_pressure = endpoint.is_under_pressure();
-        let evicts_stopped =
-            is_under_pressure && endpoint.held() > Mark::EvictStopped.of(endpoint.config().memory_budget);
+        let is_past = |mark: Mark| is_under_pressure && endpoint.held() > mark.of(endpoint.config().memory_budget);
+        let evicts_stopped = is_past(Mark::EvictStopped);
+        let refuses_newcomers = is_under_pressure && endpoint.is_short_of_memory();
         let (bound_if_stopped, log_max) = match () {
             _ if !is_under_pressure => (bound, least.max(LOG_LEN_MAX)),
-            _ if endpoint.is_short_of_memory() => (bound.min(BOUND_WHILE_REFUSING), LOG_LEN_MIN),
+            _ if refuses_newcomers => (bound.min(BOUND_WHILE_REFUSING), LOG_LEN_MIN),
             _ if evicts_stopped => (bound.min(FLOOR), least),
             _ => (bound, least),
         };
-        Self { bound, bound_if_stopped, log_max, evicts_stopped }
+        Self { bound, bound_if_stopped, log_max, evicts_stopped, refuses_newcomers, has_room: !is_past(Mark::LogsStop) }
     }
 }

@@ -150,22 +150,23 @@ impl Record {
         }
         self.note_lag(seen, is_delayed_by_us && (has_moved || !has_had_turn));
         let (strikes, weight) = (self.strikes, self.weight(seen, bound));
-        self.holds_up = (self.holds_up || seen.keeps_log_full) && is_within_bound && seen.trails_by > LOG_LEN_MIN / 2;
+        let held_up = self.holds_up;
+        self.holds_up = (held_up || seen.keeps_log_full) && is_within_bound && seen.trails_by > LOG_LEN_MIN / 2;
         let is_behind = self.holds_up || if seen.keeps_log_full { seen.trails_by } else { self.own_lag(seen) } > bound;
         self.strikes = match () {
-            _ if has_moved && is_within_bound && !is_behind => 0,
+            // One that holds a short log up comes close for a moment whenever it frees a segment.
+            _ if has_moved && is_within_bound && !is_behind && !held_up => 0,
             _ if is_delayed_by_us && has_moved => strikes.saturating_sub(STRIKES_WITHOUT_CREDIT),
             _ if is_delayed_by_us => strikes + u8::from(has_had_turn),
             _ if is_behind || !has_moved => strikes + weight,
             _ => strikes.saturating_sub(weight),
         };
         self.arrears += if is_delayed_by_us { 0 } else { weight.min(STRIKES_WITHOUT_CREDIT) };
-        self.spare_if_catching_up(seen);
     }
 
-    /// The budget cannot evict a log, and a member that trails nobody could otherwise keep one for as long as it likes.
+    /// The budget cannot evict a log, and a member that trails nobody could otherwise keep newcomers out for good.
     fn settle_arrears(&mut self, seen: &Sighting, limits: Limits) {
-        if !limits.evicts_stopped || seen.cursor - self.paid_at > seen.behind / SHARE {
+        if !limits.refuses_newcomers || seen.cursor - self.paid_at > seen.behind / SHARE {
             (self.paid_at, self.arrears) = (seen.cursor, 0);
         }
     }
@@ -213,7 +214,13 @@ impl SlowMembers {
 
     /// Resets members that stay blocked more than the bound behind the others, or behind the head without moving.
     /// Returns whether one that keeps the log full is on its way to that.
-    pub(super) fn review(&mut self, roster: &mut Roster, limits: Limits, effects: &mut Effects) -> bool {
+    pub(super) fn review(
+        &mut self,
+        roster: &mut Roster,
+        limits: Limits,
+        spans_cluster: bool,
+        effects: &mut Effects,
+    ) -> bool {
         let mut is_blamed = false;
         let (head, leaders) = (roster.log.head(), Leaders::of(roster, limits.bound));
         let mut before = std::mem::take(&mut self.records).into_iter().peekable();
@@ -239,6 +246,9 @@ impl SlowMembers {
                 record.note_lag(&seen, true);
             }
             record.judge(&seen, limits.bound);
+            if spans_cluster {
+                record.spare_if_catching_up(&seen);
+            }
             record.settle_arrears(&seen, limits);
             if record.strikes.max(record.arrears) >= STRIKES_MAX {
                 roster.cut_off(index, effects);

@@ -93,7 +93,7 @@ impl Group {
     /// If so, the waker is woken once it has room.
     pub(crate) fn is_full(&self, waker: impl FnOnce() -> Waker) -> bool {
         self.change(|roster, effects| {
-            let is_full = self.is_too_much(roster.log.len());
+            let is_full = self.is_too_much(roster.log.len()) && !roster.takes_unearned();
             if is_full {
                 roster.watch(effects);
                 roster.await_room_for_replica(waker());
@@ -134,9 +134,7 @@ impl Group {
                 super::slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
             roster.append(sender, message, effects);
-            if roster.log.len() > self.bound() {
-                roster.watch(effects);
-            }
+            self.watch_if_backed_up(roster, effects);
         });
     }
 }

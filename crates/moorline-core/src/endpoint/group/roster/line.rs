@@ -5,14 +5,21 @@
 //! A log's bound falls when memory gets short, and a busy worker may need minutes to get down to it. So a log above its
 //! bound takes in half of what it frees: it shrinks, and its group does not stand still. Half of that is kept for the
 //! first in line, and relays' shorter messages may pass with the rest.
+//!
+//! Earning a long message can take any time. So once a log has taken nothing for a second while a member has heard all of
+//! it, it takes one message unearned, for as long as the budget has room (P5).
 
 use super::{Effects, Index, Roster};
+use crate::endpoint::group::limits::Limits;
 use crate::endpoint::group::log::SEGMENT_LEN;
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 
 /// A task that has not come for its room within this many reviews has probably been cancelled.
 const REVIEWS_TO_COME: u8 = 100;
+
+/// A second, which leaves the publisher and the listener a turn each within P5's 3 s.
+const STILL_REVIEWS_MAX: u8 = 10;
 
 /// What a message of unknown length is taken to need.
 const LEN_IF_UNKNOWN: u64 = SEGMENT_LEN as u64;
@@ -32,6 +39,13 @@ enum Waiter {
 }
 
 impl Waiter {
+    fn member(&self) -> Option<Index> {
+        match *self {
+            Self::Task(_, member, _) => member,
+            Self::Member(index) => Some(index),
+        }
+    }
+
     fn is_member(&self, index: Index) -> bool {
         matches!(*self, Self::Member(it) if it == index)
     }
@@ -56,6 +70,10 @@ pub(super) struct Line {
     paid: BTreeMap<Index, u64>,
     /// It earns nothing until the next review.
     is_paused: bool,
+    /// The head, and how many reviews have found it there.
+    still: (u64, u8),
+    /// One message may come in unearned.
+    is_due_one: bool,
 }
 
 /// Returns whether enough had been earned beyond what is `kept`.
@@ -92,10 +110,7 @@ impl Roster {
     pub fn members_in_line(&self) -> impl Iterator<Item = Index> {
         let woken = self.entries.iter().zip(0..).filter(|(entry, _)| entry.was_woken).map(|(_, index)| index);
         let others = self.crowd.iter().flat_map(|crowd| {
-            let waiting = crowd.line.waiting.iter().map(|waiter| match *waiter {
-                Waiter::Task(_, member, _) => member,
-                Waiter::Member(index) => Some(index),
-            });
+            let waiting = crowd.line.waiting.iter().map(Waiter::member);
             crowd.line.woken.iter().map(|&(_, member, _)| member).chain(waiting).flatten()
         });
         // A task that was cancelled may have outlived its member.
@@ -132,10 +147,30 @@ impl Roster {
 
     /// At each review. A log that is full for less than that has no need to earn. Nor does one earn while a member
     /// that keeps it full `is_blamed`: that one would need twice as long to catch up, and is soon reset if it does not.
-    pub fn review_earnings(&mut self, log_max: u64, is_blamed: bool) {
-        let Some(line) = self.crowd.as_mut().map(|crowd| &mut crowd.line) else { return };
-        line.earned = (self.log.len() >= log_max).then(|| line.earned.unwrap_or(0));
+    pub fn review_earnings(&mut self, limits: Limits, is_blamed: bool) {
+        let Some(crowd) = &mut self.crowd else { return };
+        let (line, head) = (&mut crowd.line, self.log.head());
+        line.earned = (self.log.len() >= limits.log_max).then(|| line.earned.unwrap_or(0));
         line.is_paused = is_blamed;
+        line.still = (head, if line.still.0 == head { line.still.1.saturating_add(1) } else { 0 });
+        let is_one_coming = !line.paid.is_empty() || !line.woken.is_empty();
+        let is_still = line.still.1 >= if is_one_coming { REVIEWS_TO_COME } else { STILL_REVIEWS_MAX };
+        // A member does not get its own messages.
+        let would_hear = |index| line.waiting.is_empty() || line.waiting.iter().any(|it| it.member() != Some(index));
+        let has_listener = || {
+            crowd.others.lead == head
+                || self.entries.iter().zip(0..).any(|(entry, index)| entry.cursor == Some(head) && would_hear(index))
+        };
+        line.is_due_one = is_still && line.earned.is_some() && limits.has_room && has_listener();
+    }
+
+    /// Whether a full log takes one more message, because its group stands still.
+    pub fn takes_unearned(&mut self) -> bool {
+        self.crowd.as_mut().is_some_and(|crowd| std::mem::take(&mut crowd.line.is_due_one))
+    }
+
+    pub(super) fn is_due_one(&self) -> bool {
+        self.crowd.as_ref().is_some_and(|crowd| crowd.line.is_due_one)
     }
 
     /// Notes that the log has become shorter. Room that nobody waits for is not saved up beyond its bound.
@@ -150,14 +185,15 @@ impl Roster {
     /// Whether a log above its bound pays for a message that has not waited, and passes nobody who has.
     pub fn pays_for(&mut self, len: usize) -> bool {
         let line = self.crowd.as_mut().map(|crowd| &mut crowd.line);
-        line.is_some_and(|line| line.waiting.is_empty() && pay(&mut line.earned, len as u64, 0))
+        let line = line.filter(|line| line.waiting.is_empty());
+        line.is_some_and(|line| pay(&mut line.earned, len as u64, 0) | std::mem::take(&mut line.is_due_one))
     }
 
     /// Wakes as many publishers as have messages to fill the log, so that they overfill it by one message at most, or
     /// as it has earned.
     pub fn wake_publishers(&mut self, log_max: u64, effects: &mut Effects) {
         let Some(crowd) = &mut self.crowd else { return };
-        let (Line { waiting, lens, woken, promised, earned, kept, paid, .. }, room) =
+        let (Line { waiting, lens, woken, promised, earned, kept, paid, still, is_due_one, .. }, room) =
             (&mut crowd.line, log_max.saturating_sub(self.log.len()));
         let mut place = 0;
         while let Some(next) = waiting.get(place) {
@@ -167,8 +203,11 @@ impl Roster {
             };
             // Only a member's length is kept up to date. A task has a place for each time that it has polled.
             let may_pass = matches!(next, Waiter::Member(index) if lens.contains_key(index));
-            let is_paid =
-                room == 0 && if place == 0 { pay(earned, len, 0) } else { may_pass && pay(earned, len, *kept) };
+            let is_paid = room == 0
+                && match place {
+                    0 => pay(earned, len, 0) | std::mem::take(is_due_one),
+                    _ => may_pass && pay(earned, len, *kept),
+                };
             let Some(waiter) = (is_paid || *promised < room).then(|| waiting.remove(place)).flatten() else {
                 if room > 0 || earned.is_none_or(|earned| earned <= *kept as i64) {
                     return;
@@ -177,7 +216,7 @@ impl Roster {
                 continue;
             };
             if place == 0 {
-                *kept = 0;
+                (*kept, still.1) = (0, 0);
             }
             *promised += len;
             match waiter {
