@@ -1,6 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
+use moorline_sim::cluster::groups::{run_one_fault, run_split, run_succession};
 use moorline_sim::{
     Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
     run_seed,
@@ -42,6 +43,12 @@ struct Arguments {
     /// Gives those groups exactly one kill, pause or cut, which may cost only its victim's members
     #[arg(long, requires = "groups")]
     one_fault: bool,
+    /// The same, while a gateway takes its rooms back or hands them over
+    #[arg(long, requires = "groups", conflicts_with = "one_fault")]
+    succession: bool,
+    /// Gives those groups one pause or cut of several gateways, which may cost no phone a message
+    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession"])]
+    split: bool,
     /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     ferry: bool,
@@ -69,7 +76,9 @@ fn main() -> ExitCode {
         Arguments { room: true, .. } => |seed, _| run_room(seed),
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         Arguments { moves: true, .. } => |seed, _| run_moves(seed),
-        Arguments { one_fault: true, .. } => |seed, _| moorline_sim::cluster::groups::run_one_fault(seed),
+        Arguments { one_fault: true, .. } => |seed, _| run_one_fault(seed),
+        Arguments { succession: true, .. } => |seed, _| run_succession(seed),
+        Arguments { split: true, .. } => |seed, _| run_split(seed),
         Arguments { groups: true, .. } => |seed, _| run_groups(seed),
         Arguments { ferry: true, .. } => |seed, _| run_ferry(seed),
         Arguments { knots: true, .. } => |seed, _| run_knot(seed),

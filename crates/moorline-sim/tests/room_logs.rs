@@ -1,7 +1,7 @@
 //! What becomes of a room's log, and of the messages that it was sent, when gateways fail.
 
 use moorline_core::{Metric, Publisher, SendError};
-use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_one_fault};
+use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_one_fault, run_split, run_succession};
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
 use std::task::{Context, Poll, Waker};
@@ -333,4 +333,92 @@ fn an_heir_that_is_lost_amid_its_succession_forks_no_log() {
         scene.run_for(3 * SECOND).and_then(|()| scene.settle()).err()
     };
     assert_eq!((0..12).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}
+
+/// The other side begins another log meanwhile. The keepers return so many seconds apart, in either order.
+#[test]
+fn a_pause_or_partition_that_takes_both_keepers_loses_no_message_of_a_phone() {
+    let failure = |(is_pause, apart, first): (bool, u64, usize)| {
+        let (mut scene, room, gateways) = busy_room(5);
+        let keepers = scene.keepers(room);
+        for (away, seconds) in [(&keepers[..], 4), (&[keepers[1 - first]], apart), (&[], 0)] {
+            scene.site.wires.borrow_mut().faults.clear();
+            pause(&mut scene, &gateways, false);
+            let others = Vec::from_iter(gateways.iter().copied().filter(|it| !away.contains(it)));
+            if is_pause { pause(&mut scene, away, true) } else { scene.site.wires.borrow_mut().cut(away, &others) }
+            scene.run_for(seconds * SECOND).unwrap();
+        }
+        scene.settle().and_then(|()| scene.record().judge_acknowledged()).err()
+    };
+    let cases = [false, true].map(|is_pause| [(is_pause, 0, 0), (is_pause, 12, 0), (is_pause, 12, 1)]).concat();
+    assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn a_gateway_waits_for_dead_keepers_only_until_they_are_replaced_or_off_the_list() {
+    for are_replaced in [true, false] {
+        let (mut scene, room, gateways) = busy_room(5);
+        let (keepers, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+        let owe_nothing = |scene: &Scene| others.iter().all(|&it| scene.site.cluster(it).has_confirmed_all());
+        keepers.iter().for_each(|&it| scene.kill(it));
+        scene.run_for(3 * SECOND).unwrap();
+        scene.settle().unwrap();
+        assert!(!owe_nothing(&scene), "their messages are given up");
+        match are_replaced {
+            true => keepers.iter().for_each(|&it| scene.restart(it)),
+            false => others.iter().for_each(|&it| scene.site.set_list(it, &others)),
+        }
+        scene.settle().unwrap();
+        assert!(owe_nothing(&scene));
+    }
+}
+
+/// The log has just retired its second keeper, and the answer is cut off.
+#[test]
+fn a_log_that_is_being_dropped_as_unread_takes_no_message() {
+    let (mut scene, room, gateways) = empty_room();
+    drop(attached(&mut scene, gateways[0], room));
+    let second = scene.keepers(room)[1];
+    scene.site.wires.borrow_mut().faults.insert((second, gateways[0]), Some(50 * MS));
+    assert!(scene.run_until(10 * SECOND, |scene| scene.keepers(room).len() == 1).unwrap());
+    gateways[1..].iter().for_each(|&other| scene.sever(gateways[0], other));
+    let mut server = publisher(&scene, gateways[0], room);
+    server.publish(b"just then").unwrap();
+    scene.run_for(4 * SECOND).unwrap();
+    scene.rejoin();
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+}
+
+/// Another's entry comes and is acknowledged between the message and the cut, so the home forgets all before that.
+#[test]
+fn a_cut_of_minutes_loses_no_message_that_was_sent_before_the_last_ack() {
+    let (mut scene, room, gateways) = empty_room();
+    let mut other = attached(&mut scene, gateways[0], room);
+    let second = scene.keepers(room)[1];
+    let victim = gateways[1..].iter().copied().find(|&it| it != second).unwrap();
+    // This opens the links' windows.
+    other.publish(&[0; 60_000]).unwrap();
+    let mut behind_cut = attached(&mut scene, victim, room);
+    scene.site.wires.borrow_mut().faults.insert((second, gateways[0]), Some(300 * MS));
+    other.publish(&[0; 17_000]).unwrap();
+    scene.run_for(250 * MS).unwrap();
+    behind_cut.publish(b"arrives").unwrap();
+    scene.run_for(200 * MS).unwrap();
+    scene.site.wires.borrow_mut().cut(&gateways, &[victim]);
+    behind_cut.publish(b"is cut off").unwrap();
+    for _ in 0..190 {
+        other.publish(b"more").unwrap();
+        scene.run_for(SECOND).unwrap();
+    }
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(outcome(&mut behind_cut), Poll::Ready(Ok(())), "the messages were given up");
+    assert_eq!(scene.count(Metric::ClusterMessagesOrdered), 2 + 3 + 190);
+}
+
+#[test]
+fn seeds_that_aim_at_the_keepers_keep_every_rule() {
+    let failure = |seed| Some((seed, run_succession(seed).violation.or(run_split(seed).violation)?));
+    assert_eq!((0..8).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }

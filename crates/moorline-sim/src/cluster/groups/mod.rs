@@ -4,6 +4,7 @@
 //! one has only what must lose no member.
 
 mod gateway;
+mod keepers;
 mod message;
 mod one_fault;
 mod orders;
@@ -92,6 +93,8 @@ enum Weather {
     Breaks,
     Harsh,
     OneFault,
+    Succession,
+    Split,
 }
 
 /// Runs one seed of a cluster's groups. The same seed always gives the same report.
@@ -107,6 +110,16 @@ pub fn run_lapses(seed: u64) -> Report {
 /// The same, with exactly one kill, pause or cut.
 pub fn run_one_fault(seed: u64) -> Report {
     run(seed, Some(Weather::OneFault))
+}
+
+/// The same, with one such fault while rooms change their keepers.
+pub fn run_succession(seed: u64) -> Report {
+    run(seed, Some(Weather::Succession))
+}
+
+/// The same, with one pause or cut that takes several gateways.
+pub fn run_split(seed: u64) -> Report {
+    run(seed, Some(Weather::Split))
 }
 
 fn run(seed: u64, forced: Option<Weather>) -> Report {
@@ -177,14 +190,17 @@ impl Run {
             Weather::Breaks => &[(Fault::AbortLink, 8)],
             Weather::Harsh if self.has_lapses => &LAPSES,
             Weather::Harsh => &HARSH,
-            Weather::OneFault => &[],
+            Weather::OneFault | Weather::Succession | Weather::Split => &[],
         };
         let faults = Weighted::<Fault>::subset(&mut self.rng, 0.7, &[&MILD, own].concat());
         self.add_phones();
         self.scene.run_until(IN_WITHIN, |scene| scene.site.are_the_cluster(&scene.gateways))?;
         self.scene.run_for(300 * MS)?;
-        if self.weather == Weather::OneFault {
-            return self.play_one_fault();
+        match self.weather {
+            Weather::OneFault => return self.play_one_fault(),
+            Weather::Succession => return self.play_succession(),
+            Weather::Split => return self.play_split(),
+            _ => {}
         }
         let end = self.scene.site.world.now() + STORM;
         while self.scene.site.world.now() < end {

@@ -13,7 +13,7 @@ use std::fmt::Write;
 const ORDERED_WITHIN: Micros = 7 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub(super) enum Fault {
     Kill,
     Pause,
     CutOff,
@@ -60,18 +60,26 @@ impl Run {
                 self.scene.record().judge_pace(&counts, &self.scene.processes_of(others))?;
             }
         }
+        self.recover()?;
+        self.judge_one_fault()
+    }
+
+    pub(super) fn recover(&mut self) -> Verdict {
         self.mend();
         self.pass(IN_WITHIN + 3 * SECOND)?;
         self.scene.record().set_victims(&[]);
         self.add_phones();
         self.pass(SECOND)?;
-        self.scene.settle()?;
+        self.scene.settle()
+    }
+
+    pub(super) fn judge_one_fault(&mut self) -> Verdict {
         self.scene.record().judge_senders()?;
         self.judge_bystanders()?;
         self.judge_leftovers()
     }
 
-    fn strike(&mut self, fault: Fault, victims: &[HostId], others: &[HostId]) {
+    pub(super) fn strike(&mut self, fault: Fault, victims: &[HostId], others: &[HostId]) {
         let wires = self.scene.site.wires.clone();
         match fault {
             Fault::Kill => self.scene.kill(victims[0]),

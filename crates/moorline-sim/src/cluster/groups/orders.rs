@@ -1,7 +1,7 @@
 //! The promises to senders. A message may have no hearer, so these are judged by what homes have given to gateways.
 
 use super::message::first_in;
-use super::record::{Accepted, MessageId, Record};
+use super::record::{Accepted, MessageId, Party, Record};
 use crate::check::{Verdict, demand};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -48,9 +48,18 @@ impl Record {
 
     /// Each accepted message is in an order, unless its own gateway was killed before it was confirmed.
     pub fn judge_senders(&self) -> Verdict {
+        self.judge_senders_but(|_| false)
+    }
+
+    /// The same, but for game servers that have had `GroupLost`. A phone has had its ACKs, so no error excuses its loss.
+    pub fn judge_acknowledged(&self) -> Verdict {
+        self.judge_senders_but(|party| party.phone.is_none() && party.is_lost)
+    }
+
+    fn judge_senders_but(&self, is_left_out: impl Fn(&Party) -> bool) -> Verdict {
         let orders = self.orders.open();
         let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
-        let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id)));
+        let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id) && !is_left_out(&self.parties[id.0])));
         demand!(
             lost.is_empty(),
             "accepted lost",

@@ -101,9 +101,14 @@ impl Scene {
         self.balancer.borrow_mut().pool = pool;
     }
 
-    /// Cuts two machines apart for good, and drops even the datagrams that are on their way.
+    /// Cuts two machines apart, and drops even the datagrams that are on their way.
     pub fn sever(&self, one: HostId, other: HostId) {
         self.balancer.borrow_mut().severed.extend([(one, other), (other, one)]);
+    }
+
+    /// Undoes every [`Self::sever`].
+    pub fn rejoin(&self) {
+        self.balancer.borrow_mut().severed.clear();
     }
 
     /// Ends a machine's process without a packet. If it says that all is confirmed, it is held to that.
