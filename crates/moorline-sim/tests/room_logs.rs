@@ -345,7 +345,11 @@ fn a_pause_or_partition_that_takes_both_keepers_loses_no_message_of_a_phone() {
             scene.site.wires.borrow_mut().faults.clear();
             pause(&mut scene, &gateways, false);
             let others = Vec::from_iter(gateways.iter().copied().filter(|it| !away.contains(it)));
-            if is_pause { pause(&mut scene, away, true) } else { scene.site.wires.borrow_mut().cut(away, &others) }
+            if is_pause {
+                pause(&mut scene, away, true)
+            } else {
+                scene.site.wires.borrow_mut().cut(away, &others)
+            }
             scene.run_for(seconds * SECOND).unwrap();
         }
         scene.settle().and_then(|()| scene.record().judge_acknowledged()).err()
@@ -414,7 +418,7 @@ fn a_cut_of_minutes_loses_no_message_that_was_sent_before_the_last_ack() {
     scene.site.wires.borrow_mut().faults.clear();
     scene.run_for(8 * SECOND).unwrap();
     assert_eq!(outcome(&mut behind_cut), Poll::Ready(Ok(())), "the messages were given up");
-    assert_eq!(scene.count(Metric::ClusterMessagesOrdered), 2 + 3 + 190);
+    assert_eq!(scene.count(Metric::ClusterMessagesOrdered), 2 + 4 + 190);
 }
 
 #[test]

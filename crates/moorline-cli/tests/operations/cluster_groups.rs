@@ -83,3 +83,23 @@ fn a_gateway_that_is_stopped_with_unconfirmed_messages_fails_and_says_so() {
         assert_eq!(leaver.await_exit().code(), Some(1));
     });
 }
+
+#[test]
+fn a_stopping_gateway_outlasts_its_overtime_for_an_acknowledged_message() {
+    let site = Site::new();
+    let (addresses, client) = (list::<2>(&site), site.client());
+    let [mut leaver, other] = [0, 1].map(|id| start(&site, &addresses, id, "--cluster --drain-timeout 100ms"));
+    await_members(&[&leaver, &other], 2);
+    block_on(async {
+        let connection = leaver.connect(&client).await;
+        let (mut speaker, _room) = join(&connection, 7).await;
+        other.signal(Signal::STOP);
+        rustix::process::waitpid(Some(other.pid()), rustix::process::WaitOptions::UNTRACED).unwrap();
+        speaker.send_all(b"\0\x02hi").await.unwrap();
+        connection.close(0, "").await.unwrap();
+    });
+    leaver.signal(Signal::TERM);
+    std::thread::sleep(Duration::from_secs(62));
+    other.signal(Signal::CONT);
+    assert_eq!(leaver.await_exit().code(), Some(0));
+}

@@ -225,7 +225,7 @@ pub enum ReadError {
     /// A predecessor had dropped this half, and parked the other.
     #[error("a predecessor had dropped the stream's receiving half")]
     Dropped,
-    /// A message of the stream's member was lost with its group, so the peer was asked to stop.
+    /// A message of the stream's member went to a log that is lost, so the peer was asked to stop. It may yet arrive.
     #[error("the stream was stopped because its group has lost a message")]
     GroupLost,
 }

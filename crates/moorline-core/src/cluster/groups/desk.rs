@@ -36,20 +36,25 @@ pub(super) struct Tray {
 }
 
 #[cfg(feature = "test-hooks")]
-type Watcher = Arc<dyn Fn(u64, u64, &[u8]) + Send + Sync>;
+type Watcher = Arc<dyn Fn(u64, Option<u64>, &[u8]) + Send + Sync>;
 
 #[cfg(feature = "test-hooks")]
 impl Cluster {
     /// Shows `watcher` the epoch, the offset and the message of each entry that a home gives to this gateway, or
-    /// that all the keepers of a log here have.
+    /// that all the keepers of a log here have. Those that it sends to a home have no offset.
     pub fn watch_entries(&self, watcher: Watcher) {
         _ = self.groups().trays[0].watcher.set(watcher);
+    }
+
+    pub(super) fn show_sent(&self, epoch: u64, entries: &[u8]) {
+        let Some(watcher) = self.groups().trays[0].watcher.get() else { return };
+        super::frame::Entry::all_in(entries).for_each(|entry| watcher(epoch, None, entry.message));
     }
 
     pub(super) fn show_entries(&self, mut from: super::frame::Mark, entries: &[u8]) {
         let Some(watcher) = self.groups().trays[0].watcher.get() else { return };
         for entry in super::frame::Entry::all_in(entries) {
-            watcher(from.epoch, from.offset, entry.message);
+            watcher(from.epoch, Some(from.offset), entry.message);
             from.offset += entry.len() as u64;
         }
     }
@@ -368,6 +373,19 @@ impl Desk {
                 }
             }),
             Frame::Relayed { to, .. } => lock(siblings).way_to(cluster, to).iter().for_each(|way| way.send(&frame)),
+            Frame::Doubt { name, epoch, senders } => {
+                at.home(name, |homes, _| homes.answer_doubt(name, epoch, &senders).iter().for_each(|it| way.send(it)));
+            }
+            Frame::Gave { name, epoch, forgotten, senders } => {
+                at.any_replica(name, |it, cx| it.on_gave(cx, epoch, forgotten, &senders));
+            }
+            Frame::Unknown { name, epoch } => at.any_replica(name, |it, _| it.on_unknown(epoch, way.gateway)),
+            Frame::LastCall { name, epoch } => {
+                if cluster.with_replica(name, |it, _| it.has_doubt_of(epoch)) != Some(true) {
+                    way.send(&Frame::NoDoubt { name, epoch });
+                }
+            }
+            Frame::NoDoubt { name, epoch } => at.home(name, |it, _| it.ended.on_no_doubt(name, epoch, way.gateway)),
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {
@@ -429,8 +447,13 @@ impl Arrival<'_> {
     }
 
     fn replica(&self, name: u64, work: impl FnOnce(&mut Replica, &mut Cx<'_>)) {
+        self.any_replica(name, |replica, cx| _ = replica.is_on(self.way).then(|| work(replica, cx)));
+    }
+
+    /// Whichever its home is.
+    fn any_replica(&self, name: u64, work: impl FnOnce(&mut Replica, &mut Cx<'_>)) {
         self.cluster.with_shard(self.cluster.shard_of(name), Some(self.ring), |replicas, _, scope| {
-            replicas.with(scope, name, |replica, cx| replica.is_on(self.way).then(|| work(replica, cx)));
+            replicas.with(scope, name, work);
         });
     }
 }

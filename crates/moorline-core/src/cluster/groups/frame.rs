@@ -194,6 +194,24 @@ kinds! {
     34 Relayed { name: u64, from: u16, to: u16, letter: Letter<'a> },
     /// All are leaving, and nobody need stay for the sender.
     35 Finished {},
+    /// Asks how far that log gave those senders' entries. A gateway whose copy may not be the last does not answer.
+    36 Doubt { name: u64, epoch: u64, senders: Vec<u64> },
+    /// That log has ended. It may also have given entries before `forgotten`.
+    37 Gave { name: u64, epoch: u64, forgotten: u64, senders: Vec<Given> },
+    /// The sender has no copy of that log.
+    38 Unknown { name: u64, epoch: u64 },
+    /// That log has ended, and the sender would forget it.
+    39 LastCall { name: u64, epoch: u64 },
+    /// The sender holds no entry that was sent to that log.
+    40 NoDoubt { name: u64, epoch: u64 },
+}
+
+fields! {
+    /// Nobody has had a later entry of that sender's.
+    struct Given {
+        sender: u64,
+        number: u64,
+    }
 }
 
 fields! {

@@ -3,6 +3,7 @@
 //!
 //! Whoever leads a log's keepers serves it, whatever the ring says.
 
+mod ended;
 mod letters;
 mod unkept;
 
@@ -17,13 +18,12 @@ use super::ring::Ring;
 use super::way::Way;
 use crate::Endpoint;
 use crate::cluster::lock;
+use ended::Ended;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 /// How many of a shard's logs may be on their way. Their groups wait meanwhile, so the others go on being served.
 const MOVING_MAX: usize = 16;
-/// How long a log that has ended answers its replicas, once this gateway is in. All are in by then, if a fault has healed.
-const ENDED_VISITS: u8 = 50;
 
 #[derive(Default)]
 pub(super) struct Homes {
@@ -31,8 +31,7 @@ pub(super) struct Homes {
     due: Vec<u64>,
     /// Those that await their copies, each with the way to its home.
     tickets: BTreeMap<u64, (Keeper, Arc<Way>)>,
-    /// With their visits.
-    ended: BTreeMap<u64, (Log, u8)>,
+    pub ended: Ended,
     /// Attaches that wait for their log, its keepers or the inquiry.
     waiting: BTreeMap<u64, Vec<Request>>,
     /// The ring has changed since they were tried.
@@ -105,9 +104,16 @@ impl Homes {
     }
 
     pub fn on_attach(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {
-        self.ended.get(&name).into_iter().for_each(|(log, _)| log.say_last_word(&request));
+        self.ended.on_attach(name, &request);
         self.forget_waiting(name, &request.way);
         self.serve(scope, endpoint, name, request);
+    }
+
+    /// `None` while a copy here may yet turn out to be the last.
+    pub fn answer_doubt(&self, name: u64, epoch: u64, senders: &[u64]) -> Option<Frame<'static>> {
+        let has_copy = self.copies.get(&name).is_some_and(|copy| copy.log().epoch() == epoch);
+        let unknown = (!has_copy && !self.ended.is_undecided(name, epoch)).then_some(Frame::Unknown { name, epoch });
+        self.ended.log(name, epoch).map(|log| log.answer_doubt(senders)).or(unknown)
     }
 
     fn serve(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {
@@ -179,8 +185,7 @@ impl Homes {
         let Some(copy) = self.copies.get_mut(&name) else { return };
         let fate = copy.tend(scope, may_move);
         if fate != Fate::Stays {
-            let ended = self.remove(name, own).filter(|_| fate == Fate::Ends);
-            self.ended.extend(ended.map(|copy| (name, (copy.into_log(), 0))));
+            self.remove(name, own).into_iter().for_each(|copy| self.ended.add(copy, fate));
             return self.lost += u64::from(fate != Fate::Spare);
         }
         let leads = copy.leads();
@@ -259,9 +264,6 @@ impl Homes {
             }
             self.tend(scope, name);
         }
-        self.ended.retain(|_, (_, visits)| {
-            *visits += u8::from(scope.ring.view.is_some());
-            *visits < ENDED_VISITS
-        });
+        self.ended.visit(scope, endpoint);
     }
 }

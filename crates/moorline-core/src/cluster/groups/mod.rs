@@ -17,6 +17,7 @@
 //! come to, and `saved` what passes to another gateway.
 
 mod ask;
+mod canvass;
 mod copy;
 mod desk;
 mod frame;
@@ -204,7 +205,8 @@ impl Cluster {
     /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs.
     pub fn has_handed_over_logs(&self) -> bool {
         self.all_shards(|Shard { ring, homes, .. }| {
-            ring.is_leaving && (homes.is_empty() || ring.do_all_leave || ring.view.is_none())
+            let holds_nothing = |view: &Arc<_>| homes.is_empty() && !homes.ended.is_needed_in(view);
+            ring.is_leaving && (ring.do_all_leave || ring.view.as_ref().is_none_or(holds_nothing))
         })
     }
 

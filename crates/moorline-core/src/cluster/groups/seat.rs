@@ -68,6 +68,13 @@ impl Sent {
         self.len > 0 && self.from.epoch != epoch
     }
 
+    /// The seat has had every entry before `at`, unless it has skipped already.
+    pub fn skip_from(&mut self, at: Mark) {
+        if !std::mem::replace(&mut self.has_skipped, true) && self.from.epoch == at.epoch {
+            self.from.offset = self.from.offset.max(at.offset);
+        }
+    }
+
     pub fn may_be_before(&self, mark: Mark) -> bool {
         self.len > 0 && self.has_skipped && self.from.epoch == mark.epoch && self.from.offset < mark.offset
     }
@@ -86,6 +93,8 @@ pub(super) struct Seat {
     pub sent: Sent,
     /// In bytes.
     pub sent_since_attach: usize,
+    /// Its entries are in no queue, until it has heard what became of those that it sent.
+    pub is_aside: bool,
     /// It was woken, and has yet to use its turn.
     pub is_let_in: bool,
     /// Its member has moved, with a copy of those entries.
@@ -116,6 +125,7 @@ impl Seat {
             serials: VecDeque::new(),
             sent: Sent::default(),
             sent_since_attach: 0,
+            is_aside: false,
             is_let_in: false,
             is_left_behind: false,
             were_never_ordered: false,
@@ -163,7 +173,13 @@ impl Seat {
 
     /// A publisher with no stream asks instead.
     pub fn tell_of_loss(&mut self, group: &Group) {
-        if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) && self.handle != Handle::Gone {
+        if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) {
+            self.mute(group);
+        }
+    }
+
+    pub fn mute(&self, group: &Group) {
+        if self.handle != Handle::Gone {
             self.tell(group, |stream| Seating::Muted.of(stream));
         }
     }

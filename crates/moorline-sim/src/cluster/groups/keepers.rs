@@ -67,7 +67,11 @@ impl Run {
         let (victims, others) = hosts.split_at(pick(&mut self.rng, &[2, 2, 2, hosts.len() - 1]));
         let fault = pick(&mut self.rng, &[Fault::Pause, Fault::CutOff, Fault::CutOff, Fault::Deaf, Fault::Mute]);
         let spans = [self.rng.random_range(SECOND..9 * SECOND), pick(&mut self.rng, &[0, 0, SECOND, 7 * SECOND])];
-        _ = writeln!(self.trace, "{:?} {fault:?} {victims:?}, then the first alone: {spans:?}", self.scene.site.world.now());
+        _ = writeln!(
+            self.trace,
+            "{:?} {fault:?} {victims:?}, then the first alone: {spans:?}",
+            self.scene.site.world.now()
+        );
         self.strike(fault, victims, others);
         self.pass(spans[0])?;
         self.mend();

@@ -9,19 +9,32 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 /// A log's epoch, and an offset there.
 type Place = (u64, u64);
 
-/// Where each message has been given. It has a lock of its own, since it is written amid the gateways' work.
+#[derive(Default)]
+struct Seen {
+    places: BTreeMap<MessageId, BTreeSet<Place>>,
+    /// Each with the epoch of a log, and a process that has sent it there and has not had it back.
+    unanswered: BTreeSet<(MessageId, u64, u64)>,
+}
+
+/// Where each message has been sent and given. It has a lock of its own, since it is written amid the gateways' work.
 #[derive(Clone, Default)]
-pub(super) struct Orders(Arc<Mutex<BTreeMap<MessageId, BTreeSet<Place>>>>);
+pub(super) struct Orders(Arc<Mutex<Seen>>);
 
 impl Orders {
-    fn open(&self) -> MutexGuard<'_, BTreeMap<MessageId, BTreeSet<Place>>> {
+    fn open(&self) -> MutexGuard<'_, Seen> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Scripted tests also publish bytes that are no party's, and too short for the length that they begin with.
-    pub fn note(&self, place: Place, message: &[u8]) {
+    pub fn note(&self, process: u64, epoch: u64, offset: Option<u64>, message: &[u8]) {
         if let Some((id, _, true)) = first_in(message).filter(|&(_, len, _)| len == message.len()) {
-            self.open().entry(id).or_default().insert(place);
+            let Seen { places, unanswered } = &mut *self.open();
+            let Some(offset) = offset else {
+                unanswered.insert((id, epoch, process));
+                return;
+            };
+            places.entry(id).or_default().insert((epoch, offset));
+            unanswered.remove(&(id, epoch, process));
         }
     }
 }
@@ -34,7 +47,7 @@ impl Record {
 
     /// No message has two places, no place has two messages, and each confirmed message has its place.
     pub(super) fn judge_places(&self) -> Verdict {
-        let (orders, mut taken) = (self.orders.open(), BTreeMap::new());
+        let (orders, mut taken) = (&self.orders.open().places, BTreeMap::new());
         for (id, places) in orders.iter() {
             demand!(places.len() == 1, "two places", "{id:?} was given at {places:?}");
             let other = taken.insert(places.first(), id);
@@ -57,7 +70,7 @@ impl Record {
     }
 
     fn judge_senders_but(&self, is_left_out: impl Fn(&Party) -> bool) -> Verdict {
-        let orders = self.orders.open();
+        let orders = &self.orders.open().places;
         let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
         let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id) && !is_left_out(&self.parties[id.0])));
         demand!(
@@ -73,14 +86,22 @@ impl Record {
 
     /// A log has each gateway's messages in the order of its calls. Those of a member that has moved are left out,
     /// since either of its gateways may have sent them.
+    ///
+    /// A member's message that a lost log has not answered waits for its keepers, and so do that member's next ones.
+    /// Other senders may pass those.
     pub fn judge_calls(&self) -> Verdict {
-        let orders = self.orders.open();
+        let Seen { places: orders, unanswered } = &*self.orders.open();
+        let has_waited = |id: MessageId, epoch| {
+            let mut earlier = unanswered.range(((id.0, 0), 0, 0)..=(id, u64::MAX, u64::MAX));
+            self.parties[id.0].phone.is_some() && earlier.any(|&(_, lost, _)| lost != epoch)
+        };
         let placed = self.accepted().filter_map(|(id, it)| Some((it.at, (id, it.process, *orders.get(&id)?.first()?))));
         let mut furthest = BTreeMap::new();
         let has_stayed =
             |&((sender, number), ..): &(MessageId, _, _)| number >= self.parties[sender].accepted_before_move;
         for (id, process, (epoch, offset)) in BTreeMap::from_iter(placed).into_values().filter(has_stayed) {
-            let earlier = furthest.entry((process, epoch)).or_insert((offset, id));
+            let earlier =
+                furthest.entry((process, epoch, has_waited(id, epoch).then_some(id.0))).or_insert((offset, id));
             demand!(earlier.0 <= offset, "call order", "{id:?} is ahead of {:?}, which was published first", earlier.1);
             *earlier = (offset, id).max(*earlier);
         }
@@ -94,7 +115,7 @@ impl Record {
 
     /// So many of each party's messages are in an order by now, if they were accepted by one of those processes.
     pub(super) fn judge_pace(&self, counts: &[usize], processes: &[u64]) -> Verdict {
-        let orders = self.orders.open();
+        let orders = &self.orders.open().places;
         let due = self.accepted().filter(|&((sender, number), _)| counts.get(sender) > Some(&number));
         let late = due.filter(|(_, it)| processes.contains(&it.process)).find(|(id, _)| !orders.contains_key(id));
         let late = late.map(|(id, _)| (id, self.parties[id.0].room));

@@ -98,7 +98,7 @@ impl LogCopy {
         }
         if !lapse.is_the_log(kept) {
             if lapse.visits_in_vain >= KEEPER_VISITS {
-                self.fate = Fate::Lost;
+                (self.fate, lapse.last_view) = (Fate::StandsAside, None);
             }
             return;
         }

@@ -42,7 +42,9 @@ pub(super) enum Fate {
     Stays,
     /// The log goes on elsewhere, or nobody needs it.
     Spare,
-    /// It may not be whole, and no keeper is left to say.
+    /// It may not be whole, and the keeper that could say is away. It lets another log begin, and will not resume.
+    StandsAside,
+    /// No keeper is left to say.
     Lost,
     /// It is whole, and the only one. But another log may have followed it.
     Ends,
@@ -89,6 +91,11 @@ impl LogCopy {
         self.kept.own.ticket
     }
 
+    /// The gateways of the others.
+    pub fn keepers(&self) -> impl Iterator<Item = u16> {
+        self.kept.others().map(|keeper| keeper.gateway)
+    }
+
     pub fn log(&self) -> &Log {
         &self.kept.log
     }
@@ -110,10 +117,12 @@ impl LogCopy {
         self.leads().then_some(&mut self.kept.log)
     }
 
-    /// A new home must first have been accepted by all keepers. An heir would not hear of a new reader in time.
+    /// A new home must first have been accepted by all keepers. An heir would not hear of a new reader in time, and
+    /// after a lapse a keeper that was retired would be taken for one that went on.
     pub fn takes_attaches(&self) -> bool {
         matches!(&self.role, Role::Leads(lead) if lead.is_accepted)
             && self.kept.roster.heir.is_none()
+            && !self.kept.log.is_forsaken()
             && self.kept.log.sent_by.is_none()
     }
 
@@ -124,7 +133,7 @@ impl LogCopy {
     /// Does whatever its state and the ring call for. Only with `may_move` does it hand the log over.
     pub fn tend(&mut self, scope: Scope<'_>, may_move: bool) -> Fate {
         match &self.role {
-            _ if self.fate != Fate::Stays => return self.fate,
+            _ if !matches!(self.fate, Fate::Stays | Fate::StandsAside) => return self.fate,
             Role::Follows(_) => self.succeed_if_due(scope),
             Role::Lapsed(_) => self.decide(scope),
             Role::Leads(_) => {}

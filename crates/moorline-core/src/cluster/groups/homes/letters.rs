@@ -18,7 +18,8 @@ impl Homes {
         letter: Letter<'_>,
     ) -> Option<Letter<'static>> {
         let (from, to) = (letter.to, letter.from);
-        let word = match (self.copies.get_mut(&name).filter(|copy| copy.ticket() == letter.to), &letter.word) {
+        let copy = self.copies.get_mut(&name).filter(|copy| copy.ticket() == letter.to);
+        let word = match (copy.or_else(|| self.ended.copy(name, letter.to)), &letter.word) {
             (_, Word::Invite {}) => {
                 let keeper = self.issue_ticket(scope, name, way);
                 return Some(Letter { from: keeper.map_or(0, |it| it.ticket), to, word: Word::Ticket { keeper } });

@@ -4,8 +4,9 @@ use super::senders::Senders;
 use super::{HISTORY_LEN_MIN, Log, Reader, Request, WINDOW};
 use crate::Endpoint;
 use crate::cluster::groups::copy::Tail;
-use crate::cluster::groups::frame::{Entry, Frame, Mark, SavedLog, SavedReader};
+use crate::cluster::groups::frame::{Entry, Frame, Given, Mark, SavedLog, SavedReader};
 use crate::cluster::groups::{Held, Scope};
+use std::collections::BTreeMap;
 
 impl Log {
     pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
@@ -108,5 +109,20 @@ impl Log {
             way.send(&Frame::Entries { name: self.name, from, entries });
             way.send(&Frame::Ended { name: self.name, end: Mark { offset: self.given, ..from } });
         }
+    }
+
+    /// The same for a replica that has gone on to another log.
+    pub fn answer_doubt(&self, senders: &[u64]) -> Frame<'static> {
+        let mut given = BTreeMap::from_iter(senders.iter().map(|&sender| (sender, self.senders.number_of(sender))));
+        for Entry { sender, number, .. } in Entry::all_in(self.entries_in(self.given, self.head())) {
+            given.entry(sender).and_modify(|given| *given = number.saturating_sub(1).min(*given));
+        }
+        let senders = given.into_iter().map(|(sender, number)| Given { sender, number }).collect();
+        Frame::Gave { name: self.name, epoch: self.epoch(), forgotten: self.senders.forgotten(), senders }
+    }
+
+    pub fn drop_given(&mut self) {
+        self.drop_before(self.given);
+        self.shrink_from(usize::MAX);
     }
 }

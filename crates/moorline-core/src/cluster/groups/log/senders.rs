@@ -68,6 +68,11 @@ impl Senders {
         self.latest[&sender].1
     }
 
+    /// Of that sender's latest entry, or 0.
+    pub fn number_of(&self, sender: u64) -> u64 {
+        self.latest.get(&sender).map_or(0, |latest| latest.0)
+    }
+
     /// Those gateways may repeat anything that is not forgotten.
     pub fn doubt_only(&mut self, gateways: impl Iterator<Item = u16>) {
         self.doubts.clear();

@@ -1,5 +1,5 @@
 //! Entries that were sent to a log which is lost. Members may have had them, in an order that nobody else knows, so they
-//! never go to another log. Those that were not sent do.
+//! go to another log only on its keeper's word. A member's wait `aside` for that, and a game server gets an error.
 //!
 //! A log's members are owed only what is published after it began, and by then no gateway sends to the last one: it is
 //! out, or has answered the new home's inquiry. journal/a-lost-homes-messages.md has the argument.
@@ -30,9 +30,14 @@ impl Replica {
 
     /// The home would not know a repeat of an entry before that mark, or in another log.
     pub(super) fn give_up_doubted(&mut self, cx: &mut Cx<'_>, forgotten: Mark) {
+        // An earlier answer may have come from the log that was lost.
+        self.take_back(forgotten.epoch, |_| true);
         for index in self.awaiting_seats() {
-            let sent = self.seat(index).sent;
-            if sent.may_be_before(forgotten) || sent.is_outside(forgotten.epoch) && cx.scope.ring.view.is_some() {
+            let seat = &self.seats[index as usize];
+            let is_of_lost_log = seat.sent.is_outside(forgotten.epoch) && cx.scope.ring.view.is_some();
+            if is_of_lost_log && seat.stream.is_some() && !seat.is_left_behind {
+                self.set_aside(index);
+            } else if is_of_lost_log || seat.sent.may_be_before(forgotten) {
                 self.give_up_sent(cx, index);
                 self.free_if_unused(cx, index);
             }
@@ -41,6 +46,7 @@ impl Replica {
 
     /// Its endpoint is being dropped.
     pub(super) fn give_up_all(&mut self, cx: &mut Cx<'_>) {
+        Vec::from_iter(self.aside.keys().copied()).into_iter().for_each(|epoch| _ = self.take_back(epoch, |_| true));
         self.for_each_seat(cx, |this, cx, index| {
             this.lose(cx, index);
             while !this.seat(index).unconfirmed.is_empty() {

@@ -1,6 +1,7 @@
 //! A group at a gateway that has members or publishers: it reads the home's log once for them all, and keeps what they
 //! publish until that has come back.
 
+mod aside;
 mod attaching;
 mod bounds;
 mod doubt;
@@ -20,6 +21,7 @@ use super::seat::{End, Feed, Handle, Position, Seat, SeatIndex};
 use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
+use aside::Aside;
 use line::Line;
 use pace::Report;
 use queue::Queue;
@@ -69,6 +71,9 @@ pub(super) struct Replica {
     /// Each seat with unconfirmed entries, after the sender of its oldest.
     awaiting: BTreeSet<(u64, SeatIndex)>,
     queue: Queue,
+    /// By the epoch that they sent to, and their entries' bytes.
+    aside: BTreeMap<u64, Aside>,
+    aside_len: usize,
     /// The seats whose feeds begin or end once the queue has passed that entry.
     bounds: BTreeSet<(Serial, SeatIndex)>,
     /// The seats that are in no log yet.
@@ -105,6 +110,8 @@ impl Replica {
             seats: Slab::with_capacity(1),
             awaiting: BTreeSet::new(),
             queue: Queue::default(),
+            aside: BTreeMap::new(),
+            aside_len: 0,
             bounds: BTreeSet::new(),
             newcomers: BTreeSet::new(),
             unseated: BTreeSet::new(),
@@ -157,15 +164,14 @@ impl Replica {
         seat.position = at.map_or(Position::New, |at| Position::At(at.offset));
         let index = self.seats.vacant_key() as SeatIndex;
         seat.stream.iter().for_each(|&(key, _)| cx.scope.cluster.note_seat(key, self.group.name(), index));
-        self.awaiting.extend(seat.oldest().map(|entry| (entry.sender, index)));
-        seat.serials = Entry::all_in(&seat.unconfirmed).map(|it| self.queue.push(index, seat.sender, &it)).collect();
         self.seats.insert(seat);
+        self.enqueue(index);
         if at.is_none() {
             self.begin_behind_queue(index);
         }
         if at.is_some() { &mut self.unseated } else { &mut self.newcomers }.insert(index);
-        if at.zip(needed).is_some_and(|(at, needed)| at.epoch != needed.epoch) {
-            self.skip_to_head(cx, index);
+        if let Some(at) = at.filter(|at| needed.is_some_and(|needed| at.epoch != needed.epoch)) {
+            self.skip_to_head(cx, index, at);
         } else if at.is_some() && at == self.head || at.is_none() && matches!(self.tie, Tie::Attached(..)) {
             self.reach_head(index);
         }
@@ -184,6 +190,13 @@ impl Replica {
         }
         self.free_if_unused(cx, index);
         index
+    }
+
+    /// For a seat that has no entry in the queue.
+    fn enqueue(&mut self, index: SeatIndex) {
+        let seat = &mut self.seats[index as usize];
+        self.awaiting.extend(seat.oldest().map(|entry| (entry.sender, index)));
+        seat.serials = Entry::all_in(&seat.unconfirmed).map(|it| self.queue.push(index, seat.sender, &it)).collect();
     }
 
     fn reach_head(&mut self, index: SeatIndex) {
@@ -213,9 +226,9 @@ impl Replica {
     }
 
     /// For a seat that cannot get the entry that it is at.
-    fn skip_to_head(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+    fn skip_to_head(&mut self, cx: &mut Cx<'_>, index: SeatIndex, at: Mark) {
         self.lose(cx, index);
-        self.seat(index).sent.has_skipped = true;
+        self.seat(index).sent.skip_from(at);
         self.reach_head(index);
     }
 
@@ -256,6 +269,7 @@ impl Replica {
             Tie::Loose(_) => self.attach(cx.scope, None),
             Tie::Asked(..) | Tie::Attached(..) => {}
         }
+        self.visit_aside(cx);
         self.free_idle_seats(cx);
         if self.group.endpoint().is_shut_down() {
             self.wake_all(cx);
@@ -266,20 +280,20 @@ impl Replica {
             Feed::Owed(owed) => owed.len(),
             Feed::Shared(_) | Feed::None => 0,
         });
-        self.held.set(self.queue.len() + owed.sum::<usize>());
+        self.held.set(self.unconfirmed() + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.line.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
         let is_busy = self.report_pace(cx.scope.ring)
             || !is_in
             || !is_settled
-            || self.queue.len() > 0
+            || self.unconfirmed() > 0
             || self.publisher.is_some()
             || has_waiters
             || self.keeps_places();
         if !is_busy {
             // Each keeps a node when it is empty.
             (self.awaiting, self.newcomers, self.unseated, self.bounds) = Default::default();
-            (self.line, self.confirming) = Default::default();
+            (self.line, self.confirming, self.aside) = Default::default();
             self.queue.shrink();
             self.movers = None;
         }

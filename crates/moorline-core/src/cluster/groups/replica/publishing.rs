@@ -38,12 +38,16 @@ impl Replica {
         }
         seat.number += 1;
         let entry = Entry { sender: seat.sender, number: seat.number, message };
+        if seat.is_aside {
+            self.aside_len += entry.len();
+            return entry.put(&mut seat.unconfirmed);
+        }
         if seat.unconfirmed.is_empty() {
             self.awaiting.insert((entry.sender, index));
         }
         entry.put(&mut seat.unconfirmed);
         seat.serials.push_back(self.queue.push(index, seat.sender, &entry));
-        self.held.set(self.queue.len());
+        self.held.set(self.unconfirmed());
     }
 
     pub fn on_credit(&mut self, cx: &mut Cx<'_>, len: u32) {
@@ -69,6 +73,8 @@ impl Replica {
         let may_send = cx.scope.ring.view.is_some();
         while may_send && let Some((index, len)) = self.queue.take_unsent(due) {
             let entries = self.seats[index as usize].take_to_send(head, len);
+            #[cfg(feature = "test-hooks")]
+            cx.scope.cluster.show_sent(head.epoch, entries);
             way.send(&Frame::Publish { name: self.group.name(), entries });
         }
     }
@@ -86,7 +92,7 @@ impl Replica {
     /// Some entries have left the queue, or it has been rewound.
     pub(super) fn follow_queue(&mut self, cx: &mut Cx<'_>) {
         self.pass_bounds(cx);
-        self.held.set(self.queue.len());
+        self.held.set(self.unconfirmed());
         self.send_unsent(cx);
         self.wake_those_with_room(cx);
     }

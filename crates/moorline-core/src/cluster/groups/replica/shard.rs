@@ -26,7 +26,7 @@ impl Replicas {
 
     /// In bytes.
     pub fn unconfirmed(&self) -> usize {
-        self.due.iter().map(|name| self.all[name].queue.len()).sum()
+        self.due.iter().map(|name| self.all[name].unconfirmed()).sum()
     }
 
     pub fn keep_places(&self) -> bool {

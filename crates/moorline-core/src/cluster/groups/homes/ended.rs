@@ -1,0 +1,87 @@
+//! Logs that another may have followed. Only their keepers know what they gave, so they stay until nobody needs to ask.
+
+use crate::Endpoint;
+use crate::cluster::View;
+use crate::cluster::groups::Scope;
+use crate::cluster::groups::canvass::Canvass;
+use crate::cluster::groups::copy::{Fate, LogCopy};
+use crate::cluster::groups::frame::Frame;
+use crate::cluster::groups::log::{Log, Request};
+use std::collections::BTreeMap;
+
+/// How long one keeps the entries that it gave, once this gateway is in. All are in by then, if a fault has healed.
+const ENTRY_VISITS: u8 = 50;
+
+struct EndedLog {
+    log: Log,
+    visits: u8,
+    canvass: Canvass,
+}
+
+#[derive(Default)]
+pub(in crate::cluster::groups) struct Ended {
+    /// By name and ticket: lapsed copies that have yet to hear whether they are the log.
+    undecided: BTreeMap<(u64, u64), LogCopy>,
+    /// By name and epoch.
+    logs: BTreeMap<(u64, u64), EndedLog>,
+}
+
+impl Ended {
+    pub fn is_empty(&self) -> bool {
+        self.undecided.is_empty() && self.logs.is_empty()
+    }
+
+    /// Whether a gateway that is in may yet ask.
+    pub fn is_needed_in(&self, view: &View) -> bool {
+        self.undecided.values().any(|copy| copy.keepers().all(|it| view.has(it)))
+            || self.logs.values().any(|ended| view.gateways().any(|it| ended.canvass.awaits(it)))
+    }
+
+    pub fn add(&mut self, copy: LogCopy, fate: Fate) {
+        let (name, epoch) = (copy.log().name(), copy.log().epoch());
+        match fate {
+            Fate::StandsAside => _ = self.undecided.insert((name, copy.ticket()), copy),
+            Fate::Ends => {
+                let ended = EndedLog { log: copy.into_log(), visits: 0, canvass: Canvass::default() };
+                self.logs.insert((name, epoch), ended);
+            }
+            Fate::Stays | Fate::Spare | Fate::Lost => {}
+        }
+    }
+
+    pub fn copy(&mut self, name: u64, ticket: u64) -> Option<&mut LogCopy> {
+        self.undecided.get_mut(&(name, ticket))
+    }
+
+    pub fn log(&self, name: u64, epoch: u64) -> Option<&Log> {
+        self.logs.get(&(name, epoch)).map(|ended| &ended.log)
+    }
+
+    pub fn is_undecided(&self, name: u64, epoch: u64) -> bool {
+        self.undecided.range((name, 0)..=(name, u64::MAX)).any(|(_, copy)| copy.log().epoch() == epoch)
+    }
+
+    pub fn on_attach(&self, name: u64, request: &Request) {
+        self.logs.range((name, 0)..=(name, u64::MAX)).for_each(|(_, ended)| ended.log.say_last_word(request));
+    }
+
+    pub fn on_no_doubt(&mut self, name: u64, epoch: u64, gateway: u16) {
+        self.logs.entry((name, epoch)).and_modify(|ended| ended.canvass.on_answer(gateway));
+    }
+
+    pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
+        let may_return = |gateway| scope.ring.has(gateway) || endpoint.settings().siblings.contains_key(&gateway);
+        for mut copy in std::mem::take(&mut self.undecided).into_values().filter(|it| it.keepers().all(may_return)) {
+            copy.visit(scope, endpoint);
+            let fate = copy.tend(scope, false);
+            self.add(copy, fate);
+        }
+        self.logs.retain(|&(name, epoch), EndedLog { log, visits, canvass }| {
+            *visits = visits.saturating_add(scope.ring.view.is_some().into());
+            if *visits == ENTRY_VISITS {
+                log.drop_given();
+            }
+            !canvass.visit(scope, endpoint, || Frame::LastCall { name, epoch }) || *visits < ENTRY_VISITS
+        });
+    }
+}
