@@ -426,3 +426,25 @@ fn seeds_that_aim_at_the_keepers_keep_every_rule() {
     let failure = |seed| Some((seed, run_succession(seed).violation.or(run_split(seed).violation)?));
     assert_eq!((0..8).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
+
+/// It attaches and publishes when the home can no longer tell the other keeper.
+#[test]
+fn a_log_waits_for_a_gateway_that_was_cut_off_with_its_last_home() {
+    let mut scene = Scene::new(1, 5, 2, 1 << 30);
+    let gateways = scene.gateways.clone();
+    scene.run_for(3 * SECOND).unwrap();
+    let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
+    drop(attached(&mut scene, gateways[0], room));
+    let beside = gateways.iter().copied().find(|it| !scene.keepers(room).contains(it)).unwrap();
+    let others = Vec::from_iter(gateways[1..].iter().copied().filter(|&it| it != beside));
+    scene.site.wires.borrow_mut().cut(&[gateways[0], beside], &others);
+    let mut server = publisher(&scene, beside, room);
+    server.publish(b"sent").unwrap();
+    scene.run_for(2 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.site.wires.borrow_mut().cut(&[beside], &gateways);
+    scene.run_for(20 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+}

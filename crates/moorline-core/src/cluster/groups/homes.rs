@@ -231,9 +231,12 @@ impl Homes {
         let concerns_all = (ring.stay, ring.breaks, &ring.view, &ring.homes, &ring.keepers)
             != (last.stay, last.breaks, &last.view, &last.homes, &last.keepers);
         let names: BTreeSet<u64> = if concerns_all { self.names() } else { self.due.iter().copied().collect() };
+        let known = last.view.iter().filter(|_| concerns_all).flat_map(|view| view.gateways());
+        let departed = Vec::from_iter(known.filter(|&it| !ring.has(it)));
         for &name in names.iter().filter(|_| concerns_all) {
             self.give_up_if_unanswered(scope, name, ring.stay != last.stay);
             let Some(copy) = self.copies.get_mut(&name) else { continue };
+            copy.note_departures(&departed);
             if ring.stay != last.stay {
                 if copy.leads() {
                     lock(&scope.cluster.groups().siblings).note_mislaid(name);

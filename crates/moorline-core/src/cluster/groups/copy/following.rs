@@ -7,6 +7,7 @@ use crate::cluster::groups::Scope;
 use crate::cluster::groups::frame::{SavedLog, SavedReader};
 use crate::cluster::groups::log::Log;
 use crate::cluster::groups::way::Way;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(super) struct Follow {
@@ -17,12 +18,14 @@ pub(super) struct Follow {
     pub readers: Vec<SavedReader>,
     /// The home has said that its copy has gone or lapsed.
     is_orphan: bool,
+    /// The gateways that have gone out since it began to follow.
+    departed: BTreeSet<u16>,
     visits: u32,
 }
 
 impl Follow {
     fn new(home: Keeper, way: &Arc<Way>, readers: Vec<SavedReader>) -> Self {
-        Self { home, way: way.clone(), readers, is_orphan: false, visits: 0 }
+        Self { home, way: way.clone(), readers, is_orphan: false, departed: BTreeSet::new(), visits: 0 }
     }
 
     pub fn on_word(
@@ -94,24 +97,29 @@ impl LogCopy {
         matches!(&self.role, Role::Follows(follow) if way.reaches(&follow.home.peer()))
     }
 
+    pub fn note_departures(&mut self, gateways: &[u16]) {
+        if let Role::Follows(follow) = &mut self.role {
+            follow.departed.extend(gateways);
+        }
+    }
+
     pub(super) fn succeed_if_due(&mut self, scope: Scope<'_>) {
         let (Role::Follows(follow), kept) = (&mut self.role, &mut self.kept) else { return };
-        if follow.is_orphan || !scope.ring.is_live(follow.home.peer()) {
+        let is_home_lost = follow.is_orphan || !scope.ring.is_live(follow.home.peer());
+        if is_home_lost {
             kept.roster.keepers.retain(|keeper| *keeper != follow.home);
             // Their acks are stale, so each must say where it is.
             follow.readers.iter_mut().for_each(|reader| reader.attempt = None);
-            // Its own replica may have attached and published when it could no longer say so.
-            if follow.readers.iter().all(|reader| reader.gateway != follow.home.gateway) {
-                follow.readers.push(SavedReader {
-                    gateway: follow.home.gateway,
-                    acked: kept.log.head(),
-                    attempt: None,
-                });
-            }
+            follow.departed.insert(follow.home.gateway);
         } else if kept.roster.heir != Some(kept.own.ticket) || !scope.is_home(kept.log.name()) {
             return;
         }
         kept.log.seat(&follow.readers);
+        if is_home_lost {
+            // Any replica may have attached and published when the home could no longer say so.
+            let present = scope.ring.view.iter().flat_map(|view| view.gateways());
+            kept.log.doubt(present.chain(follow.departed.iter().copied()));
+        }
         kept.log.rehome(scope, &follow.readers);
         self.role = Role::Leads(Lead::begin(kept));
     }

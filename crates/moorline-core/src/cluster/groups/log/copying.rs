@@ -46,6 +46,11 @@ impl Log {
         (self.history, self.kept) = ([start; 3], start);
     }
 
+    /// It stays, and forgets no sender, until each of those gateways has attached or is absent.
+    pub fn doubt(&mut self, gateways: impl Iterator<Item = u16>) {
+        gateways.for_each(|gateway| self.senders.doubt(gateway, self.senders.forgotten()));
+    }
+
     /// Its group stands still until those readers publish here, so they are told without their asking.
     pub fn rehome(&mut self, scope: Scope<'_>, readers: &[SavedReader]) {
         for (reader, attempt) in self.readers.iter_mut().zip(readers.iter().map(|it| it.attempt)) {
