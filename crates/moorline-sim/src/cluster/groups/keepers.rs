@@ -1,7 +1,7 @@
 //! Seeds that aim at a log's keepers: one fault amid a succession, or a fault that takes both and kills nobody.
 
 use super::one_fault::Fault;
-use super::{IN_WITHIN, Run};
+use super::{Run, Scene};
 use crate::check::Verdict;
 use crate::choice::pick;
 use crate::world::{MS, SECOND};
@@ -31,16 +31,22 @@ impl Run {
         _ = writeln!(self.trace, "{mover:?} is back from {absence:?}, or leaves. A hop takes up to {hop} µs");
         if absence.is_none() {
             self.scene.site.cluster(mover).hand_over_logs();
-        } else {
-            self.scene.run_until(IN_WITHIN, |scene| scene.site.view(mover).is_some())?;
         }
-        self.scene.run_for(self.rng.random_range(0..8 * hop))?;
+        let rooms = self.scene.record().plan.rooms.clone();
+        let has_recruit = |scene: &Scene| rooms.iter().any(|&room| scene.keepers(room).len() > 2);
+        // A copy that has lapsed is no recruit's.
+        self.scene.run_until(SECOND, |scene| !has_recruit(scene))?;
+        self.scene.run_until(3 * SECOND, has_recruit)?;
+        let hops = pick(&mut self.rng, &[1, 2, 6]);
+        self.scene.run_for(self.rng.random_range(0..hops * hop))?;
+        let inward = pick(&mut self.rng, &[0.0, 0.0, 0.5, 1.0]);
         for &other in others {
-            let wire = pick(&mut self.rng, &[None, Some((hosts[0], other)), Some((other, hosts[0]))]);
+            let wire = if self.rng.random_bool(inward) { (other, hosts[0]) } else { (hosts[0], other) };
+            let wire = self.rng.random_bool(0.5).then_some(wire);
             _ = writeln!(self.trace, "{:?} cut {wire:?}", self.scene.site.world.now());
             self.scene.site.wires.borrow_mut().faults.extend(wire.map(|wire| (wire, None)));
         }
-        self.scene.run_for(self.rng.random_range(0..4 * hop))?;
+        self.scene.run_for(self.rng.random_range(0..6 * hop))?;
         let fault = pick(&mut self.rng, &[Fault::Kill, Fault::Pause, Fault::CutOff, Fault::Deaf, Fault::Mute]);
         let span = self.rng.random_range(500 * MS..4 * SECOND);
         _ = writeln!(self.trace, "{:?} {fault:?} {victim:?} for {span} µs", self.scene.site.world.now());
