@@ -103,3 +103,25 @@ fn a_stopping_gateway_outlasts_its_overtime_for_an_acknowledged_message() {
     other.signal(Signal::CONT);
     assert_eq!(leaver.await_exit().code(), Some(0));
 }
+
+#[test]
+fn a_second_signal_that_drops_unread_messages_says_so() {
+    let site = Site::new();
+    let (addresses, client) = (list::<1>(&site), site.client());
+    let mut gateway = start(&site, &addresses, 0, "--cluster --receive-rate 100");
+    await_members(&[&gateway], 1);
+    block_on(async {
+        let connections = [gateway.connect(&client).await, gateway.connect(&client).await];
+        let [(mut speaker, _room), (_seat, mut listener)] =
+            [join(&connections[0], 7).await, join(&connections[1], 7).await];
+        speaker.send_all(&b"\0\x02hi".repeat(2500)).await.unwrap();
+        listener.read_u32().await.unwrap();
+        gateway.signal(Signal::TERM);
+        gateway.await_log("evacuating");
+        gateway.signal(Signal::HUP);
+        gateway.await_log("reloaded");
+        gateway.signal(Signal::TERM);
+        gateway.await_log("stopped with messages");
+        assert_eq!(gateway.await_exit().code(), Some(1));
+    });
+}
