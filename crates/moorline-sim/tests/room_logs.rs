@@ -1,8 +1,10 @@
 //! What becomes of a room's log, and of the messages that it was sent, when gateways fail.
 
-use moorline_core::{Metric, Publisher, SendError};
+use moorline_core::driver::EndpointSetup;
+use moorline_core::{Dial, Direction, Handler, Metric, Publisher, SendError, StreamId, Turn};
+use moorline_sim::cluster::Site;
 use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_one_fault, run_split, run_succession};
-use moorline_sim::world::{HostId, MS, SECOND};
+use moorline_sim::world::{Credentials, HostId, MS, SECOND};
 use rayon::prelude::*;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -447,4 +449,34 @@ fn a_log_waits_for_a_gateway_that_was_cut_off_with_its_last_home() {
     scene.site.wires.borrow_mut().faults.clear();
     scene.run_for(8 * SECOND).unwrap();
     assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+}
+
+struct Talker;
+
+impl Handler for Talker {
+    fn on_established(&mut self, turn: &mut Turn<'_>) {
+        let stream = turn.open_stream(Direction::Bidirectional).unwrap();
+        turn.send(stream, b"unfinished").unwrap();
+    }
+
+    fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+        data.len()
+    }
+}
+
+/// With no shared address and no room, nobody has dialled anybody.
+#[test]
+fn when_all_gateways_stop_those_without_links_stay_for_the_last() {
+    let mut site = Site::new(1);
+    let gateways = [0, 1, 2, 3, 4].map(|number| site.add(number));
+    gateways.iter().for_each(|&it| site.set_list(it, &gateways));
+    assert!(site.run_until(20 * SECOND, |site| site.are_the_cluster(&gateways)).unwrap());
+    let phone = site.world.add_host(EndpointSetup::new(1));
+    let dial = Dial::new(Site::credentials().client().build().unwrap(), gateways[0].address(), Credentials::NAME);
+    site.world[phone].endpoint.dial(dial, Box::new(Talker)).unwrap();
+    site.run_for(SECOND).unwrap();
+    gateways.iter().for_each(|&it| site.world[it].endpoint.evacuate(100, Duration::from_secs(6), 0));
+    site.run_for(3 * SECOND).unwrap();
+    assert_eq!(gateways.map(|it| site.world[it].endpoint.may_exit()), [false; 5]);
+    assert!(site.run_until(6 * SECOND, |site| gateways.iter().all(|&it| site.world[it].endpoint.may_exit())).unwrap());
 }

@@ -1,6 +1,6 @@
 //! A gateway's publications go in one order, and a FIN or a close follows all that came before it.
 
-use crate::stage::{STREAM, Stage};
+use crate::stage::{Player, STREAM, Stage};
 use moorline_core::{ConnectionError, Metric, Publisher};
 use moorline_sim::world::{MS, SECOND};
 use std::sync::Arc;
@@ -203,4 +203,43 @@ fn a_backlog_goes_as_fast_as_its_listener_reads_although_every_gateway_is_short_
     stage.heal();
     stage.run(3 * SECOND);
     assert_eq!(listener.heard().len(), 100 * 60_000);
+}
+
+/// A member of gateway 1 has moved to gateway 2, after its neighbour said what has yet to reach the home.
+fn move_behind_a_neighbour(stage: &mut Stage, before: impl FnOnce(&Player), after: impl FnOnce(&Player)) -> Player {
+    let (mover, neighbour) = (stage.member(1), stage.member(1));
+    stage.cut(1);
+    assert!(neighbour.say(b"1"));
+    before(&mover);
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(300 * MS);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    after(&mover);
+    stage.run(300 * MS);
+    stage.heal();
+    stage.run(3 * SECOND);
+    mover
+}
+
+#[test]
+fn a_member_that_moves_does_not_pass_what_a_neighbour_said_before() {
+    for says_it_before in [true, false] {
+        let mut stage = Stage::new();
+        let listener = stage.member(0);
+        let say = |is_now: bool| move |mover: &Player| assert!(!is_now || mover.say(b"2"));
+        move_behind_a_neighbour(&mut stage, say(says_it_before), say(!says_it_before));
+        assert_eq!(listener.heard(), "12");
+    }
+}
+
+#[test]
+fn a_fin_after_a_move_follows_what_a_neighbour_said_before() {
+    let mover = move_behind_a_neighbour(&mut Stage::new(), |_| {}, Player::finish);
+    assert_eq!((&*mover.heard(), mover.ending()), ("1", Some(Ok(()))));
+}
+
+#[test]
+fn a_close_after_a_move_follows_what_a_neighbour_said_before() {
+    let mover = move_behind_a_neighbour(&mut Stage::new(), |_| {}, |mover| mover.cue(|turn, _| turn.close(0, "")));
+    assert_eq!(mover.heard(), "1");
 }

@@ -14,6 +14,7 @@ use crate::driver::Clock;
 use crate::endpoint::Mail;
 use crate::{Endpoint, Instant, MILLISECOND, Micros, SECOND};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 /// The next flush waits this long for each way in the last. A packet costs its two ends about 12 µs, and a message in it
@@ -386,6 +387,14 @@ impl Desk {
                 }
             }
             Frame::NoDoubt { name, epoch } => at.home(name, |it, _| it.ended.on_no_doubt(name, epoch, way.gateway)),
+            Frame::Behind { name, ticket } => {
+                if cluster.with_replica(name, |it, _| it.on_behind(ticket, way)).is_none() {
+                    way.send(&Frame::Passed { name, ticket });
+                }
+            }
+            Frame::Passed { name, ticket } => {
+                at.any_replica(name, |it, cx| it.stop_waiting(cx, |own, _| own == ticket))
+            }
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {
@@ -425,6 +434,7 @@ impl Drop for Desk {
         for shard in self.shards() {
             self.cluster.with_shard(shard, None, |replicas, homes, scope| {
                 *homes = Default::default();
+                scope.cluster.groups().has_dropped.fetch_or(replicas.unconfirmed() > 0, Relaxed);
                 replicas.stop(scope);
             });
         }

@@ -204,6 +204,10 @@ kinds! {
     39 LastCall { name: u64, epoch: u64 },
     /// The sender holds no entry that was sent to that log.
     40 NoDoubt { name: u64, epoch: u64 },
+    /// That member has come to the sender, and waits for what the receiver had accepted before it left.
+    41 Behind { name: u64, ticket: u64 },
+    /// It need wait no longer.
+    42 Passed { name: u64, ticket: u64 },
 }
 
 fields! {

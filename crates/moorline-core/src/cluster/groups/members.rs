@@ -6,6 +6,7 @@ use crate::cluster::{Cluster, lock};
 use crate::connection::{Connection, Key};
 use crate::{Full, Group, SendError, StreamId};
 use std::sync::MutexGuard;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
 /// Several must fit a frame, whose length has 32 bits.
@@ -73,9 +74,12 @@ impl Cluster {
     ) -> Result<(), Full> {
         assert!(message.len() <= MESSAGE_LEN_MAX, "a message to a cluster's group must not be over 256 MiB");
         // A task can be told only by `confirmed`, and must not wait for ever.
-        let after_shutdown = if task.is_some() { Ok(()) } else { Err(Full) };
+        let after_shutdown = || {
+            self.groups().has_dropped.store(true, Relaxed);
+            if task.is_some() { Ok(()) } else { Err(Full) }
+        };
         if group.endpoint().is_shut_down() {
-            return after_shutdown;
+            return after_shutdown();
         }
         self.with_shard_of(group.name(), |replicas, _, scope| {
             if seat.is_none() {
@@ -92,7 +96,7 @@ impl Cluster {
                 replica.publish(index, message);
                 Ok(())
             });
-            published.unwrap_or(after_shutdown)
+            published.unwrap_or_else(after_shutdown)
         })
     }
 

@@ -42,7 +42,7 @@ use homes::Homes;
 use replica::Replicas;
 use ring::{Ring, Siblings};
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 use way::Way;
@@ -69,6 +69,8 @@ pub(super) struct Groups {
     own_ways: Box<[Arc<Way>]>,
     /// Starts at random, so that no two processes are likely to use one number.
     unique: AtomicU64,
+    /// A shutdown has dropped a message.
+    has_dropped: AtomicBool,
 }
 
 #[derive(Default)]
@@ -148,6 +150,7 @@ impl Groups {
             own_ways: trays.iter().map(|tray| Way::new(gateway, None, tray.clone())).collect(),
             trays,
             unique: AtomicU64::new(random),
+            has_dropped: AtomicBool::new(false),
         }
     }
 }
@@ -216,9 +219,11 @@ impl Cluster {
     }
 
     /// Whether no message that was published here awaits its home, even one of a connection that has ended or moved,
-    /// and every member that has moved has its place at the home through its new gateway.
+    /// and every member that has moved has its place at the home through its new gateway. It stays false once a shutdown
+    /// has dropped a message.
     pub fn has_confirmed_all(&self) -> bool {
         self.all_shards(|shard| shard.replicas.unconfirmed() == 0 && !shard.replicas.keep_places())
+            && !self.groups().has_dropped.load(Relaxed)
     }
 
     /// Like 0.2.0, it will not say that it keeps copies, nor tell replicas of each other's members.

@@ -149,6 +149,11 @@ impl Siblings {
         self.ways.get(&link.gateway())?.iter().find(|way| way.link.as_ref() == Some(link))
     }
 
+    /// `None` to the release before.
+    pub fn way_if_upgraded(&self, link: &Link) -> Option<Arc<Way>> {
+        self.way_of(link).filter(|_| self.statements.contains_key(&process(link))).cloned()
+    }
+
     pub fn on_link_up(&mut self, way: Arc<Way>) {
         let gateway = way.gateway;
         self.unreachable.remove(&gateway);
@@ -226,7 +231,20 @@ impl Siblings {
         self.statuses.entry(process(link)).and_modify(|status| status.has_finished = true);
     }
 
+    /// For a gateway that leaves and knows of none that stays: the members that it has yet to hear.
+    fn may_all_be_leaving(&self) -> impl Iterator<Item = u16> {
+        let view = self.ring.view.as_ref().filter(|_| self.own.is_leaving);
+        let stays = |view, peer| self.status_of(view, peer).is_some_and(|status| !status.is_leaving);
+        let view = view.filter(|view| !view.members().iter().any(|peer| stays(view, peer)));
+        view.into_iter().flat_map(move |view| {
+            view.members().iter().filter(move |peer| self.status_of(view, peer).is_none()).map(|peer| peer.gateway)
+        })
+    }
+
     pub fn is_needed(&self) -> bool {
+        if self.may_all_be_leaving().next().is_some() {
+            return true;
+        }
         let Some(view) = self.ring.view.as_ref().filter(|_| self.ring.do_all_leave) else { return false };
         view.members().iter().filter_map(|peer| self.statuses.get(&process_of(peer))).any(|status| !status.has_finished)
     }
@@ -375,6 +393,8 @@ impl Siblings {
             self.review_unreachable(view.as_deref());
             self.has_changed = false;
             self.replace_ring(view, stay);
+            let untried = self.may_all_be_leaving().filter(|gateway| !self.unreachable.contains(gateway));
+            untried.for_each(|gateway| _ = self.way_to(cluster, gateway));
             cluster.groups().trays.iter().for_each(|tray| tray.note_news());
         }
         self.ring.clone()

@@ -137,6 +137,7 @@ impl Cluster {
             };
             if owed.is_some() || seat.handle != Handle::Gone {
                 may_move &= !seat.has_unsent();
+                may_move &= seat.source.is_none();
                 may_move &= !replica.has_second_copy(index);
                 may_move &= owed.is_none() || !replica.is_bound_to_queue(index);
                 let (ticket, at) = (seat.sender, replica.save_place(seat, owed.as_deref(), &mut held.saved));
@@ -170,16 +171,24 @@ impl Cluster {
     }
 
     /// Call it before the handler is restored, and [`Self::settle_places`] after. `None` if they cannot be read.
-    pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
+    pub(crate) fn restore_places(
+        &self,
+        endpoint: &Endpoint,
+        connection: Key,
+        saved: &[u8],
+        source: Option<&Link>,
+    ) -> Option<()> {
+        let way = source.and_then(|link| lock(&self.groups().siblings).way_if_upgraded(link));
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
-            let Place { name, stream, home, at, owed, unconfirmed, sent, has_handle, has_overrun, .. } =
+            let Place { name, stream, ticket, home, at, owed, unconfirmed, sent, has_handle, has_overrun, .. } =
                 Place::take(from).filter(Place::is_sound)?;
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {
                 let new = Seat::new(scope.unique(), Some((connection, StreamId(stream))), feed);
-                let mut seat = Seat { unconfirmed: unconfirmed.into(), sent, handle, has_overrun, ..new };
+                let source = way.clone().map(|way| (ticket, way));
+                let mut seat = Seat { unconfirmed: unconfirmed.into(), sent, source, handle, has_overrun, ..new };
                 if seat.handle == Handle::Gone && seat.is_fed() {
                     seat.end = End::Fin(None);
                     seat.tell(&group, |stream| Seating::Joined { by_writer: false }.of(stream));

@@ -2,11 +2,13 @@
 
 use super::frame::{Entry, Mark, fields};
 use super::replica::Serial;
+use super::way::Way;
 use crate::connection::Key;
 use crate::endpoint::{Operation, Seating};
 use crate::{Group, Member, StreamId};
 use bytes::BytesMut;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// A seat's place in its replica.
 pub(crate) type SeatIndex = u32;
@@ -37,7 +39,7 @@ pub(super) enum End {
     Open,
     /// At the seat's own empty entry, with a FIN. That follows this message of another seat's.
     Fin(Option<Serial>),
-    /// Behind that message of another seat's.
+    /// Behind that entry.
     After(Serial),
     AtHead,
 }
@@ -95,6 +97,8 @@ pub(super) struct Seat {
     pub sent_since_attach: usize,
     /// Its entries are in no queue, until it has heard what became of those that it sent.
     pub is_aside: bool,
+    /// Its ticket there and the way to its last gateway, while it may not overtake that one's messages.
+    pub source: Option<(u64, Arc<Way>)>,
     /// It was woken, and has yet to use its turn.
     pub is_let_in: bool,
     /// Its member has moved, with a copy of those entries.
@@ -126,6 +130,7 @@ impl Seat {
             sent: Sent::default(),
             sent_since_attach: 0,
             is_aside: false,
+            source: None,
             is_let_in: false,
             is_left_behind: false,
             were_never_ordered: false,

@@ -55,7 +55,7 @@ impl Partition {
         // all, its source's claim is the later.
         ledger.note_arrival(cluster, key, self.arrival_of(record, term));
         drop(ledger);
-        let connection = self.load_arrival(key, record, Clock::Foreign);
+        let connection = self.load_arrival(key, record, Some(link));
         moves.ledger().answer(link, number, connection.is_some());
         match connection {
             Some(connection) => {
@@ -75,10 +75,15 @@ impl Partition {
         Arrival { names: record.names.clone(), at: self.cx.now, term, moves: record.moves, is_placed: record.is_placed }
     }
 
-    /// It has sent nothing.
-    pub(super) fn load_arrival(&mut self, key: Key, record: &Record<'_>, clock: Clock) -> Option<Box<Connection>> {
-        let is_own = matches!(clock, Clock::Shared);
-        let mut connection = self.load_record(key, record, clock, |this, connection| {
+    /// It has sent nothing. With no `source`, the record is this gateway's own.
+    pub(super) fn load_arrival(
+        &mut self,
+        key: Key,
+        record: &Record<'_>,
+        source: Option<&Link>,
+    ) -> Option<Box<Connection>> {
+        let is_own = source.is_none();
+        let mut connection = self.load_record(key, record, source, |this, connection| {
             (is_own || this.would_admit(connection)) && this.cx.keys.stage(connection.config_in_use()).is_some()
         })?;
         connection.on_changed_gateway(&mut self.cx);
@@ -90,9 +95,10 @@ impl Partition {
         &mut self,
         key: Key,
         record: &Record<'_>,
-        clock: Clock,
+        source: Option<&Link>,
         is_fit: impl FnOnce(&Self, &mut Connection) -> bool,
     ) -> Option<Box<Connection>> {
+        let clock = if source.is_some() { Clock::Foreign } else { Clock::Shared };
         let writer = (record.version == VERSION).then(|| Writer { clock, ..Writer::local() })?;
         let (mut connection, is_understood) =
             match Connection::load(&mut self.cx, key, self.tls.as_ref()?, &writer, record.connection).ok()? {
@@ -100,7 +106,10 @@ impl Partition {
                 Loaded::NotUnderstood(connection) => (connection, false),
             };
         connection.accounting.has_changed_gateway = true;
-        if !(is_understood && is_fit(self, &mut connection) && self.restore_with_places(&mut connection, record)) {
+        if !(is_understood
+            && is_fit(self, &mut connection)
+            && self.restore_with_places(&mut connection, record, source))
+        {
             self.cx.stated_allowance = None;
             connection.leave_tables(&mut self.cx);
             _ = catch_unwind(AssertUnwindSafe(|| drop(connection)));
@@ -110,9 +119,9 @@ impl Partition {
     }
 
     /// Returns whether it has a handler.
-    fn restore_with_places(&mut self, connection: &mut Connection, record: &Record<'_>) -> bool {
+    fn restore_with_places(&mut self, connection: &mut Connection, record: &Record<'_>, source: Option<&Link>) -> bool {
         let Some(cluster) = self.endpoint.cluster() else { return false };
-        let is_restored = cluster.restore_places(&self.endpoint, connection.key, record.places).is_some()
+        let is_restored = cluster.restore_places(&self.endpoint, connection.key, record.places, source).is_some()
             && (connection.has_application() || connection.restore_application(&mut self.cx, record.application));
         cluster.settle_places(connection);
         is_restored

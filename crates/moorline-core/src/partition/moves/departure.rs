@@ -5,7 +5,7 @@ use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
 use crate::connection::{Connection, Consent, Key, Passage};
 use crate::endpoint::LastCall;
-use crate::snapshot::{Clock, VERSION};
+use crate::snapshot::VERSION;
 use crate::{Code, ConnectionError, Handler, Incoming, Metric, Partition, StreamId, Turn, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -148,7 +148,7 @@ impl Partition {
         let loaded = if departure.ends_with(&ConnectionError::Failed(unwanted)) {
             self.load_to_close(key, &record)
         } else {
-            self.load_arrival(key, &record, Clock::Shared)
+            self.load_arrival(key, &record, None)
         };
         let Some(connection) = loaded else {
             moves.ledger().forget_record(&record);
@@ -162,7 +162,7 @@ impl Partition {
 
     /// Only its peer has yet to be told.
     fn load_to_close(&mut self, key: Key, record: &Record<'_>) -> Option<Box<Connection>> {
-        let mut connection = self.load_record(key, record, Clock::Shared, |this, connection| {
+        let mut connection = self.load_record(key, record, None, |this, connection| {
             connection.set_application(Box::new(Nobody));
             this.cx.keys.stage(connection.config_in_use()).is_some()
         })?;
@@ -193,7 +193,7 @@ impl Partition {
             departure.ends_with(&error).then(|| connection.set_application(Box::new(Nobody)));
             true
         };
-        match self.load_record(key, &departure.record(), Clock::Shared, prepare) {
+        match self.load_record(key, &departure.record(), None, prepare) {
             Some(mut connection) => {
                 let places = departure.record().places;
                 self.endpoint.cluster().into_iter().for_each(|cluster| cluster.leave_places_behind(key, places));

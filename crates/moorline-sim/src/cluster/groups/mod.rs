@@ -408,6 +408,7 @@ impl Run {
         }
         if self.weather != Weather::Harsh {
             self.scene.record().judge_senders()?;
+            self.scene.record().judge_calls_of_movers()?;
         }
         self.judge_leftovers()
     }

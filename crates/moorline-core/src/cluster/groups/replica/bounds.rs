@@ -22,11 +22,17 @@ impl Replica {
 
     /// Its stream gets what has been published here so far, and no FIN.
     pub fn end_behind_queue(&mut self, index: SeatIndex) {
-        if self.seat(index).end == End::Open
-            && let Some(serial) = self.await_earlier_messages(index)
-        {
-            self.seat(index).end_later(End::After(serial));
-        }
+        let seat = self.seat(index);
+        let serial = match seat.end {
+            // Only an entry of its own is sure to follow its last gateway's messages.
+            End::Open if seat.source.is_some() && seat.is_fed() => {
+                self.publish(index, &[]);
+                self.seat(index).serials.back().copied().inspect(|&serial| _ = self.bounds.insert((serial, index)))
+            }
+            End::Open => self.await_earlier_messages(index),
+            _ => None,
+        };
+        serial.into_iter().for_each(|serial| self.seat(index).end_later(End::After(serial)));
     }
 
     /// The stream's FIN waits for an empty entry to come back, and so confirms all before it.
@@ -55,6 +61,7 @@ impl Replica {
 
     /// Call it between any two entries.
     pub(super) fn pass_bounds(&mut self, cx: &mut Cx<'_>) {
+        self.answer_targets(false);
         while let Some(&(serial, index)) = self.bounds.first().filter(|&&(serial, _)| self.queue.has_passed(serial)) {
             self.bounds.pop_first();
             let Some(seat) = self.seats.get_mut(index as usize) else { continue };

@@ -7,6 +7,7 @@ mod bounds;
 mod doubt;
 mod line;
 mod movers;
+mod overtaking;
 mod pace;
 mod publishing;
 mod queue;
@@ -166,6 +167,7 @@ impl Replica {
         seat.stream.iter().for_each(|&(key, _)| cx.scope.cluster.note_seat(key, self.group.name(), index));
         self.seats.insert(seat);
         self.enqueue(index);
+        self.ask_source(index);
         if at.is_none() {
             self.begin_behind_queue(index);
         }
@@ -265,10 +267,13 @@ impl Replica {
             _ if counts && self.visits == patience => {
                 self.for_each_seat(cx, Self::lose);
                 self.relieve_sources();
+                self.answer_targets(true);
             }
             Tie::Loose(_) => self.attach(cx.scope, None),
             Tie::Asked(..) | Tie::Attached(..) => {}
         }
+        let ring = cx.scope.ring;
+        self.stop_waiting(cx, |_, way| way.is_down() || is_in && !ring.is_open(way));
         self.visit_aside(cx);
         self.free_idle_seats(cx);
         if self.group.endpoint().is_shut_down() {
@@ -289,6 +294,7 @@ impl Replica {
             || self.unconfirmed() > 0
             || self.publisher.is_some()
             || has_waiters
+            || self.waits_for_sources()
             || self.keeps_places();
         if !is_busy {
             // Each keeps a node when it is empty.

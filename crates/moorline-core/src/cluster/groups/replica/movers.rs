@@ -4,7 +4,7 @@
 #[cfg(test)]
 mod tests;
 
-use super::{Replica, Tie};
+use super::{Replica, Serial, Tie};
 use crate::cluster::groups::frame::{Entry, Frame, Mark};
 use crate::cluster::groups::seat::SeatIndex;
 use crate::cluster::groups::way::Way;
@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 pub(super) struct Kept {
     pub offset: u64,
+    /// The latest message of its neighbours'.
+    pub behind: Option<Serial>,
     /// To the target.
     pub way: Arc<Way>,
 }
@@ -20,9 +22,13 @@ pub(super) struct Kept {
 /// Each is known by a ticket.
 #[derive(Default)]
 pub(super) struct Movers {
-    gone: BTreeMap<u64, Kept>,
+    pub gone: BTreeMap<u64, Kept>,
     /// With the way to the source.
     come: Vec<(u64, Arc<Way>)>,
+    /// The seats that wait for their sources' queues.
+    pub behind: Vec<SeatIndex>,
+    /// Those that have gone, and wait until this one has passed that message.
+    pub askers: Vec<(Option<Serial>, u64, Arc<Way>)>,
 }
 
 impl Replica {
@@ -45,7 +51,8 @@ impl Replica {
 
     pub fn keep_place(&mut self, ticket: u64, at: Mark, way: Arc<Way>) {
         if self.head.is_some_and(|head| head.epoch == at.epoch) {
-            self.movers.get_or_insert_default().gone.insert(ticket, Kept { offset: at.offset, way });
+            let place = Kept { offset: at.offset, behind: self.queue.latest_for(ticket), way };
+            self.movers.get_or_insert_default().gone.insert(ticket, place);
         }
     }
 

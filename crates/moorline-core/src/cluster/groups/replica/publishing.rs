@@ -71,7 +71,9 @@ impl Replica {
     fn send_through(&mut self, cx: &mut Cx<'_>, due: Option<Serial>) {
         let (Tie::Attached(way, _), Some(head)) = (&self.tie, self.head) else { return };
         let may_send = cx.scope.ring.view.is_some();
-        while may_send && let Some((index, len)) = self.queue.take_unsent(due) {
+        while may_send
+            && let Some((index, len)) = self.queue.take_unsent(due, |it| self.seats[it as usize].source.is_some())
+        {
             let entries = self.seats[index as usize].take_to_send(head, len);
             #[cfg(feature = "test-hooks")]
             cx.scope.cluster.show_sent(head.epoch, entries);

@@ -84,13 +84,18 @@ impl Queue {
         (self.unsent, self.in_flight, self.credit) = (self.first, 0, CREDIT_MAX);
     }
 
-    /// The seat whose entries go next, and their length. Those up to `due` go whatever the credit.
-    pub fn take_unsent(&mut self, due: Option<Serial>) -> Option<(SeatIndex, usize)> {
+    /// The seat whose entries go next, and their length. Those up to `due` go whatever the credit. None passes a
+    /// seat that `waits`.
+    pub fn take_unsent(
+        &mut self,
+        due: Option<Serial>,
+        waits: impl Fn(SeatIndex) -> bool,
+    ) -> Option<(SeatIndex, usize)> {
         let mut run = None;
         while let Some(&Slot { seat, len }) = self.slots.get((self.unsent - self.first) as usize) {
             if len > 0 {
                 let may_go = self.in_flight < self.credit.max(1) as usize || Some(self.unsent) <= due;
-                if !may_go || run.is_some_and(|(other, _)| other != seat) {
+                if !may_go || waits(seat) || run.is_some_and(|(other, _)| other != seat) {
                     break;
                 }
                 run.get_or_insert((seat, 0)).1 += len as usize;

@@ -3,7 +3,7 @@
 use super::{ACK_EVERY, Cx, Replica, Tie};
 use crate::cluster::groups::desk::Tray;
 use crate::cluster::groups::frame::{Entry, Frame, Mark};
-use crate::cluster::groups::seat::{Feed, Position, Seat, SeatIndex};
+use crate::cluster::groups::seat::{End, Feed, Position, Seat, SeatIndex};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::task::Wake;
@@ -43,8 +43,9 @@ impl Replica {
         }
         for &index in &senders {
             self.drop_oldest(cx, index);
-            self.seat(index).sent.from = next;
-            if entry.message.is_empty() {
+            let seat = self.seat(index);
+            (seat.sent.from, seat.sent.has_skipped) = (next, false);
+            if entry.message.is_empty() && matches!(seat.end, End::Fin(_)) {
                 self.finish(index);
             }
         }

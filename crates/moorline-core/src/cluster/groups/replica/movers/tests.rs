@@ -69,6 +69,6 @@ fn a_place_is_refused_unless_its_entries_and_what_was_sent_of_them_are_whole() {
         let (stream, ticket, home, owed, has_handle, is_lost, has_overrun) = Default::default();
         Place { name, stream, ticket, home, at, owed, unconfirmed, sent, has_handle, is_lost, has_overrun }
             .put(&mut saved);
-        assert_eq!(endpoint.cluster().unwrap().restore_places(&endpoint, key, &saved).is_some(), is_sound);
+        assert_eq!(endpoint.cluster().unwrap().restore_places(&endpoint, key, &saved, None).is_some(), is_sound);
     }
 }

@@ -1,0 +1,52 @@
+//! A member that moves overtakes nothing that its last gateway had accepted. Its new gateway sends none of its entries, and
+//! so none that are queued behind them, until the source says that its own queue has passed those messages.
+//!
+//! Each wait is for messages that are older than its move, so no two gateways wait for each other.
+
+use super::queue::Serial;
+use super::{Cx, Replica};
+use crate::cluster::groups::frame::Frame;
+use crate::cluster::groups::seat::SeatIndex;
+use crate::cluster::groups::way::Way;
+use std::sync::Arc;
+
+impl Replica {
+    /// For a seat that has just been added.
+    pub(super) fn ask_source(&mut self, index: SeatIndex) {
+        if let Some((ticket, way)) = &self.seats[index as usize].source {
+            way.send(&Frame::Behind { name: self.group.name(), ticket: *ticket });
+            self.movers.get_or_insert_default().behind.push(index);
+        }
+    }
+
+    pub fn on_behind(&mut self, ticket: u64, way: &Arc<Way>) {
+        let movers = self.movers.get_or_insert_default();
+        let serial = movers.gone.get(&ticket).and_then(|place| place.behind);
+        movers.askers.push((serial, ticket, way.clone()));
+        self.answer_targets(false);
+    }
+
+    /// One that has lost its own members `gives_up`, or it would stop the group on gateways that have a home.
+    pub(super) fn answer_targets(&mut self, gives_up: bool) {
+        let Some(movers) = &mut self.movers else { return };
+        let is_due = |serial: Option<Serial>| gives_up || serial.is_none_or(|it| self.queue.has_passed(it));
+        for (_, ticket, way) in movers.askers.extract_if(.., |(serial, ..)| is_due(*serial)) {
+            way.send(&Frame::Passed { name: self.group.name(), ticket });
+        }
+    }
+
+    /// `is_over` gets each wait's ticket, and the way to its source.
+    pub fn stop_waiting(&mut self, cx: &mut Cx<'_>, is_over: impl Fn(u64, &Way) -> bool) {
+        let Some(movers) = self.movers.as_mut().filter(|movers| !movers.behind.is_empty()) else { return };
+        movers.behind.retain(|&index| {
+            let Some(seat) = self.seats.get_mut(index as usize) else { return false };
+            seat.source.take_if(|(ticket, way)| is_over(*ticket, way));
+            seat.source.is_some()
+        });
+        self.send_unsent(cx);
+    }
+
+    pub(super) fn waits_for_sources(&self) -> bool {
+        self.movers.as_ref().is_some_and(|movers| !movers.behind.is_empty())
+    }
+}
