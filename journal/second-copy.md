@@ -88,9 +88,6 @@ To win some back: flush keepers' letters at once, let a keeper's replica read th
 
 ## What is left
 
-**A partition that takes both keepers** loses what the other side had sent them with no answer. That side begins another log within 2 s, and its replicas give those
-messages up. No FIN and no `confirmed` covered them, but a phone's ACK did. `a_partition_that_takes_both_keepers_loses_no_message` is expected to fail.
-The cure is in `replica/doubt.rs`: keep such a seat's whole queue aside, ask the old log's keepers for their last word until one answers or is replaced, and only then
-send the rest to the next log. An ended log must then stay until all its readers have asked. Not tried.
+A fault that takes [both keepers](both-keepers-away.md) has an entry of its own.
 
 A log has one copy from the loss of a keeper until the next has been recruited. It gives nothing meanwhile, but a second fault then loses it.

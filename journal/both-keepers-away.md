@@ -1,0 +1,52 @@
+# When both keepers are away
+
+A model designed and built this.
+
+## The problem
+
+Among five gateways or more, one pause or partition can take both keepers of a log while the rest stay in. The rest begin another log within 2 s. They gave up
+what they had sent in the 1.3 s before, although phones had had their ACKs and nobody had died: 75 to 81 messages in a scripted room of five phones.
+
+## Not everything can be kept
+
+The survivors cannot tell two dead keepers from two that are cut off. Nor can they tell whether a message *a* was [given to members](a-lost-homes-messages.md#what-cannot-be-saved)
+on the keepers' side. So until a keeper speaks, *a* can go to no other log. Now let its gateway accept *b*. One of three things happens:
+
+| Option | What it gives up | Verdict |
+|---|---|---|
+| *b* goes on, and *a* is dropped | The message | As before. Kept for a `Publisher`, which has had no acknowledgment, is told within 2 s, and may publish its next state. |
+| *b* waits for *a* | The room. After two machines of five have died, a tenth of the rooms stay shut until an operator acts. | Not built. 0.2.0 promised that such a room works in 2 s, and four tests hold it to that. |
+| *b* goes on, and *a* follows later | The order between *a* and **another** sender's *b* | Built for members. |
+
+A sender's own order is never given up, so a member's later messages wait with *a*. Its phone has had code 3, and goes on in a new stream. A game server has no new stream, so for it
+the third option is the second.
+
+`a_partition_that_takes_both_keepers_loses_no_message` asks for game servers' messages too, so it is still expected to fail.
+
+## The rules
+
+- `replica/aside.rs` takes the seat out of the queue, and asks every gateway about the lost log. A replica does not know the keepers.
+- `homes/ended.rs` answers with each sender's last number that was given. Only the copy that [turns out to be the log](second-copy.md#when-all-keepers-have-been-out) does.
+- A lapsed copy was dropped after 2.5 s without its other keeper, so keepers that returned in turn lost both. It now only stands aside.
+- Both sides end their wait by a `Canvass`: each listed gateway has said that it has no copy, or no doubt. No timer does.
+
+## What failed on the way
+
+| Mistake | Found by |
+|---|---|
+| A seat that came back to the queue kept its count of sent bytes, and panicked | A scripted test |
+| The checker's exception missed a member whose sent messages had all been given, so that only its unsent ones waited | 5 of 600 seeds |
+| A successor [dropped a log](bugs/known-1-reader-unknown-to-a-successor.md) that a gateway beside the last home had published to | 1 of 400 splits |
+
+## Cost
+
+Nothing is sent or held without such a fault. Not timed.
+
+While a dead keeper is neither restarted nor off the list, its rooms' members' last messages stay in memory, and their gateways cannot exit cleanly. Those that had not been
+sent went to the next log at once before, and now wait too.
+
+## What is left
+
+- An entry that the old log gave in its last instant is not given again, even if every copy on its way was cut off.
+- The stop that tells a phone of its doubt discards what a task has yet to read of that stream.
+- A 0.2.0 gateway neither asks nor answers.
