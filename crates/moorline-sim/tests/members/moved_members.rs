@@ -1,7 +1,7 @@
 //! What a member finds at its next gateway.
 
 use crate::stage::Stage;
-use moorline_core::Metric;
+use moorline_core::{Metric, ReadError};
 use moorline_sim::world::{MS, SECOND};
 
 #[test]
@@ -46,4 +46,58 @@ fn a_member_that_moves_to_a_newcomers_gateway_goes_on_hearing_its_rooms_backlog(
     assert_eq!(mover.heard().len(), 2 * 60_000, "it heard nothing until the whole backlog had passed");
     stage.run(10 * SECOND);
     assert_eq!(mover.heard().len(), 15 * 60_000);
+}
+
+#[test]
+fn a_newcomer_hears_nothing_old_although_a_member_that_is_behind_has_just_moved_to_its_gateway() {
+    let mut stage = Stage::new();
+    let (mover, newcomer, mut publisher) = (stage.member(1), stage.connect(2), stage.group(2).publisher());
+    assert!(stage.site.cluster(stage.gateways[2]).logs_kept().is_empty());
+    // Gateway 1 is the second keeper, so its cut begins once it has the entry.
+    stage.site.wires.borrow_mut().faults.insert((stage.gateways[1], stage.gateways[0]), Some(50 * MS));
+    publisher.publish(b"old").unwrap();
+    stage.run(30 * MS);
+    stage.cut(1);
+    drop(publisher);
+    stage.run(300 * MS);
+    stage.cut(2);
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    newcomer.join(stage.group(2));
+    stage.run(100 * MS);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    stage.heal();
+    stage.run(SECOND);
+    stage.group(0).publish(b"new").unwrap();
+    stage.run(SECOND);
+    assert_eq!([mover.heard(), newcomer.heard()], ["oldnew", "new"]);
+}
+
+/// Returns what it has heard of so many bytes each second, and how its stream has ended.
+fn come_back_from_a_paused_target(len: usize) -> (usize, Option<Result<(), ReadError>>) {
+    let mut stage = Stage::new();
+    let (mover, listener) = (stage.member(1), stage.member(0));
+    stage.site.wires.borrow_mut().faults.insert((stage.gateways[1], stage.gateways[2]), Some(50 * MS));
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    let source = stage.gateways[1];
+    assert!(stage.site.run_until(SECOND, |site| site.world[source].endpoint.owed().moves == 1).unwrap());
+    stage.site.world[stage.gateways[2]].paused = true;
+    for _ in 0..8 {
+        stage.group(0).publish(&vec![b'.'; len]).unwrap();
+        stage.run(SECOND);
+    }
+    assert_eq!(listener.heard().len(), 8 * len, "the room has waited");
+    stage.site.world[stage.gateways[2]].paused = false;
+    stage.run(5 * SECOND);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 0);
+    (mover.heard().len(), mover.ending())
+}
+
+#[test]
+fn a_member_keeps_its_place_while_the_target_of_its_move_is_paused() {
+    assert_eq!(come_back_from_a_paused_target(20_000), (160_000, None));
+}
+
+#[test]
+fn a_room_does_not_wait_for_a_member_whose_move_has_no_answer() {
+    assert_eq!(come_back_from_a_paused_target(60_000).1, Some(Err(ReadError::Reset(3))));
 }

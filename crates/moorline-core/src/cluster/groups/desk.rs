@@ -395,6 +395,7 @@ impl Desk {
             Frame::Passed { name, ticket } => {
                 at.any_replica(name, |it, cx| it.stop_waiting(cx, |own, _| own == ticket))
             }
+            Frame::Head { name, attempt, offset } => at.replica(name, |it, _| it.on_head(attempt, offset)),
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {
@@ -408,9 +409,10 @@ impl Desk {
     /// Returns whether another visit is needed.
     fn visit(&mut self, cx: &Context, ring: &Arc<Ring>) -> bool {
         let mut is_due = false;
+        let may_come_back = self.cluster.moves().is_some_and(|moves| moves.ledger().unanswered() > 0);
         for shard in self.shards() {
             is_due |= self.cluster.with_shard(shard, Some(ring), |replicas, homes, scope| {
-                replicas.visit(scope);
+                replicas.visit(scope, may_come_back);
                 homes.visit(scope, cx.endpoint());
                 replicas.is_due() || homes.is_due()
             });

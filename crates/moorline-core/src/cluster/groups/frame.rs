@@ -208,6 +208,8 @@ kinds! {
     41 Behind { name: u64, ticket: u64 },
     /// It need wait no longer.
     42 Passed { name: u64, ticket: u64 },
+    /// Comes just ahead of an `Attached` whose mark is behind this offset, up to which the log has been given.
+    43 Head { name: u64, attempt: u64, offset: u64 },
 }
 
 fields! {

@@ -15,7 +15,7 @@ use senders::Senders;
 use std::sync::Arc;
 
 /// How far beyond the slowest replica's ack entries are sent. Later ones stay unconfirmed, which slows their publishers.
-const WINDOW: u64 = 256 << 10;
+pub(super) const WINDOW: u64 = 256 << 10;
 /// The same under memory pressure, and what a reader may have in flight on a congested way. Its ack then brings more.
 pub(super) const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
 /// A replica's credit while the log is backed up and memory is short.
@@ -184,6 +184,9 @@ impl Log {
             return way.send(&Frame::Elsewhere { name: self.name, attempt, gateway: way.gateway });
         }
         let from = Mark { offset: wanted.max(self.start.offset), ..self.start };
+        if from.offset < self.kept {
+            way.send(&Frame::Head { name: self.name, attempt, offset: self.kept });
+        }
         way.send(&Frame::Attached { name: self.name, attempt, from, forgotten: self.senders.forgotten() });
         if wanted < from.offset {
             self.senders.doubt(way.gateway, wanted);

@@ -113,6 +113,8 @@ pub(super) struct Seat {
     pub feed: Feed,
     /// The feed begins behind that message, which was published here before it joined.
     pub begins_after: Option<Serial>,
+    /// Nor does it begin while its replica reads the past.
+    pub awaits_present: bool,
     pub end: End,
     pub handle: Handle,
     /// A message was given up, and its publisher has not been told.
@@ -139,6 +141,7 @@ impl Seat {
             position: Position::New,
             feed,
             begins_after: None,
+            awaits_present: false,
             end: End::Open,
             handle: Handle::Held,
             has_lost_message: false,
@@ -218,7 +221,9 @@ impl Seat {
     /// From now on the local group feeds it, after what it is owed, unless its feed has yet to begin.
     pub fn reach_head(&mut self, group: &Group) {
         self.position = Position::Head;
-        if let (Feed::Owed(owed), Some((connection, stream)), None) = (&mut self.feed, self.stream, self.begins_after) {
+        if let (Feed::Owed(owed), Some((connection, stream)), None) = (&mut self.feed, self.stream, self.begins_after)
+            && !self.awaits_present
+        {
             self.feed = Feed::Shared(group.seat(connection, stream, std::mem::take(owed), self.end != End::Open));
         }
         if self.end == End::AtHead {

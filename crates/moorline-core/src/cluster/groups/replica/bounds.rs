@@ -4,10 +4,33 @@
 //! reset each wait until the queue has passed the messages that it held at the call.
 
 use super::queue::Serial;
-use super::{Cx, Replica};
+use super::{Cx, Replica, Tie};
 use crate::cluster::groups::seat::{End, Handle, Position, SeatIndex};
 
+/// A replica that begins at a mover's place reads entries that this gateway may have published long ago.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Past {
+    /// Its home has yet to answer.
+    Unknown,
+    Until(u64),
+    Over,
+}
+
 impl Replica {
+    pub fn on_head(&mut self, attempt: u64, offset: u64) {
+        if self.past == Past::Unknown && matches!(self.tie, Tie::Asked(_, own) if own == attempt) {
+            self.past = Past::Until(offset);
+        }
+    }
+
+    pub(super) fn reach_present(&mut self) {
+        self.past = Past::Over;
+        for (_, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.awaits_present) {
+            seat.awaits_present = false;
+            seat.reach_head(&self.group);
+        }
+    }
+
     /// `None` if the seat need not wait.
     fn await_earlier_messages(&mut self, index: SeatIndex) -> Option<Serial> {
         let seat = &self.seats[index as usize];
@@ -56,12 +79,17 @@ impl Replica {
     /// Whether its feed begins or ends behind a message that only this gateway knows of.
     pub fn is_bound_to_queue(&self, index: SeatIndex) -> bool {
         let seat = &self.seats[index as usize];
-        seat.begins_after.is_some() || matches!(seat.end, End::Fin(Some(serial)) if !self.queue.has_passed(serial))
+        seat.begins_after.is_some()
+            || seat.awaits_present
+            || matches!(seat.end, End::Fin(Some(serial)) if !self.queue.has_passed(serial))
     }
 
     /// Call it between any two entries.
     pub(super) fn pass_bounds(&mut self, cx: &mut Cx<'_>) {
         self.answer_targets(false);
+        if matches!((self.past, self.head), (Past::Until(end), Some(head)) if end <= head.offset) {
+            self.reach_present();
+        }
         while let Some(&(serial, index)) = self.bounds.first().filter(|&&(serial, _)| self.queue.has_passed(serial)) {
             self.bounds.pop_first();
             let Some(seat) = self.seats.get_mut(index as usize) else { continue };

@@ -23,6 +23,7 @@ use super::way::Way;
 use super::{Held, Scope};
 use crate::Group;
 use aside::Aside;
+use bounds::Past;
 use line::Line;
 use pace::Report;
 use queue::Queue;
@@ -64,6 +65,7 @@ pub(super) struct Replica {
     tie: Tie,
     /// Of the next entry for the local group. `None` before the first attach.
     pub head: Option<Mark>,
+    past: Past,
     /// The home keeps the entries from this offset on, or has been asked for them.
     acked: u64,
     has_withheld_ack: bool,
@@ -105,6 +107,7 @@ impl Replica {
             group: group.clone(),
             tie: Tie::Loose(None),
             head: None,
+            past: Past::Over,
             acked: 0,
             has_withheld_ack: false,
             reported: Report::ASSUMED,
@@ -161,7 +164,9 @@ impl Replica {
     /// `at` is where a seat from another gateway was, and `home` whom it was attached to.
     pub fn add(&mut self, cx: &mut Cx<'_>, mut seat: Seat, at: Option<Mark>, home: Option<u16>) -> SeatIndex {
         let needed = self.needed();
-        self.head = self.head.or(at);
+        if self.head.is_none() && at.is_some() {
+            (self.head, self.past) = (at, Past::Unknown);
+        }
         seat.position = at.map_or(Position::New, |at| Position::At(at.offset));
         let index = self.seats.vacant_key() as SeatIndex;
         seat.stream.iter().for_each(|&(key, _)| cx.scope.cluster.note_seat(key, self.group.name(), index));
@@ -202,6 +207,7 @@ impl Replica {
     }
 
     fn reach_head(&mut self, index: SeatIndex) {
+        self.seat(index).awaits_present |= self.seat(index).position == Position::New && self.past != Past::Over;
         self.newcomers.remove(&index);
         self.unseated.remove(&index);
         self.seats[index as usize].reach_head(&self.group);

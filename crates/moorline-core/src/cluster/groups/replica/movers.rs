@@ -5,7 +5,9 @@
 mod tests;
 
 use super::{Replica, Serial, Tie};
-use crate::cluster::groups::frame::{Entry, Frame, Mark};
+use crate::cluster::groups::frame::{CREDIT_MAX, Entry, Frame, Mark};
+use crate::cluster::groups::log::WINDOW;
+use crate::cluster::groups::ring::Ring;
 use crate::cluster::groups::seat::SeatIndex;
 use crate::cluster::groups::way::Way;
 use std::collections::BTreeMap;
@@ -17,6 +19,8 @@ pub(super) struct Kept {
     pub behind: Option<Serial>,
     /// To the target.
     pub way: Arc<Way>,
+    /// That will not answer, so the place serves only a member that comes back.
+    is_cut_off: bool,
 }
 
 /// Each is known by a ticket.
@@ -42,6 +46,24 @@ impl Replica {
         self.movers.as_ref().is_some_and(|movers| !movers.gone.is_empty())
     }
 
+    pub(super) fn keeps_places_for_targets(&self) -> bool {
+        self.movers.iter().flat_map(|movers| movers.gone.values()).any(|place| !place.is_cut_off)
+    }
+
+    pub(super) fn review_places(&mut self, ring: &Ring, may_come_back: bool) {
+        for place in self.movers.iter_mut().flat_map(|movers| movers.gone.values_mut()) {
+            place.is_cut_off |= !ring.is_open(&place.way);
+        }
+        self.give_up_places(|place| place.is_cut_off && !may_come_back);
+        self.give_up_places_in_the_way();
+    }
+
+    /// A target may stay away for good, so the group never waits for it.
+    pub(super) fn give_up_places_in_the_way(&mut self) {
+        let (head, is_short) = (self.head.map_or(0, |head| head.offset), self.queue.credit < CREDIT_MAX);
+        self.give_up_places(|place| place.is_cut_off && (is_short || place.offset + WINDOW <= head));
+    }
+
     /// Whether the member has come back to entries that it left here. Each further return would add a copy.
     pub fn has_second_copy(&self, index: SeatIndex) -> bool {
         let holders = |sender| self.awaiting.range((sender, 0)..=(sender, SeatIndex::MAX));
@@ -51,7 +73,7 @@ impl Replica {
 
     pub fn keep_place(&mut self, ticket: u64, at: Mark, way: Arc<Way>) {
         if self.head.is_some_and(|head| head.epoch == at.epoch) {
-            let place = Kept { offset: at.offset, behind: self.queue.latest_for(ticket), way };
+            let place = Kept { offset: at.offset, behind: self.queue.latest_for(ticket), way, is_cut_off: false };
             self.movers.get_or_insert_default().gone.insert(ticket, place);
         }
     }

@@ -30,7 +30,7 @@ impl Replicas {
     }
 
     pub fn keep_places(&self) -> bool {
-        self.due.iter().any(|name| self.all[name].keeps_places())
+        self.due.iter().any(|name| self.all[name].keeps_places_for_targets())
     }
 
     pub fn open(&mut self, group: &Group) {
@@ -89,11 +89,12 @@ impl Replicas {
         }
     }
 
-    pub fn visit(&mut self, scope: Scope<'_>) {
+    /// While a move has no answer, its members `may_come_back`.
+    pub fn visit(&mut self, scope: Scope<'_>, may_come_back: bool) {
         let cx = &mut Cx { scope, outcomes: &mut self.outcomes };
         self.due.retain(|name| {
             let Some(replica) = self.all.get_mut(name) else { return false };
-            replica.give_up_places(|place| !scope.ring.is_open(&place.way));
+            replica.review_places(scope.ring, may_come_back);
             replica.is_due = replica.visit(cx);
             if !replica.seats.is_empty() || replica.keeps_places() {
                 return replica.is_due;
