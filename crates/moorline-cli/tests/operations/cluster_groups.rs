@@ -108,7 +108,7 @@ fn a_stopping_gateway_outlasts_its_overtime_for_an_acknowledged_message() {
 fn a_second_signal_that_drops_unread_messages_says_so() {
     let site = Site::new();
     let (addresses, client) = (list::<1>(&site), site.client());
-    let mut gateway = start(&site, &addresses, 0, "--cluster --receive-rate 100");
+    let mut gateway = start(&site, &addresses, 0, "--cluster --receive-rate 200");
     await_members(&[&gateway], 1);
     block_on(async {
         let connections = [gateway.connect(&client).await, gateway.connect(&client).await];
