@@ -1,11 +1,16 @@
-# ledgers-3: answers to abandoned handshakes stall established streams
+# ledgers-3: answers to abandoned handshakes stalled established streams
 
-**Found by** a model that tested the core and the cluster under load. **It is open.**
+**Found by** a model that tested the core and the cluster under load.
 
-**How it shows.** 3,000 a second, with a 3 KB certificate, drew 200 Mbit/s on a link of 100. Echoes waited 21 to 27 s.
+**How it showed.** 3,000 a second, with a 3 KB certificate, drew 216 Mbit/s on a link of 100. Echoes waited 21 to 27 s.
 
-**Cause**, not confirmed by a patch. Admission counts time, places and memory, but not bytes. Only established connections back off when the device drops.
+**Cause.** Admission counted time, places and memory, but not bytes. Only established connections backed off when the link dropped packets.
 
-**An untried cure.** Keep the handshake socket's buffer under a device's queue, and refuse newcomers while it is blocked. `send_answers` must not spill into the other socket.
+**Fix.** [Handshakes have a ration of bytes](../handshakes-on-a-full-uplink.md) while established connections lose packets and many handshakes stay unfinished.
 
-**Test.** `testbed/known/cases/run ledgers-3`.
+**Test.** `answers_to_abandoned_handshakes_stall_no_stream` in `tests/load/uplink.rs`. Before, a stream stalled for 11.8 s. The two beside it check that neither sign alone has anybody refused.
+In the tester's script (`testbed/known/cases/ledgers/` in 431f07fe) echoes now wait 0.5 s, and 0.1 s in its control.
+
+**What is left.** The first second of a flood is not rationed. Behind a queue of 1.2 s, on 10 Mbit/s, a download waited 3.4 s.
+
+**Cost.** During such a flood honest newcomers are refused with the rest, if the flood answers Retry. The ration takes some 10 s to grow back. One addition for each ACK, not measured.

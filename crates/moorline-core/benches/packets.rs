@@ -226,6 +226,7 @@ fn play(scene: Scene, phones: u64) {
     let [mut server, client] = [1, 2].map(|seed| {
         let mut setup = EndpointSetup::new(1);
         (setup.seed, setup.config.connections_max) = ([seed; 32], phones as u32);
+        setup.config.connections_per_worker_max = phones as u32;
         setup
     });
     let service = Arc::new(Gateway { scene, phones, accepted: AtomicU64::new(0) });

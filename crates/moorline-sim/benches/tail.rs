@@ -205,6 +205,7 @@ fn quantiles(mut delays: Vec<Micros>, permilles: &[usize]) -> String {
 fn play(mix: &'static [Traffic], phones: usize) -> String {
     let (credentials, mut world, mut rng) = (Credentials::generate(0), World::new(0), StdRng::seed_from_u64(0));
     let mut setup = EndpointSetup::new(1);
+    setup.config.connections_per_worker_max = u32::MAX;
     setup.config.transport.max_ack_delay = std::time::Duration::from_millis(50);
     let tls = credentials.server().build().expect("the key matches");
     setup.server = Some((tls, Arc::new(|_: &mut Turn<'_>| Relay::default())));

@@ -32,7 +32,7 @@ enum Case {
     Hopping,
     /// A gateway has a quarter of the CPU that it needs
     Quota,
-    /// All 125,000 phones of one worker change network at once
+    /// Of 125,000 phones, all that one worker admits change network at once
     AllMove,
     /// One worker has large, loud halls
     Halls,

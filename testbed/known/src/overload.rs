@@ -27,7 +27,12 @@ fn number(result: &Value, pointer: &str) -> Result<f64> {
 fn judge_waits(result: &Value) -> Result<Finding> {
     let waits = result["longest_wait_ms"].as_object().into_iter().flatten().filter_map(|(_, wait)| wait.as_u64());
     let longest = Duration::from_millis(waits.max().context("the result has no waits")?);
-    Ok(Finding { shows: longest > WAIT_MAX, figures: format!("the longest wait of a stream was {longest:.1?}") })
+    let (phones, served) = (number(result, "/phones")?, number(result, "/fewest_in_service")?);
+    let refused = number(result, "/handshakes/refused")?;
+    let figures = format!(
+        "the longest wait of a stream was {longest:.1?}, with {served} or more of {phones} phones in service and {refused} dials refused"
+    );
+    Ok(Finding { shows: longest > WAIT_MAX, figures })
 }
 
 /// Every wait for more of an echo, while the phone's NAT changes its port every second.

@@ -132,6 +132,7 @@ impl Service for LinkService {
 
 fn link_config(players: &EndpointConfig) -> EndpointConfig {
     let mut config = EndpointConfig { connections_max: 1 << 17, issue_address_tokens: false, ..Default::default() };
+    config.connections_per_worker_max = config.connections_max;
     let transport = &mut config.transport;
     transport.handshake_timeout = Duration::from_micros(DIAL_TIMEOUT);
     (transport.bidirectional_streams, transport.unidirectional_streams) = (0, 1 << u8::BITS);

@@ -11,6 +11,7 @@ mod memory;
 mod neighbours;
 mod overload;
 mod pieces;
+mod places;
 mod requests;
 mod restart;
 mod siblings;

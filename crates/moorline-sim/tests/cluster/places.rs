@@ -67,6 +67,15 @@ fn no_connection_follows_its_packets_to_a_gateway_that_has_no_room() {
 }
 
 #[test]
+fn moves_stop_at_the_limit_of_the_targets_workers() {
+    let adjust = |index: usize, setup: &mut EndpointSetup| setup.config.connections_per_worker_max = [50, 2, 50][index];
+    let (mut scene, [source, target, _], phones) = scene_with(20, adjust);
+    scene.balancer.borrow_mut().pool = vec![target];
+    run(&mut scene, 5 * SECOND);
+    assert_eq!([source, target].map(|it| held_by(&scene, &phones, it)), [16, 4]);
+}
+
+#[test]
 fn a_newcomer_does_not_get_a_place_that_has_been_granted() {
     let (mut scene, [source, target, _], phones) = scene_with(1, limits([100, 1, 100]));
     _ = scene.site.cluster(source).link(target.0.into());

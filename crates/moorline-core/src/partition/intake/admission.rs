@@ -131,7 +131,7 @@ impl Partition {
     fn is_crowded(&self) -> bool {
         let (begun, waiting) = (self.cx.handshakes.len(), self.intake.waiting.len());
         let wanted = begun + if self.expects_rush() { 0 } else { waiting };
-        let free = u64::from(self.cx.config.connections_max).saturating_sub(self.endpoint.total(Metric::Connections));
+        let free = u64::from(self.places()).saturating_sub(self.endpoint.total(Metric::Connections));
         let places = begun + free as usize / self.endpoint.partitions();
         // The last places go only to proved addresses, or a flood would take each one as it became free.
         wanted > self.handshakes_max() / 4 || wanted >= places / 4
@@ -187,13 +187,14 @@ impl Partition {
         self.is_out_of_time() && self.endpoint.is_accepting() && self.intake.put_off.takes(self.cx.now, destination)
     }
 
+    pub(in crate::partition) fn places(&self) -> u32 {
+        self.cx.config.places(self.cx.partitions)
+    }
+
     /// Those that other gateways have been granted are not free.
     fn has_no_free_place(&self) -> bool {
-        let directory = self.endpoint.directory();
-        match self.endpoint.cluster().and_then(|it| it.moves()).map_or(0, |it| it.promised()) {
-            0 => directory.is_full(),
-            promised => directory.connections() + promised >= self.cx.config.connections_max,
-        }
+        let promised = self.endpoint.cluster().and_then(|it| it.moves()).map_or(0, |it| it.promised());
+        self.endpoint.directory().connections() + promised >= self.places()
     }
 
     fn is_uplink_full(&self) -> bool {
@@ -219,6 +220,12 @@ impl Partition {
             () if self.is_uplink_full() => (Refused::Overloaded, Metric::RefusedForUplink),
             () => (Refused::Overloaded, Metric::RefusedForTime),
         };
+        if cause == Metric::RefusedForConnections && self.cx.metrics.get(cause) == 0 {
+            tracing::warn!(
+                places = self.places(),
+                "refusing connections at the limit; add workers, or raise the limits of connections in all and per worker"
+            );
+        }
         self.cx.metrics.count(cause);
         refused.into()
     }
@@ -302,7 +309,7 @@ impl Partition {
     fn admit(&mut self, route: Route, initial: &InitialHeader, bytes: &[u8], out: &mut Outbox) -> Option<Key> {
         // What does not decrypt leaves no state behind.
         let keys = self.keys_that_open(initial, bytes)?;
-        let (has_room, cx) = (self.has_room(), &mut self.cx);
+        let (has_room, cx) = (self.has_room() && !self.has_no_free_place(), &mut self.cx);
         let key = has_room.then(|| self.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
             self.turn_away(route, initial, self.refusal(), out);

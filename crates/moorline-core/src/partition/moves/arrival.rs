@@ -18,7 +18,7 @@ impl Partition {
         if !self.endpoint.is_accepting() || self.endpoint.is_short_of_memory() || !moves.holds_any(self.cx.now) {
             return 0;
         }
-        let free = self.cx.config.connections_max.saturating_sub(self.endpoint.directory().connections());
+        let free = self.places().saturating_sub(self.endpoint.directory().connections());
         self.ask_service(|service| service.room_for_moves()).unwrap_or(0).min(free as usize) as u32
     }
 

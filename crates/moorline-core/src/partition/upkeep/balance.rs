@@ -56,8 +56,31 @@ impl Partition {
         self.upkeep.balance.last_shuffle = Some(last);
     }
 
+    fn free_places(&self, partition: usize) -> u64 {
+        u64::from(self.cx.config.connections_per_worker_max)
+            .saturating_sub(self.endpoint.usage(partition).connections.get())
+    }
+
+    /// Admission counts for all workers together, but steering may have given one of them everybody. The others may
+    /// choose the same destination, so each takes only its part of the places there.
+    fn shed_excess(&mut self) {
+        let excess = self.connections.len().saturating_sub(self.cx.config.connections_per_worker_max as usize);
+        if excess == 0 || !self.cx.config.balance_load || !self.may_move() {
+            return;
+        }
+        let emptiest = (0..self.cx.partitions).max_by_key(|&index| self.free_places(index)).unwrap_or(0);
+        let room = (self.free_places(emptiest) as usize).div_ceil(self.cx.partitions);
+        for _ in 0..excess.min(room).min(CANDIDATES) {
+            let Some(slot) = self.random_connection() else { break };
+            if self.connections.get(slot).is_some_and(|it| !it.accounting.is_placed && !it.is_being_accepted()) {
+                self.connections.with(&mut self.cx, slot, |connection, cx| connection.move_to(cx, emptiest));
+            }
+        }
+    }
+
     /// Gives the idlest partition an eighth of the difference, measured in datagrams.
     pub(in crate::partition) fn balance_load(&mut self, delay: Micros) {
+        self.shed_excess();
         // Busy time stops at the whole of it, so work that waits counts too: in full once it is late, and twice that
         // once heavy flows wait a whole round.
         let behind = WIDE_IMBALANCE_PERMILLE * delay.min(LATE) / LATE

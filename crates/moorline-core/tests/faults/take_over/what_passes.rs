@@ -264,6 +264,18 @@ fn a_successors_limit_need_cover_only_the_connections_that_are_left() {
     assert_eq!((apps[5].error(), newcomers), (None, [true, false]));
 }
 
+#[test]
+fn a_successor_keeps_more_connections_than_its_workers_would_admit() {
+    let mut scene = Scene::bare(0, Arc::new(Relay::default()), |_| {});
+    let apps = [(); 12].map(|()| scene.guest_for(b"R", |_| {}));
+    scene.configure = |setup| setup.config.connections_per_worker_max = 1;
+    scene.deploy();
+    let newcomer = scene.guest(|_| {});
+    scene.world.run_for(45 * SECOND);
+    assert!(apps.iter().all(|app| app.error().is_none()));
+    assert!(newcomer.error().is_some());
+}
+
 /// With an empty disk, a start cannot tell whether the last process had erased the secret or still had phones under it.
 #[test]
 fn a_restart_without_hints_holds_a_retired_secret_for_one_grace_to_reset_its_phones() {
