@@ -137,7 +137,9 @@ async fn main() -> Result<()> {
     let keyring = Keyring::random();
     let start = |id| {
         let builder = Server::builder(tls.clone()).workers(1).keyring(keyring.clone()).gateway_id(id);
-        builder.cluster(list.clone()).listen_with(list[&id], ListenerOptions::default().carry_over(()))
+        // No state here holds a whole message, so a move that has no answer leaves nothing to do.
+        let options = ListenerOptions::default().carry_over(()).on_unanswered_move(drop);
+        builder.cluster(list.clone()).listen_with(list[&id], options)
     };
     let [first, second, third] = [start(1)?, start(2)?, start(3)?];
     while [&first, &second, &third].iter().any(|server| server.cluster_members().is_none()) {

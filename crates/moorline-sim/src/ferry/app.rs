@@ -162,6 +162,10 @@ impl Service for Gateway {
         if record.retries { Admission::Retry } else { Admission::Accept }
     }
 
+    fn restore_unanswered(&self) -> Option<moorline_core::Restore<'_>> {
+        Some(Box::new(|turn, saved| self.restore(turn, saved)))
+    }
+
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
         let (read, phone) = saved.split_first_chunk()?;
         if turn.route() != turn.route().last_hop() {

@@ -1,7 +1,7 @@
 //! A source keeps a record until its answer, or until the target's process has ended.
 
 use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
-use moorline_core::{ConnectionError, Instant};
+use moorline_core::{ConnectionError, Endpoint, Instant};
 use moorline_sim::cluster::moves::IDLE_TIMEOUT;
 use moorline_sim::world::{MS, SECOND};
 use std::time::Duration;
@@ -52,6 +52,32 @@ fn a_source_that_leaves_owes_an_unanswered_record_past_its_deadline() {
 }
 
 #[test]
+fn a_target_that_stays_dead_holds_an_exit_only_until_the_deadline_and_the_idle_timeout_have_passed() {
+    for (is_drain, deadline) in [(false, SECOND), (true, SECOND), (false, 2 * IDLE_TIMEOUT)] {
+        let (mut scene, [source, target, _], phone) = scene();
+        send_to(&mut scene, source, target);
+        scene.site.kill(target);
+        let endpoint = scene.site.world[source].endpoint.clone();
+        let leave = if is_drain { Endpoint::drain } else { Endpoint::evacuate };
+        leave(&endpoint, 100, Duration::from_micros(deadline), 0);
+        run(&mut scene, deadline.max(IDLE_TIMEOUT) - 100 * MS);
+        assert_eq!(endpoint.owed().moves, 1);
+        run(&mut scene, 200 * MS);
+        assert!(endpoint.may_exit(), "it owes {}", endpoint.owed());
+        let mut record = scene.record();
+        assert_eq!((record.told_of_doubt, record.phone(phone).given_back), (1, Some(0)));
+    }
+}
+
+#[test]
+fn a_saved_state_keeps_a_connection_whose_service_cannot_be_told_of_a_doubt() {
+    let (mut scene, [source, target, _], phone) = scene();
+    scene.record().plan.allows_no_doubt = true;
+    ask_for(&mut scene, target);
+    assert_served(&mut scene, phone, source);
+}
+
+#[test]
 fn an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced() {
     for path in [&[1][..], &[1, 2], &[1, 0]] {
         let (mut scene, gateways, phone) = scene();
@@ -66,7 +92,7 @@ fn an_unsettled_phone_is_reset_once_the_gateway_that_adopted_it_is_replaced() {
     }
 }
 
-/// Open: journal/bugs/known-20-paused-target-ends-moves.md.
+/// For these 3 s the source hears the same as in `a_connection_outlasts_a_pause_that_puts_its_target_out`.
 #[test]
 #[should_panic(expected = "it waits for its idle timeout")]
 fn a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead() {

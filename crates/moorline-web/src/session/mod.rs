@@ -185,6 +185,10 @@ impl Handler for Session {
         application.consent_to_move(turn, is_urgent)
     }
 
+    fn saves_state(&self) -> bool {
+        matches!(&self.stage, Stage::Open(application) if application.saves_state())
+    }
+
     fn moves_unread(&self) -> bool {
         matches!(&self.stage, Stage::Open(application) if application.moves_unread())
     }

@@ -96,7 +96,7 @@ impl Session {
         }
         if stage == OPEN {
             self.request = turn.set_request(self.request);
-            self.stage = Stage::Open(service.restore(turn, saved.rest())?);
+            self.stage = Stage::Open(service.restore_handler(turn, saved.rest())?);
         }
         Some(self)
     }

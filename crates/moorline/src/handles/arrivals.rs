@@ -32,6 +32,8 @@ pub(super) struct Arrivals {
     /// The application has asked for a connection. A game server that only publishes never does.
     pub is_attended: bool,
     pub moves_unread: bool,
+    /// A hook takes the connections whose moves have no answer.
+    pub handles_unanswered: bool,
     /// How many [`Away`]s there are.
     away: usize,
 }

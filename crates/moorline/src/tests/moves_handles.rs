@@ -23,7 +23,7 @@ struct Scene {
 }
 
 fn carrying(_: u16) -> ListenerOptions {
-    ListenerOptions::default().carry_over(())
+    ListenerOptions::default().carry_over(()).on_unanswered_move(drop)
 }
 
 fn refusing(id: u16) -> ListenerOptions {
@@ -271,53 +271,90 @@ async fn an_unread_fin_keeps_a_connection() {
     scene.accept(1).await;
 }
 
-/// Returns what the source and the target accept, when the source shuts down while the target decides. The phone has
-/// sent a datagram that is unread, and its stream is parked with what was read.
-async fn move_unanswered() -> (Scene, [Connection; 2]) {
-    let (is_deciding, may_decide) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
-    let (scene, connection) = Scene::new(|id| {
-        let (is_deciding, may_decide) = (is_deciding.clone(), may_decide.clone());
-        carrying(id).admit(move |_, _| {
-            if id == 1 {
-                _ = is_deciding.set(());
-                may_decide.wait();
-            }
-            Admission::Accept
+/// A source that has shut down while its target decided. The phone has sent a datagram that is unread.
+struct Unanswered {
+    scene: Scene,
+    /// The source's stream.
+    parked: Parked<(SendStream, RecvStream)>,
+    given_back: Connection,
+    adopted: Connection,
+}
+
+impl Unanswered {
+    /// The source has a hook only if there is a state.
+    async fn new(state: &str, is_stopped: bool) -> Self {
+        let (is_deciding, may_decide) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+        let (to_hook, mut hooked) = tokio::sync::mpsc::unbounded_channel();
+        let (scene, connection) = Scene::new(|id| {
+            let (is_deciding, may_decide, to_hook) = (is_deciding.clone(), may_decide.clone(), to_hook.clone());
+            let options = ListenerOptions::default().carry_over(()).admit(move |_, _| {
+                if id == 1 {
+                    _ = is_deciding.set(());
+                    may_decide.wait();
+                }
+                Admission::Accept
+            });
+            if state.is_empty() { options } else { options.on_unanswered_move(move |it| _ = to_hook.send(it)) }
         })
-    })
-    .await;
-    scene.phone.send_datagram("input".into()).unwrap();
-    let [_phone, (send, mut recv)] = scene.stream(&connection).await;
-    recv.read_u16().await.unwrap();
-    let _parked = (send, recv).park("ab");
-    scene.attend(1);
-    connection.move_to_gateway(1);
-    until(async || is_deciding.get().is_some()).await;
-    scene.listeners[0].endpoint().shut_down();
-    let given_back = scene.accept(0).await;
-    let reason = given_back.close_reason();
-    may_decide.set(()).unwrap();
-    assert_eq!(reason, Some(ConnectionError::MoveUnanswered));
-    let adopted = scene.accept(1).await;
-    (scene, [given_back, adopted])
+        .await;
+        scene.phone.send_datagram("input".into()).unwrap();
+        let [_phone, (send, mut recv)] = scene.stream(&connection).await;
+        recv.read_u16().await.unwrap();
+        let (parked, source) = ((send, recv).park(state), &scene.listeners[0]);
+        scene.attend(1);
+        if is_stopped {
+            source.stop();
+            source.endpoint().evacuate(100, Duration::from_secs(600), 0);
+        } else {
+            connection.move_to_gateway(1);
+        }
+        until(async || is_deciding.get().is_some()).await;
+        source.endpoint().shut_down();
+        let given_back = if state.is_empty() { scene.accept(0).await } else { patiently(hooked.recv()).await.unwrap() };
+        let reason = given_back.close_reason();
+        may_decide.set(()).unwrap();
+        assert_eq!(reason, Some(ConnectionError::MoveUnanswered));
+        let adopted = scene.accept(1).await;
+        Self { scene, parked, given_back, adopted }
+    }
 }
 
 #[tokio::test]
 async fn no_datagram_is_read_twice_after_an_unanswered_move() {
-    let (_scene, [given_back, _]) = move_unanswered().await;
-    assert_eq!(patiently(given_back.recv_datagram()).await, Err(ConnectionError::MoveUnanswered));
+    for state in ["", "ab"] {
+        let unanswered = Unanswered::new(state, false).await;
+        assert_eq!(patiently(unanswered.given_back.recv_datagram()).await, Err(ConnectionError::MoveUnanswered));
+    }
 }
 
-/// Open: journal/bugs/moves-15-unanswered-move-stores-twice.md.
 #[tokio::test]
-#[should_panic(expected = "both gateways would store it")]
-async fn no_parked_state_is_resumed_twice_after_an_unanswered_move() {
-    let (_scene, connections) = move_unanswered().await;
-    let mut resumed = 0;
-    for connection in connections {
-        resumed += usize::from(patiently(connection.accept_bi()).await.is_ok_and(|(_, recv)| recv.saved() == "ab"));
+async fn no_parked_state_is_resumed_twice_after_an_unanswered_move_but_by_the_hook_for_that() {
+    for is_stopped in [false, true] {
+        let Unanswered { scene, parked, given_back, adopted } = Unanswered::new("ab", is_stopped).await;
+        assert_eq!(patiently(parked.resume()).await.err(), Some(Moved));
+        assert_eq!(patiently(scene.listeners[0].accept()).await, Err(Stopped));
+        for connection in [given_back, adopted] {
+            assert_eq!(patiently(connection.accept_bi()).await.unwrap().1.saved(), "ab");
+        }
     }
-    assert!(resumed < 2, "both gateways would store it");
+}
+
+#[tokio::test]
+async fn without_that_hook_a_state_or_an_unread_byte_keeps_a_connection() {
+    let (scene, connection) = Scene::new(|_| ListenerOptions::default().carry_over(()).moves_unread(true)).await;
+    let [_phone, halves] = scene.stream(&connection).await;
+    let parked = halves.park("");
+    scene.expect_stay(&connection).await;
+    let (send, mut recv) = parked.resume().await.unwrap();
+    recv.read_u16().await.unwrap();
+    let parked = (send, recv).park("ab");
+    scene.expect_stay(&connection).await;
+    connection.stay().await.unwrap().save("ab");
+    let _parked = parked.resume().await.unwrap().park("");
+    scene.expect_stay(&connection).await;
+    connection.stay().await.unwrap().save("");
+    connection.move_to_gateway(1);
+    scene.accept(1).await;
 }
 
 #[tokio::test]

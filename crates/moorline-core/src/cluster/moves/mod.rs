@@ -443,8 +443,8 @@ impl Ledger {
         self.departures.awaited.entry(last).and_modify(|it| it.seal = seal);
     }
 
-    pub fn take_departures(&mut self) -> Vec<Departure> {
-        std::mem::take(&mut self.departures.awaited).into_values().collect()
+    pub fn take_departures(&mut self, is_due: impl Fn(&Departure) -> bool) -> Vec<Departure> {
+        self.departures.awaited.extract_if(.., |_, it| is_due(it)).map(|(_, it)| it).collect()
     }
 
     /// Whether a record that has come has yet to be answered. It has been if its recall overtook it.

@@ -22,7 +22,7 @@ impl Partition {
         self.ask_service(|service| service.room_for_moves()).unwrap_or(0).min(free as usize) as u32
     }
 
-    fn ask_service<T>(&self, question: impl FnOnce(&dyn Service) -> T) -> Option<T> {
+    pub(super) fn ask_service<T>(&self, question: impl FnOnce(&dyn Service) -> T) -> Option<T> {
         self.cx.service().and_then(|service| catch_unwind(AssertUnwindSafe(|| question(service))).ok())
     }
 

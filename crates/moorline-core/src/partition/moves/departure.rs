@@ -6,9 +6,10 @@ use crate::cluster::{Cluster, Link};
 use crate::connection::{Connection, Consent, Key, Passage};
 use crate::endpoint::LastCall;
 use crate::snapshot::VERSION;
-use crate::{Code, ConnectionError, Handler, Incoming, Metric, Partition, StreamId, Turn, micros};
+use crate::{Code, ConnectionError, Handler, Incoming, Metric, Micros, Partition, StreamId, Turn, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Once;
 
 /// A long record holds up the link, and the packets that follow it. So an evacuation leaves such a one until the others
 /// have gone.
@@ -46,6 +47,22 @@ impl Partition {
         });
     }
 
+    /// After a kill nobody knows what the target did, so work leaves only if the service can be told that.
+    fn may_leave_in_doubt(&self, connection: &Connection) -> bool {
+        static WARNING: Once = Once::new();
+        let may_leave =
+            self.ask_service(|it| it.restore_unanswered().is_some()) == Some(true) || !connection.may_hold_work();
+        if !may_leave {
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    "connections with a saved state or unread bytes cannot move, and an evacuation drains them; \
+                     add Service::restore_unanswered or ListenerOptions::on_unanswered_move"
+                )
+            });
+        }
+        may_leave
+    }
+
     /// `None` if the connection stays.
     pub(super) fn depart(&mut self, cluster: &Cluster, moves: &Moves, name: Name, attempt: Attempt<'_>) -> Option<()> {
         let Attempt { cause, link, pass, has_read } = attempt;
@@ -75,6 +92,7 @@ impl Partition {
         let may_fit = connection.streams.bytes_held() <= len_max as u64;
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
             .then_some(())?;
+        self.may_leave_in_doubt(connection).then_some(())?;
         let held_places = cluster.hold_places(key, link)?;
         let places = &held_places[..];
         connection.save(cx, VERSION, None, &mut saved).ok()?;
@@ -210,7 +228,12 @@ impl Partition {
 
     /// A gateway that has shut down will never hear the answers, and the endpoint must still become idle.
     pub(in crate::partition) fn give_back_departures(&mut self) {
-        let departures = self.moves().map(|moves| moves.ledger().take_departures());
+        self.give_back_after(0);
+    }
+
+    /// Gives back the records that have awaited their answers for so long.
+    pub(super) fn give_back_after(&mut self, wait: Micros) {
+        let departures = self.moves().map(|moves| moves.ledger().take_departures(|it| self.cx.now - it.at >= wait));
         departures.into_iter().flatten().for_each(|departure| self.give_back(&departure));
     }
 

@@ -132,6 +132,10 @@ impl Partition {
         let is_listed = |gateway| self.cx.siblings.contains_key(&gateway);
         let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime(), is_listed);
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
+        if self.endpoint.evacuation().is_some_and(|it| it.has_served_out()) {
+            // By then no refusal could save the connection, and a dead target must not hold the exit for ever.
+            self.give_back_after(micros(self.cx.transport.idle_timeout));
+        }
         self.review_arrivals(cluster, moves, ..);
         self.review_wishes(cluster, moves);
         moves.publish_promises();

@@ -33,6 +33,10 @@ impl Service for Gateway {
         self.serve(turn, BTreeMap::new())
     }
 
+    fn restore_unanswered(&self) -> Option<moorline_core::Restore<'_>> {
+        Some(Box::new(|turn, saved| self.restore(turn, saved)))
+    }
+
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
         let ((&source, mut saved), mut record) = (saved.split_first()?, self.journal.open());
         let share = record.plan.refusals;

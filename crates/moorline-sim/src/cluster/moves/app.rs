@@ -5,7 +5,7 @@ use super::record::{Holder, Journal};
 use crate::Violation;
 use crate::check::{End, is_stream_content, stream_bytes};
 use crate::world::{HostId, MS};
-use moorline_core::{Admission, ConnectionError, Direction, Handler, Member, Service, Side, StreamId, Turn};
+use moorline_core::{Admission, ConnectionError, Direction, Handler, Member, Restore, Service, Side, StreamId, Turn};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::any::Any;
@@ -130,6 +130,16 @@ impl Service for Gateway {
 
     fn is_overloaded(&self) -> bool {
         self.journal.open().plan.overloaded.contains(&self.host)
+    }
+
+    fn restore_unanswered(&self) -> Option<Restore<'_>> {
+        if self.journal.open().plan.allows_no_doubt {
+            return None;
+        }
+        Some(Box::new(|turn, saved| {
+            self.journal.open().told_of_doubt += 1;
+            self.restore(turn, saved)
+        }))
     }
 
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {

@@ -26,6 +26,8 @@ pub struct Plan {
     pub unread: f64,
     /// Handlers let unread bytes move.
     pub moves_unread: bool,
+    /// Services have no `restore_unanswered`.
+    pub allows_no_doubt: bool,
     /// Handlers save so many bytes more.
     pub ballast: usize,
     /// Each handler joins a group.
@@ -89,6 +91,8 @@ pub struct Record {
     pub plan: Plan,
     /// By their hosts.
     pub phones: BTreeMap<HostId, PhoneRecord>,
+    /// How many records services have been given by way of `restore_unanswered`.
+    pub told_of_doubt: u64,
     pub(super) rng: StdRng,
     pub(super) violation: Option<Violation>,
     pub(super) reached: BTreeMap<&'static str, u64>,
@@ -114,8 +118,8 @@ pub(super) struct Journal(Arc<Mutex<Record>>);
 
 impl Journal {
     pub fn new(seed: u64) -> Self {
-        let (plan, phones, reached) = Default::default();
-        Self(Arc::new(Mutex::new(Record { plan, phones, rng: StdRng::seed_from_u64(!seed), violation: None, reached })))
+        let ((plan, phones, told_of_doubt, reached), rng) = (Default::default(), StdRng::seed_from_u64(!seed));
+        Self(Arc::new(Mutex::new(Record { plan, phones, told_of_doubt, rng, violation: None, reached })))
     }
 
     pub fn open(&self) -> MutexGuard<'_, Record> {

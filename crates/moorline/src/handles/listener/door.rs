@@ -7,7 +7,7 @@ use crate::handles::shared::{Shared, push_evicting};
 use crate::handles::take_over::{Carried, Census};
 use crate::handles::watched::{Topic, Watched};
 use crate::sync::lock;
-use crate::{Admission, Connection, ConnectionError, Handler, Service, Turn};
+use crate::{Admission, Connection, ConnectionError, Handler, Restore, Service, Turn};
 use bytes::Bytes;
 use moorline_core::take_over::{put_bytes, take_bytes};
 use std::net::SocketAddr;
@@ -128,6 +128,17 @@ impl Service for Door {
             }
         }
         Some(Box::new(bridge))
+    }
+
+    fn restore_unanswered(&self) -> Option<Restore<'_>> {
+        let hook = self.options.on_unanswered_move.as_ref()?;
+        Some(Box::new(move |turn, saved| {
+            let shared = self.new_shared();
+            let mut bridge = Bridge::new(shared.clone());
+            bridge.restore(turn, saved)?;
+            hook(Connection::new(turn.handle(), shared, Some(&self.census)));
+            Some(Box::new(bridge))
+        }))
     }
 
     fn on_taken_over(&self, saved: &[u8]) {

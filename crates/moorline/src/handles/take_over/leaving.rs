@@ -36,6 +36,7 @@ struct Seal {
     /// `None` if the listener has stopped. Nobody may accept a connection that comes back, so its tasks are told only with
     /// the answer, and can still deal with their states.
     away: Option<Away>,
+    handles_unanswered: bool,
     ending: Mutex<Ending>,
 }
 
@@ -61,6 +62,11 @@ impl Seal {
     }
 
     fn ends_with(&self, error: &ConnectionError) -> bool {
+        if *error == ConnectionError::MoveUnanswered && self.handles_unanswered {
+            // The hook gets the states, so no task may resume them.
+            self.ends_with(&ConnectionError::Moved);
+            return false;
+        }
         self.away.is_none().then(|| self.end(|it| _ = it.error.get_or_insert(error.clone()))).is_some()
     }
 }
@@ -80,13 +86,14 @@ impl Leaving {
         let has_messages = unread.iter().any(|&stream| carried.has_member(stream));
         let Some(listener) = carried.listener.upgrade() else { return Consent::NotYet };
         let is_read = !has_messages && (unread.is_empty() || listener.lock().moves_unread);
+        let handles_unanswered = listener.lock().handles_unanswered;
         let away = Away::unless_stopped(&listener);
         let mut state = shared.state.lock();
         // A poster comes from a held stream, so none is made once the gate is sealed.
         let may_go = (away.is_some() || is_urgent) && is_read && !carried.has_posters();
         if may_go && state.gate.is_at_rest() {
             Gate::set_phase(&mut state, Phase::Leaving);
-            let seal = Arc::new(Seal { shared: shared.clone(), away, ending: Mutex::default() });
+            let seal = Arc::new(Seal { shared: shared.clone(), away, handles_unanswered, ending: Mutex::default() });
             self.0 = seal.away.is_none().then(|| Box::new(Way { seal: Arc::downgrade(&seal), ..Way::default() }));
             return Consent::Sealed(Arc::new(move |error| seal.ends_with(error)));
         }

@@ -26,6 +26,10 @@ impl States {
         Self { bytes, lens: [sending, receiving].map(|it| it.len().try_into().expect("a state is under 4 GiB")) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     pub fn get(&self, half: Half) -> &[u8] {
         let len = self.lens[half as usize] as usize;
         match half {
