@@ -76,3 +76,13 @@ fn an_altered_or_truncated_envelope_is_dropped() {
 fn an_envelope_within_an_envelope_is_dropped() {
     assert!(gateway(2).open_envelope(&mut sealed(&sealed(&short_packet()))).is_none());
 }
+
+#[test]
+fn a_retired_secret_vouches_only_for_packets_with_its_own_ids() {
+    let old = Secret { stage: Stage::Retired, ..gateway(2).keyring().minting().clone() };
+    let secrets = vec![old, Secret { config_id: 1, stage: Stage::Minting, bytes: [9; 32] }];
+    let owner = FleetKeys::new(&Keyring::new(secrets).unwrap(), &Identity::Numbered(2));
+    assert!(owner.open_envelope(&mut sealed(&short_packet())).is_some());
+    let live_packet = [&[0x5a], &*mint(&owner, 0).id, b"a protected payload"].concat();
+    assert!(owner.open_envelope(&mut sealed(&live_packet)).is_none());
+}

@@ -2,7 +2,7 @@
 
 use crate::*;
 use moorline_core::Metric;
-use moorline_core::keys::Keyring;
+use moorline_core::keys::{Keyring, Secret, Stage};
 
 /// Sends all that has been recorded again, over and over for some seconds.
 fn replay(site: &mut Site, recorded: &[moorline_sim::world::Datagram]) {
@@ -73,4 +73,20 @@ fn a_recorded_dial_from_another_address_draws_nothing_but_small_answers() {
         Vec::from_iter(site.wires.borrow().recorded.iter().filter(|it| it.to.port() == 9).map(|it| it.bytes.len()));
     assert!(!answers.is_empty() && answers.iter().all(|&len| len < 200), "{answers:?}");
     assert_eq!(events(&site, to, "a link came up"), 1);
+}
+
+#[test]
+fn a_secret_that_was_retired_before_a_start_lets_nobody_in() {
+    let (mut site, [one, other, thief]) = cluster();
+    let old = Secret { stage: Stage::Retired, ..Site::first_keyring().minting().clone() };
+    let keyring = Keyring::new(vec![old, Secret { config_id: 1, stage: Stage::Minting, bytes: [9; 32] }]).unwrap();
+    [one, other].into_iter().for_each(|host| site.set_keyring(host, &keyring));
+    run(&mut site, 10 * SECOND);
+    assert!(site.are_the_cluster(&[one, other]));
+    site.kill(other);
+    site.set_list(one, &[one]);
+    site.restart(one, |_| {});
+    run(&mut site, 2 * SECOND);
+    assert_eq!(site.world[one].count(Metric::ClusterBeatsSent), 0, "it has answered {thief:?}");
+    assert!(site.world[one].count(Metric::ClusterForged) > 0);
 }

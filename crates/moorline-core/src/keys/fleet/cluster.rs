@@ -66,7 +66,7 @@ impl FleetKeys {
         self.sign_under(self.minting_config, what, bytes).expect("every secret has keys")
     }
 
-    /// A retired secret counts until it is forgotten, since a sibling that is one step behind still signs with it.
+    /// A secret that a reload has retired counts until it is forgotten, since a sibling may still sign with it.
     pub(crate) fn verify(&self, what: Signed, bytes: &[u8], signature: &Signature) -> bool {
         self.sign_under(signature[0], what, bytes).is_some_and(|ours| ours.ct_eq(signature).into())
     }
@@ -79,7 +79,8 @@ impl FleetKeys {
             Signed::Detour(to) => (3, to),
         };
         let mut signature = [config_id; _];
-        self.keys(config_id)?.cluster.sign([&[kind][..], &to.to_be_bytes(), bytes], &mut signature[1..]);
+        let keys = self.keys(config_id).filter(|keys| keys.has_been_live)?;
+        keys.cluster.sign([&[kind][..], &to.to_be_bytes(), bytes], &mut signature[1..]);
         Some(signature)
     }
 
