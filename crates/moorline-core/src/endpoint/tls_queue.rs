@@ -68,6 +68,15 @@ impl Endpoint {
         self.0.tls_queue.is_some()
     }
 
+    /// For a call of a hook that is no handshake's. Returns false if the pool cannot take it.
+    pub(crate) fn run_slow_hook(&self, job: impl FnOnce() + Send + 'static) -> bool {
+        let Some(tls) = &self.0.tls_queue else {
+            job();
+            return true;
+        };
+        tls.pool.run(Box::new(job))
+    }
+
     /// The result, or a refusal, comes to the connection as an operation.
     pub(crate) fn queue_tls_job(&self, now: Instant, key: Key, job: TlsJob, is_first: bool) {
         let tls = self.0.tls_queue.as_ref().expect("the caller asked whether there is a pool");

@@ -669,7 +669,13 @@ schema! {
     }
 
     /// What the handshake established. TLS allows no empty protocol, name or chain, so those stand for none.
-    message Peer<'a> { 1 alpn: &'a [u8], 2 server_name: &'a str, 3 certificates: Vec<&'a [u8]>, 4 resumed: bool, }
+    message Peer<'a> {
+        1 alpn: &'a [u8],
+        2 server_name: &'a str,
+        3 certificates: Vec<&'a [u8]>,
+        4 resumed: bool,
+        5 offered_issuers: Vec<&'a [u8]>,
+    }
 }
 
 // Closing (RFC 9000 10.2).

@@ -291,6 +291,7 @@ impl Negotiation {
             server_name,
             certificates: self.tls.peer_certificates().map(|chain| self.checks.verified_part(chain)),
             resumed,
+            offered_issuers: self.checks.offered_issuers(chain),
         })
     }
 

@@ -74,6 +74,11 @@ impl PeerChecks {
         chain.iter().take(1).cloned().chain(self.issuers_on_path(chain).unwrap_or_default()).collect()
     }
 
+    /// Empty unless the verifier is a server's own.
+    pub fn offered_issuers(&self, chain: &[CertificateDer<'static>]) -> Vec<CertificateDer<'static>> {
+        chain.get(1..).filter(|_| self.verifier.is_some() && self.roots.is_none()).unwrap_or_default().into()
+    }
+
     fn issuers_on_path(&self, chain: &[CertificateDer<'_>]) -> Option<Vec<CertificateDer<'static>>> {
         let ((leaf, rest), (store, usage)) = (chain.split_first().filter(|it| !it.1.is_empty())?, self.roots.as_ref()?);
         let (leaf, algorithms) = (EndEntityCert::try_from(leaf).ok()?, super::provider::ALGORITHMS.all);

@@ -87,12 +87,18 @@ impl ServerTls {
         self.expiry
     }
 
-    /// Whether it would have let in a client that another server has. The application's verifier may block, and a
-    /// connection keeps only the leaf that it has passed, so that one is asked only whether it needs a certificate.
+    /// Whether it would have let in a client that another server has. The application's verifier may block, so
+    /// it judges a certificate in [`Self::own_verifier`].
     pub(crate) fn would_admit(&self, peer: &super::PeerInfo) -> bool {
         let chain = peer.certificates.as_deref().unwrap_or_default();
         peer.alpn.as_deref().is_none_or(|agreed| self.config.alpn_protocols.iter().any(|it| it == agreed))
             && (self.has_slow_verifier && !chain.is_empty() || self.checks.verify_resumed(chain).is_ok())
+    }
+
+    /// Whether the application's verifier, if there is one, passes a chain. The call may block, or panic.
+    pub(crate) fn own_verifier(&self) -> Option<impl FnOnce(&[CertificateDer<'static>]) -> bool + Send + use<>> {
+        let checks = (self.has_slow_verifier && self.checks.verifier.is_some()).then(|| self.checks.clone())?;
+        Some(move |chain: &[CertificateDer<'static>]| checks.verify_resumed(chain).is_ok())
     }
 
     /// The same settings with further application protocols, which are the least preferred.

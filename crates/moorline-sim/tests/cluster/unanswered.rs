@@ -75,6 +75,10 @@ fn a_saved_state_keeps_a_connection_whose_service_cannot_be_told_of_a_doubt() {
     scene.record().plan.allows_no_doubt = true;
     ask_for(&mut scene, target);
     assert_served(&mut scene, phone, source);
+    scene.site.world[source].endpoint.evacuate(100, Duration::from_secs(4), 0);
+    run(&mut scene, 4100 * MS);
+    assert!(matches!(scene.record().phone(phone).end, Some(ConnectionError::PeerClosed { code: 0, .. })));
+    assert!(scene.site.world[source].endpoint.may_exit());
 }
 
 #[test]

@@ -94,6 +94,9 @@ pub async fn run(flags: Flags) -> Result<()> {
     let backend =
         Arc::new(Backend { store: Store::open(&flags.store, flags.store_ms)?, moves_unread: flags.id % 2 == 1 });
     let options = ListenerOptions::default().carry_over(()).moves_unread(backend.moves_unread);
+    let runtime = tokio::runtime::Handle::current();
+    let attend = move |connection| drop(runtime.spawn(Player { connection, backend: backend.clone() }.attend()));
+    let options = options.on_unanswered_move(attend.clone());
     let mut listener = builder.listen_with(flags.listen, options)?;
     for scrapes in listener.take_tcp_listeners() {
         scrapes.set_nonblocking(true)?;
@@ -103,7 +106,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let accepting = listener.clone();
     let mut accepting = tokio::spawn(async move {
         while let Ok(connection) = accepting.accept().await {
-            tokio::spawn(Player { connection, backend: backend.clone() }.attend());
+            attend(connection);
         }
     });
     loop {

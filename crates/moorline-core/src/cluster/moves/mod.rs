@@ -62,12 +62,22 @@ pub(crate) enum Note {
     Grant(Link, u16),
 }
 
+impl Note {
+    /// The link among whose notes it has its place.
+    pub fn link(&self) -> Option<&Link> {
+        match self {
+            Self::Message(link, _) | Self::Event(Event::LinkUp(link) | Event::LinkDown(link)) => Some(link),
+            _ => None,
+        }
+    }
+}
+
 /// Mails each link's notes to one partition, which keeps them in order.
 pub(super) struct Courier(pub Endpoint);
 
 impl Courier {
-    fn mail(&self, link: Option<&Link>, note: Note) {
-        let partition = link.map_or(0, |link| usize::from(link.gateway()) % self.0.partitions());
+    fn mail(&self, note: Note) {
+        let partition = note.link().map_or(0, |link| usize::from(link.gateway()) % self.0.partitions());
         _ = self.0.directory().send(partition, Mail::Moves(Box::new(note)));
     }
 }
@@ -78,14 +88,13 @@ impl ClusterUser for Courier {
     }
 
     fn on_event(&self, _: &Cluster, event: &Event) {
-        let link = if let Event::LinkUp(link) | Event::LinkDown(link) = event { Some(link) } else { None };
         if !matches!(event, Event::Joined(_)) {
-            self.mail(link, Note::Event(event.clone()));
+            self.mail(Note::Event(event.clone()));
         }
     }
 
     fn on_message(&self, _: &Cluster, link: &Link, message: &[u8]) -> bool {
-        self.mail(Some(link), Note::Message(link.clone(), message.to_vec()));
+        self.mail(Note::Message(link.clone(), message.to_vec()));
         true
     }
 }

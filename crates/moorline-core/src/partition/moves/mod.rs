@@ -3,6 +3,7 @@
 mod arrival;
 mod departure;
 mod evacuation;
+mod vetting;
 mod wishes;
 
 use super::Partition;
@@ -38,6 +39,7 @@ pub(super) struct Moving {
     sweep: Option<evacuation::Sweep>,
     /// A connection that is to go has had somewhere to, since an evacuation's last step.
     has_had_place: bool,
+    vetting: vetting::Vetting,
 }
 
 /// The ways into moves. Only a cluster names them, so a program that is only a client links no move and no record.
@@ -108,7 +110,8 @@ impl Partition {
     pub(super) fn moves_deadline(&self) -> Instant {
         let sweep = self.moving.sweep.as_ref().map_or(Instant::NEVER, |sweep| sweep.next_step);
         let invitations = self.moving.invitations.as_ref().map_or(Instant::NEVER, |&(_, due)| due);
-        self.moves().map_or(sweep, |_| self.moving.next_review.min(sweep).min(invitations))
+        self.moves()
+            .map_or(sweep, |_| self.moving.next_review.min(sweep).min(invitations).min(self.moving.vetting.deadline()))
     }
 
     fn review_soon(&mut self) {
@@ -116,6 +119,7 @@ impl Partition {
     }
 
     fn continue_moves(&mut self) {
+        self.continue_vetting();
         self.continue_evacuation();
         self.send_invitations();
         if self.cx.now >= self.moving.next_review {
@@ -149,7 +153,17 @@ impl Partition {
         };
     }
 
-    fn on_moves_note(&mut self, note: Note) {
+    fn on_moves_note(&mut self, mut note: Note) {
+        if let Note::Message(link, message) = &mut note
+            && let Some(Message::Piece { left, bytes }) = Message::decode(message)
+        {
+            let Some(whole) = self.moves().and_then(|moves| moves.ledger().on_piece(link, left, bytes)) else { return };
+            *message = whole;
+        }
+        self.vet(note);
+    }
+
+    fn on_vetted_note(&mut self, note: Note, has_passed: bool) {
         self.review_soon();
         self.with_moves(|this, cluster, moves| match note {
             Note::Event(event) => {
@@ -161,19 +175,20 @@ impl Partition {
             }
             Note::Invitation(key, gateway) => this.on_invitation(cluster, moves, key, gateway),
             Note::Grant(link, places) => this.on_grant(cluster, moves, &link, places),
-            Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes),
+            Note::Message(link, bytes) => this.on_moves_message(cluster, moves, &link, &bytes, has_passed),
         });
     }
 
-    fn on_moves_message(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, bytes: &[u8]) {
+    fn on_moves_message(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, bytes: &[u8], has_passed: bool) {
         let Some(message) = Message::decode(bytes) else { return };
         let may_open_way = matches!(message, Message::Open { .. } | Message::Answer { .. } | Message::Synced { .. });
         let changes_promises = matches!(message, Message::Sync(_) | Message::Record { .. } | Message::Unused(_));
         match message {
             Message::Record { number, oldest_awaited, record } => {
-                if moves.ledger().is_undecided(link, number, oldest_awaited) {
+                if moves.ledger().is_undecided(link, number, oldest_awaited) && has_passed {
                     self.on_record(cluster, moves, link, number, &record);
                 } else {
+                    moves.ledger().redeem(link, 1);
                     moves.ledger().answer(link, number, false);
                 }
             }
@@ -186,10 +201,6 @@ impl Partition {
                     let grant = Box::new(Note::Grant(link.clone(), it.places));
                     _ = self.endpoint.directory().send(it.partition, Mail::Moves(grant));
                 }
-            }
-            Message::Piece { left, bytes } => {
-                let whole = moves.ledger().on_piece(link, left, bytes);
-                whole.into_iter().for_each(|whole| self.on_moves_message(cluster, moves, link, &whole));
             }
             Message::Answer { number, is_adopted } => self.on_answer(cluster, moves, link, number, is_adopted),
             Message::Packet { moves, route, ecn, bytes } => {
