@@ -16,7 +16,18 @@ gateways stored the bytes of 10, 2, 18 and 3 phones. A target that was only paus
 | **Keep the record until its answer, or until either process has ended** | Built. The target already remembers its answer. |
 
 A process has ended if another has its number, or if it is out and off the list. A source that shuts down gives its records back too.
-The price is that a dead target's phones are reset only once it is replaced, and that a leaving source [waits](when-a-process-may-exit.md) for that.
+The price is that a dead target's phones are reset only once it is replaced, and that a leaving source [waits for the idle timeout](bugs/known-20-dead-target-holds-an-exit.md).
+
+## After a kill
+
+Nobody can know whether the target has acted. These were weighed by reading, and only the last was built.
+
+| option | result |
+|---|---|
+| Give the record back with a mark | It was so. A program that never looks does the work twice. |
+| Give it back only to those who ask | The same program loses the work. |
+| Declare each state clean, and have a hook for the others | Two settings, where a hook that does nothing says the same. |
+| **A state keeps its connection unless there is a hook** | A program that never looks is slower to deploy, and never wrong. |
 
 ## The search
 

@@ -9,11 +9,9 @@
 **Fix.** A pause or a cut [gives no record back](../unanswered-moves.md). An unread FIN now keeps a connection, as unread bytes do. A connection that does come back says so from its first call,
 by `Turn::is_move_unanswered` or `Connection::close_reason`.
 
-**Still open:** if the target is killed before its answer arrives, or the source is shut down, nobody can know what the target did. Work that the application has put in its saved state,
-or let pass with `moves_unread`, may then be done twice, and nothing forces a program to look at the mark. Not restoring it would lose it instead. The only cure is that a state keeps its connection until
-it is declared to hold no work. That was not built: every program for 0.2.0 that saves any state would silently stop moving, and have all its phones drained at each deploy.
+What a kill leaves in doubt is [known-9](known-9-both-gateways-act-on-a-state.md).
 
-**Test.** `nothing_is_given_back_that_a_target_serves_behind_a_cut` and `an_unread_fin_keeps_a_connection`, which failed before. `no_parked_state_is_resumed_twice_after_an_unanswered_move` is expected to fail.
+**Test.** `nothing_is_given_back_that_a_target_serves_behind_a_cut` and `an_unread_fin_keeps_a_connection`, which failed before.
 
 **Its script** stored nothing twice, in repeated runs for 112 s.
 

@@ -10,7 +10,8 @@ both answers to one.
 Initial that was never sent is ignored.
 
 **Test.** `a_client_hello_that_a_rehash_splits_is_finished_through_the_sibling` and
-`an_acknowledgement_of_another_gateways_initial_ends_no_handshake`. In the three scripts 0 of 8, 4,739 and 3,688 dials failed. Without `--cluster`, a
-Retry's token is still good only at its own gateway.
+`an_acknowledgement_of_another_gateways_initial_ends_no_handshake`. In the three scripts 0 of 8, 4,739 and 3,688 dials failed.
+
+Without `--cluster`, a Retry's token was still good only at its own gateway. Every gateway now issues the fleet's, which 0.2.0 takes too. `a_rehash_after_a_retry_fails_no_handshake` failed before.
 
 **Cost.** One more decryption for an Initial with a sibling's ID. Not timed. 0.2.0 drops such an envelope, and counts it as looping.

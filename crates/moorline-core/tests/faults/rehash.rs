@@ -57,7 +57,6 @@ fn an_acknowledgement_of_another_gateways_initial_ends_no_handshake() {
 
 /// Fault: the answer to one gateway's Retry comes to another, in a fleet that is no cluster.
 #[test]
-#[should_panic(expected = "the sibling refused the token")]
 fn a_rehash_after_a_retry_fails_no_handshake() {
     let (mut world, [owner, client, sibling], fleet) = fleet();
     world[owner].endpoint.set_siblings([(2, world[sibling].address)].into());

@@ -34,10 +34,10 @@ fn a_retry_token_gives_back_the_first_id_for_15_seconds() {
 }
 
 #[test]
-fn a_retry_token_is_bound_to_gateway_address_port_and_id() {
+fn a_retry_token_is_bound_to_fleet_address_port_and_id() {
     let stranger = FleetKeys::new(&keyring(&[(1, Stage::Minting, 2)]), &Identity::Numbered(1));
     for (keys, client, destination) in [
-        (gateway(2), CLIENT, id(2)),
+        (FleetKeys::new(gateway(1).keyring(), &Identity::Unnumbered(vec![1])), CLIENT, id(2)),
         (stranger, CLIENT, id(2)),
         (gateway(1), address(2, 5000), id(2)),
         (gateway(1), address(1, 5001), id(2)),

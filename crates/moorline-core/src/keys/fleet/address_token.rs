@@ -87,21 +87,9 @@ fn retry_binding(client: SocketAddr, retry_id: &ConnectionId) -> Vec<u8> {
 }
 
 impl FleetKeys {
-    /// A Retry's token: good for 15 s, at this gateway, from `client`, in an Initial sent to `retry_id`.
+    /// A Retry's token: good for 15 s, from `client`, in an Initial sent to `retry_id`. Any numbered gateway takes it,
+    /// since a balancer may send that Initial to another.
     pub fn retry_token(
-        &self,
-        rng: &mut impl RngCore,
-        unix_s: u64,
-        client: SocketAddr,
-        original_id: &ConnectionId,
-        retry_id: &ConnectionId,
-    ) -> Vec<u8> {
-        let binding = retry_binding(client, retry_id);
-        self.minting_keys().retry.seal(rng, [RETRY_KIND, self.minting_config], &binding, unix_s, original_id)
-    }
-
-    /// The same, but good at any numbered gateway, since a balancer may send the next Initial to another.
-    pub(crate) fn fleet_retry_token(
         &self,
         rng: &mut impl RngCore,
         unix_s: u64,

@@ -5,7 +5,7 @@ use super::sequels::Sequel;
 use crate::Partition;
 use crate::connection::{Connection, IncomingConnection, OwnedDatagram};
 use crate::endpoint::Key;
-use crate::keys::{self, AddressToken, FleetKeys, IdContents, LevelKeys};
+use crate::keys::{self, AddressToken, IdContents, LevelKeys};
 use crate::partition::schedule::Standing;
 use crate::partition::tuning::{CROWDED_PATIENCE, HANDSHAKE, REFUSE_AFTER, RETRY_AFTER, RUSH};
 use crate::wire::{self, ConnectionId, DATAGRAM_SIZE_MIN, Frame, Header, LongType, TAG_LEN, Writer};
@@ -332,9 +332,7 @@ impl Partition {
         // It names no connection, but a QUIC-LB balancer must bring the answer back to this gateway.
         let (slot, tag, mut counter) = (cx.rng.next_u32() >> 8, cx.rng.next_u64() >> 24, cx.rng.next_u32());
         let retry_id = cx.keys.mint(cx.epoch, slot, tag, &mut counter, &cx.endpoint().steering(), cx.partition).id;
-        let seal =
-            if cx.endpoint().cluster().is_some() { FleetKeys::fleet_retry_token } else { FleetKeys::retry_token };
-        let token = seal(&cx.keys, &mut cx.rng, cx.unix_s, route.remote, &initial.destination, &retry_id);
+        let token = cx.keys.retry_token(&mut cx.rng, cx.unix_s, route.remote, &initial.destination, &retry_id);
         let packet = out.space(ANSWER_SIZE_MAX);
         let mut writer = Writer::new(packet);
         wire::write_retry(&mut writer, &initial.source, &retry_id, &token);
