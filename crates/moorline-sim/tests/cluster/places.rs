@@ -287,9 +287,7 @@ fn a_client_certificate_must_lead_to_one_of_the_targets_roots() {
     assert!(moves_with_certificate(true, true));
 }
 
-/// Open: journal/bugs/guards-6-move-passes-admission.md.
 #[test]
-#[should_panic(expected = "its verifier was not asked")]
 fn a_client_certificate_must_pass_the_targets_own_verifier() {
     assert!(!moves_with_certificate(false, true), "its verifier was not asked");
 }
