@@ -183,6 +183,10 @@ fn an_evacuation_moves_the_phones_that_come_behind_many_that_cannot_move() {
         fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
             if turn.route().local == Some(FLEET.ip()) { self.0.accept(turn) } else { Box::new(Idle) }
         }
+
+        fn restore_unanswered(&self) -> Option<moorline_core::Restore<'_>> {
+            self.0.restore_unanswered()
+        }
     }
     scene.balancer.borrow_mut().pool = vec![leaving];
     run(&mut scene, 3 * SECOND);

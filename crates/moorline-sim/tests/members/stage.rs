@@ -144,6 +144,10 @@ impl Service for Cast {
         self.host(turn, None)
     }
 
+    fn restore_unanswered(&self) -> Option<moorline_core::Restore<'_>> {
+        Some(Box::new(|turn, saved| self.restore(turn, saved)))
+    }
+
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
         Some(self.host(turn, saved.try_into().ok().map(u64::from_be_bytes)))
     }
