@@ -54,6 +54,8 @@ struct Scene {
     before_commit: Box<dyn FnMut()>,
     /// The successor dies in the last moment in which the old process can still serve on.
     fails_at_commit: bool,
+    /// What is sent late meets 0.2.0, as if that had replaced the successor.
+    is_rolled_back_at_once: bool,
     /// In the last take-over.
     copied_in_freeze: usize,
     lost_late: u64,
@@ -79,6 +81,7 @@ impl Scene {
             after_last_copy: Box::new(|| {}),
             before_commit: Box::new(|| {}),
             fails_at_commit: false,
+            is_rolled_back_at_once: false,
             copied_in_freeze: 0,
             lost_late: 0,
         };
