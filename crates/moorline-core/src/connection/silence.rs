@@ -120,11 +120,11 @@ impl Connection {
         self.idle.last_received()
     }
 
-    /// Whether this end was away for so much of the idle timeout that the peer may have given it up.
+    /// Whether this end was away for so long that either end may have timed out.
     pub fn has_overslept(&self, cx: &Context) -> bool {
         // What lay in the socket meanwhile has been heard only now.
         let left_at = if cx.has_just_resumed() { cx.was_late.start } else { self.last_heard() };
-        cx.resumed_at - left_at.min(self.last_heard()) >= self.idle.timeout(self.idle_context()) / 2
+        cx.resumed_at + self.closing_period() - left_at.min(self.last_heard()) >= self.idle.timeout(self.idle_context())
     }
 
     /// Follows each packet's frames.

@@ -198,3 +198,64 @@ fn a_turns_fin_or_join_that_waits_for_posts_still_goes_ahead_of_a_queued_close()
         assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
     }
 }
+
+#[test]
+fn a_turns_fin_or_join_does_not_pass_a_post_that_is_behind_a_queued_close() {
+    let calls: [fn(&mut Turn<'_>, StreamId); 2] = [
+        |turn, stream| _ = turn.finish(stream),
+        |turn, stream| _ = turn.join(stream, &turn.group(1)).map(|member| member.finish()),
+    ];
+    for (call, is_in_batch) in calls.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = world.open(&server);
+        let close_and_post =
+            move |to: &moorline_core::ConnectionRef| to.close(0, "").and(to.post(stream, "1".into())).unwrap();
+        let job = move |turn: &mut Turn<'_>| {
+            (!is_in_batch).then(|| close_and_post(&turn.handle()));
+            call(turn, stream);
+        };
+        server.connection.run(job).unwrap();
+        is_in_batch.then(|| close_and_post(&server.connection));
+        world.quieten();
+        assert_ne!(client.read(stream), whole(b""));
+        assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: false }));
+    }
+}
+
+#[test]
+fn a_join_that_waits_for_a_post_has_taken_its_stream_already() {
+    let calls: [fn(&mut Turn<'_>, StreamId) -> Option<SendError>; 5] = [
+        |turn, stream| turn.finish(stream).err(),
+        |turn, stream| turn.post(stream, b"x").err(),
+        |turn, stream| turn.send(stream, b"x").err(),
+        |turn, stream| turn.writer(stream).err(),
+        |turn, stream| turn.join(stream, &turn.group(2)).err(),
+    ];
+    for call in calls {
+        let (mut world, client, server) = World::connected(|_| {});
+        let (stream, (joins, joined), (outcomes, outcome)) =
+            (world.open(&server), std::sync::mpsc::channel(), std::sync::mpsc::channel());
+        let to = &server.connection;
+        to.run(move |turn| joins.send(turn.join_with(stream, &turn.group(1), b"2").unwrap()).unwrap()).unwrap();
+        to.run(move |turn| outcomes.send(call(turn, stream)).unwrap()).and(to.post(stream, "1".into())).unwrap();
+        world.quieten();
+        assert_eq!(outcome.try_recv(), Ok(Some(SendError::NotOpen)));
+        world[SERVER].endpoint.group(1).publish(b"3").unwrap();
+        joined.try_recv().unwrap().finish();
+        world.quieten();
+        assert_eq!(client.read(stream), whole(b"123"));
+    }
+}
+
+#[test]
+fn a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let (_writer, too_late) = world.turn(&server, move |turn| {
+        let mut writer = turn.writer(stream).unwrap();
+        writer.post("1".into()).and(turn.post(stream, b"2")).and(writer.post("3".into())).and(writer.finish()).unwrap();
+        (writer, turn.post(stream, b"4"))
+    });
+    world.quieten();
+    assert_eq!((client.read(stream), too_late), (whole(b"123"), Err(SendError::NotOpen)));
+}

@@ -164,3 +164,24 @@ fn a_slow_answer_is_awaited_although_the_last_one_has_no_route_on_this_network()
         assert_eq!([app.error().is_none(), app.log().confirmed], [works; 2]);
     }
 }
+
+#[test]
+fn an_address_that_comes_after_the_handshake_is_tried_when_the_other_ip_version_fails() {
+    let (mut world, names, [v4, _]) = scene();
+    let v6: SocketAddr = "[2001:db8::1]:443".parse().unwrap();
+    (world[CLIENT].has_ipv6, world[CLIENT].sees_local_address) = (true, false);
+    let client = names.dial(&mut world);
+    world.run_for(MS);
+    let lookup = names.take_kept().remove(0);
+    lookup.answer_in_part(vec![v4]);
+    world.run_for(SECOND);
+    lookup.answer(Ok(vec![v6, v4]));
+    world.run_for(SECOND);
+    world.set_link(move |it| {
+        let is_lost = it.to == v4;
+        (it.from, it.to) = (if it.from == v4 { v6 } else { it.from }, if it.to == v6 { v4 } else { it.to });
+        if is_lost { Fate::Lose } else { Fate::Pass }
+    });
+    let (stream, server) = (world.upload(&client, 100), world[SERVER].accepted().remove(0));
+    world.expect_whole(2 * SECOND, &server, stream, 100);
+}

@@ -36,7 +36,7 @@ impl<'a> Saved<'a, Option<Closing<'a>>> for Lifecycle {
 
 saved!(enum Manner => Manner { Graceful, Drain, Abort, Stop });
 saved!(Flushing => Flushing<'a> { frame, manner, deadline });
-// A server that drains is not taken over.
+// A successor repeats a close only for a peer that speaks.
 saved!(Ended => Ended<'a> {
     error, frame, owes_close, has_sent_ahead, until, is_until_final, datagrams_received, is_application_told, farewell,
 } afresh { tells_from: Instant::default(), repeats: None });

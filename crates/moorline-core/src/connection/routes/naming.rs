@@ -58,6 +58,13 @@ impl Connection {
 
     pub fn on_lookup_answered(&mut self, cx: &mut Context, answer: Result<Vec<SocketAddr>, String>, is_whole: bool) {
         self.with_routes(|connection, routes| {
+            // One IP version's records may come after the other has won.
+            if connection.established {
+                let is_ipv4 = connection.cold.path.route.remote.is_ipv4();
+                let others = answer.into_iter().flatten().filter(|it| it.is_ipv4() != is_ipv4);
+                routes.add_addresses(&Vec::from_iter(others));
+                return connection.list_routes(cx, routes);
+            }
             let Some(naming) = routes.naming.as_mut().filter(|_| !connection.has_ended()) else { return };
             naming.answered += usize::from(is_whole);
             if let Err(reason) = &answer {

@@ -12,7 +12,7 @@ use super::{Stream, Streams};
 use crate::{Instant, StreamId};
 
 const UNREAD_MS: u32 = 2000;
-pub(crate) const STOPS_CHECK_EVERY_MS: u32 = 250;
+const STOPS_CHECK_EVERY_MS: u32 = 250;
 
 #[derive(Default)]
 pub(super) struct StopsCheck {
@@ -61,9 +61,11 @@ impl Streams {
         stops.check.as_ref().map_or(Instant::NEVER, |it| it.at_ms.map_or(near, |ms| near.nearest_with_ms(ms)))
     }
 
-    /// `answer_ms` is how long the peer's answers take. It is `None` while one is overdue, or after our own stall.
+    /// `answer_ms` is how long the peer's answers take. It is `None` while one is overdue.
     pub fn check_stops(&mut self, is_closing: bool, answer_ms: Option<u32>) {
-        let last = self.peer_stops.as_mut().and_then(|stops| stops.check.take()).unwrap_or_default().progress;
+        let StopsCheck { at_ms, progress: last } =
+            self.peer_stops.as_mut().and_then(|stops| stops.check.take()).unwrap_or_default();
+        let late_ms = at_ms.map_or(0, |at_ms| self.growth.now_ms.wrapping_sub(at_ms).cast_signed().max(0) as u32);
         // Any other close ends by itself, and the peer is to hear only that.
         let lifts = !is_closing || self.awaits_reader();
         let (mut progress, mut asks) = (Vec::new(), false);
@@ -72,7 +74,7 @@ impl Streams {
             if stream.has_early_stop() {
                 progress.extend(self.check_early_stop(position, &last));
             } else if stream.holds_stop_for_reader() {
-                asks |= self.check_held_stop(position, answer_ms);
+                asks |= self.check_held_stop(position, answer_ms, late_ms);
             } else if lifts && stream.may_have_to_lift_caveat() && !stream.send.is_undelivered() {
                 self.update_at(position, |stream| stream.receive.lift_caveat());
             }
@@ -87,14 +89,15 @@ impl Streams {
     }
 
     /// Returns whether to ask the peer for credit. Its ACK shows that an outage is not what keeps the credit away.
-    fn check_held_stop(&mut self, position: usize, answer_ms: Option<u32>) -> bool {
+    fn check_held_stop(&mut self, position: usize, answer_ms: Option<u32>, late_ms: u32) -> bool {
         let (send, now_ms) = (&self.table.streams()[position].send, self.growth.now_ms);
         // A stream that only waits behind its siblings says nothing of the peer.
         let is_refused = send.credit() == 0 || (self.is_short_of_credit() && self.totals.unacknowledged == 0);
         let is_unread = is_refused && send.held() == send.backlog() && answer_ms.is_some();
         self.update_at(position, |Stream { receive, waiting_since, .. }| {
-            let unread_ms = receive.note_unread(is_unread, now_ms).min(now_ms.wrapping_sub(*waiting_since));
-            if unread_ms >= UNREAD_MS + answer_ms.unwrap_or(0) {
+            let unread_ms = receive.note_unread(is_unread, now_ms, late_ms).min(now_ms.wrapping_sub(*waiting_since));
+            // After our own stall, the credit of the time since the last check may still be in the socket.
+            if unread_ms >= UNREAD_MS + answer_ms.unwrap_or(0) + late_ms.min(STOPS_CHECK_EVERY_MS) {
                 receive.release_stop();
             }
         });

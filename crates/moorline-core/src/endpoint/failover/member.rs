@@ -50,6 +50,8 @@ pub(super) struct Member {
     role: Role,
     /// How long its handshake may take, while this end is there for it.
     limit: Micros,
+    /// That has begun anew after this end's own absence, which it does only once.
+    was_excused: bool,
 }
 
 fn signal(connection: &ConnectionRef, signal: Signal) {
@@ -72,7 +74,14 @@ fn was_away(cx: &Context, span: Micros) -> bool {
 
 impl Member {
     pub fn new(failover: FailoverRef, target: Target) -> Self {
-        Self { failover, address: target.address, target, role: Role::Dialling(Instant::default()), limit: 0 }
+        Self {
+            failover,
+            address: target.address,
+            target,
+            role: Role::Dialling(Instant::default()),
+            limit: 0,
+            was_excused: false,
+        }
     }
 
     pub fn limit_handshake(candidate: &ConnectionRef, wait: Micros, limit: Micros) {
@@ -96,7 +105,8 @@ impl Member {
         match (event, &mut self.role) {
             (Event::Established, _) => return self.stand_by(turn),
             // A name's answer or a tunnel may have waited for this end, and the server has then not even been asked.
-            (Event::Timer, Role::Dialling(_)) if turn.now() < turn.cx.resumed_at + self.limit => {
+            (Event::Timer, Role::Dialling(_)) if turn.now() < turn.cx.resumed_at + self.limit && !self.was_excused => {
+                self.was_excused = true;
                 turn.set_timer(Some(turn.cx.resumed_at + self.limit));
             }
             (Event::Timer, Role::Dialling(_)) => {

@@ -50,6 +50,24 @@ fn a_quiet_peer_hears_of_a_dropped_reader_once_the_other_half_has_lain_unread_fo
 }
 
 #[test]
+fn so_it_does_from_a_phone_whose_every_frame_is_long() {
+    for frame in [300 * MS, 600 * MS, 1500 * MS] {
+        let (mut world, client, server) = World::connected(|_| {});
+        let stream = shared_stream(&mut world, &client);
+        server.log().paused = true;
+        post_rest(&client, stream, 200_000);
+        world.turn(&client, move |turn| turn.drop_reader(stream));
+        for _ in 0..20 {
+            world[CLIENT].paused = true;
+            world.run_for(frame);
+            world[CLIENT].paused = false;
+            world.run_for(MS);
+        }
+        assert_eq!(server.send_end(stream), Some(Err(SendError::Stopped(0))), "frames of {frame} µs");
+    }
+}
+
+#[test]
 fn neither_an_outage_nor_a_pause_is_taken_for_an_echo_that_does_not_read() {
     for (fault, after_ms) in (0..4).flat_map(|fault| (0..20).map(move |step| (fault, 5 * step))) {
         let mut world = World::pair(|_| {});

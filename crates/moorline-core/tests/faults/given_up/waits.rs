@@ -382,7 +382,7 @@ fn a_close_under_memory_pressure_stops_no_stream_for_a_gap_that_it_keeps_open_it
     assert_eq!(server.read_len(client_stream(0)), 1000);
 }
 
-/// Nothing acknowledges a close, and its sender may be gone before the peer next speaks.
+/// A close is repeated only for `close_timeout`.
 #[test]
 fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_error() {
     assert!(matches!(end_after_a_lost_close(), ConnectionError::Reset | ConnectionError::PeerClosed { code: 7, .. }));
@@ -392,6 +392,21 @@ fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_
 #[should_panic(expected = "the code was lost")]
 fn a_quiet_peer_that_loses_a_close_still_gets_its_code() {
     assert!(matches!(end_after_a_lost_close(), ConnectionError::PeerClosed { code: 7, .. }), "the code was lost");
+}
+
+#[test]
+fn a_quiet_phone_gets_its_servers_code_after_an_outage_that_ends_within_the_close() {
+    for outage in [RTT, SECOND, 6 * SECOND] {
+        let (mut world, client, server) = World::connected(|_| {});
+        world.quieten();
+        world.lose(|_| true);
+        server.connection.close(7, "").unwrap();
+        world.run_for(outage);
+        world.heal();
+        world.expect(SECOND + outage / 2, |_| client.error().is_some());
+        assert!(matches!(client.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
+        world.expect(SECOND, |world| world[SERVER].endpoint.is_idle());
+    }
 }
 
 fn end_after_a_lost_close() -> ConnectionError {

@@ -161,9 +161,7 @@ fn datagrams_that_a_closing_end_drops_are_counted() {
     assert_eq!((server.log().datagrams.len(), world[SERVER].count(Metric::UnreliableUnread)), (0, 20));
 }
 
-/// Nothing acknowledges a close, so the ACK beside it is never repeated once the closing period is over.
 #[test]
-#[should_panic(expected = "its sender was not told")]
 fn a_stream_that_was_read_whole_is_confirmed_although_an_outage_covers_its_readers_close() {
     let (mut world, client, server) = World::connected(|_| {});
     let gateway = world[SERVER].address;

@@ -41,6 +41,21 @@ fn a_long_frame_in_a_dial_does_not_count_against_the_first_server() {
 }
 
 #[test]
+fn a_client_whose_every_frame_is_long_still_leaves_a_dead_server() {
+    let mut world = World::pair(|_| {});
+    let dead = world[SERVER].address;
+    world.lose(move |it| it.to == dead);
+    let first = Dial::new(world.client_tls(), dead, NAME);
+    dial_first_of_two(&mut world, first);
+    for _ in 0..9 {
+        world.run_for(MS);
+        suspend(&mut world, 600 * MS);
+    }
+    world.run_for(3 * RTT);
+    assert_eq!(world[CLIENT].accepted().len(), 1);
+}
+
+#[test]
 fn a_failover_that_has_slept_through_its_idle_timeout_goes_back_to_the_same_server() {
     for (span, loses_packets) in [29, 31, 35, 50, 300].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::pair(|_| {});
@@ -51,6 +66,21 @@ fn a_failover_that_has_slept_through_its_idle_timeout_goes_back_to_the_same_serv
         suspend(&mut world, span * SECOND);
         world.heal();
         assert!(is_at_first(&mut world), "{span} s, {loses_packets}");
+    }
+}
+
+#[test]
+fn a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure() {
+    for span in [8, 18, 25] {
+        let mut world = World::pair(|_| {});
+        let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        dial_first_of_two(&mut world, first);
+        world.run_for(2 * SECOND);
+        world.lose(|_| true);
+        world[SERVER].accepted()[0].connection.abort(0, "").unwrap();
+        suspend(&mut world, span * SECOND);
+        world.heal();
+        assert!(!is_at_first(&mut world), "{span} s");
     }
 }
 
