@@ -5,10 +5,8 @@
 //! cannot be applied inside another call. Behind one of those, the turn's call takes its own place in the queue.
 
 use super::{Key, Operation};
-use crate::connection::{Connection, Context, Post, Source};
-use crate::cpu::usual::rare;
+use crate::connection::{Connection, Context};
 use crate::{ConnectionError, SendError, StreamId};
-use bytes::Bytes;
 use std::cell::Cell;
 use std::collections::VecDeque;
 
@@ -53,74 +51,23 @@ impl Connection {
     /// Returns whether some must wait for their turn.
     /// It fails if the stream is no longer the handler's behind those, or if a close comes ahead of one.
     pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) -> Result<bool, SendError> {
-        if !self.may_have_queued(cx) || !self.streams.is_fed_by_handler(stream) {
+        let may_have_any = cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
+        if !may_have_any || !self.streams.is_fed_by_handler(stream) {
             return Ok(false);
         }
-        self.check_no_join_waits(cx, stream)?;
-        if !self.apply_early(cx, |operation| operation.posts_to() == Some(stream)) {
-            return Ok(false);
+        let some_wait = self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
+        if self.has_queued(cx, |operation| operation.takes_from_handler() == Some(stream)) {
+            return Err(SendError::NotOpen);
         }
-        self.check_may_follow(cx, stream)?;
-        Ok(self.is_open() && self.streams.is_fed_by_handler(stream))
-    }
-
-    /// A stream is its group's from the call of `join` on, even if that had to be put off.
-    #[inline(always)]
-    pub(super) fn check_no_join_waits(&mut self, cx: &mut Context, stream: StreamId) -> Result<(), SendError> {
-        if rare!(*self.may_have_queued_join()) && self.has_queued_join(cx, stream) {
-            Err(SendError::NotOpen)
-        } else {
-            Ok(())
-        }
-    }
-
-    #[cold]
-    fn has_queued_join(&mut self, cx: &mut Context, stream: StreamId) -> bool {
-        *self.may_have_queued_join() = self.has_queued(cx, Operation::is_handlers_join);
-        self.has_queued(cx, |it| it.is_handlers_join() && it.ends_writes() == Some(stream))
-    }
-
-    /// A turn's own post. It follows what the stream's writer has queued, which the same thread may have sent.
-    #[inline(always)]
-    pub(super) fn post_in_turn(
-        &mut self,
-        cx: &mut Context,
-        stream: StreamId,
-        source: Source<'_>,
-    ) -> Result<(), SendError> {
-        self.check_no_join_waits(cx, stream)?;
-        if rare!(self.streams.is_fed_by_writer(stream))
-            && self.may_have_queued(cx)
-            && self.has_queued(cx, |it| it.sending_half().or(it.ends_writes()) == Some(stream))
-        {
-            self.check_open().and_then(|()| self.check_may_follow(cx, stream))?;
-            if !source.as_slice().is_empty() {
-                let data = Bytes::copy_from_slice(source.as_slice());
-                self.put_off(cx, Operation::Post { stream, data, is_counted: false });
-            }
-            return Ok(());
-        }
-        self.post(cx, stream, &Post { source, is_counted: false })
-    }
-
-    /// Whether a call can be put off until behind all that is queued for `stream`.
-    fn check_may_follow(&self, cx: &mut Context, stream: StreamId) -> Result<(), SendError> {
         let is_closed = Cell::new(false);
         let is_behind_close = |operation: &Operation| {
             is_closed.set(is_closed.get() || operation.is_close());
-            is_closed.get() && operation.writes() && operation.sending_half() == Some(stream)
+            is_closed.get() && operation.posts_to() == Some(stream)
         };
-        if self.has_queued(cx, |operation| operation.ends_writes() == Some(stream)) {
-            Err(SendError::NotOpen)
-        } else if self.has_queued(cx, is_behind_close) {
-            Err(SendError::Connection(ConnectionError::Closed { delivered: false }))
-        } else {
-            Ok(())
+        if some_wait && self.has_queued(cx, is_behind_close) {
+            return Err(SendError::Connection(ConnectionError::Closed { delivered: false }));
         }
-    }
-
-    fn may_have_queued(&self, cx: &Context) -> bool {
-        cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key)
+        Ok(some_wait && self.is_open() && self.streams.is_fed_by_handler(stream))
     }
 
     /// Closes, and still takes the writes that have been queued so far.
@@ -137,7 +84,6 @@ impl Connection {
 
     /// Queues a turn's own call. It has succeeded, so it goes ahead of any close. A queue that refuses it ends the connection.
     pub(super) fn put_off(&mut self, cx: &mut Context, operation: Operation) {
-        *self.may_have_queued_join() |= operation.is_handlers_join();
         if let Some((_, rest)) = lent(cx).filter(|(key, _)| *key == self.key)
             && let Some(close) = rest.iter().position(Operation::is_close)
         {
