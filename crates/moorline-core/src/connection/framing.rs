@@ -74,10 +74,11 @@ impl Connection {
     /// far the page has read. So a close or a drain waits for the page's own close, and confirms nothing without that
     /// (journal/bugs/page-loses-last-bytes.md). A Moorline peer can still read after a close.
     pub(super) fn awaits_page(&self) -> bool {
-        let Some(framing) = self.config.framing else { return false };
-        self.side == Side::Server
-            && !self.streams.peer_heeds_warnings
-            && self.streams.could_send_beside(framing.control_streams)
+        self.serves_page() && self.config.framing.is_some_and(|it| self.streams.could_send_beside(it.control_streams))
+    }
+
+    pub(super) fn serves_page(&self) -> bool {
+        self.config.framing.is_some() && self.side == Side::Server && !self.streams.peer_heeds_warnings
     }
 
     /// A drain goes on serving a page that it waits for, as it does any stream.

@@ -56,7 +56,8 @@ impl Connection {
             return Ok(false);
         }
         let some_wait = self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
-        if self.has_queued(cx, |operation| operation.takes_from_handler() == Some(stream)) {
+        let takes_it = |it: &Operation| (some_wait || it.is_handlers_join()) && it.takes_from_handler() == Some(stream);
+        if self.has_queued(cx, takes_it) {
             return Err(SendError::NotOpen);
         }
         let is_closed = Cell::new(false);

@@ -131,10 +131,14 @@ impl Carrier {
         if rider.is_none() && is_unused {
             return self.forget(route);
         }
+        let left = crossing.go_back(owed_since);
+        self.notices.extend(left.map(|_| (route, Notice::Reopened(0))));
         let is_answered = crossing.open.is_some()
+            && crossing.heard_by == crossing.open
             && crossing.heard_at >= crossing.stepped_at
             && owed_since.is_none_or(|since| since > crossing.stepped_at);
         let mut needless = if is_answered { crossing.on_answered() } else { Vec::new() };
+        needless.extend(left);
         crossing.dial_at = Instant::NEVER;
         if let Some((user, server)) = user.zip(user.and_then(Connection::ferry_dial)) {
             if dial_time(crossing, route, user, owed_since) <= now {
@@ -171,8 +175,12 @@ impl Carrier {
             }
             TunnelEvent::Opened => self.on_opened(now, route, tunnel),
             TunnelEvent::Datagram(datagram) => {
-                (crossing.asked_at, crossing.heard_at) = (None, now);
+                (crossing.asked_at, crossing.heard_at, crossing.heard_by) = (None, now, Some(tunnel));
                 self.received.push((route, datagram));
+            }
+            TunnelEvent::Ended(_) if crossing.proved == Some(tunnel) && crossing.open != Some(tunnel) => {
+                crossing.proved = None;
+                self.hang_up([tunnel]);
             }
             TunnelEvent::Ended(reason) => {
                 tracing::debug!(remote = %route.remote, reason, "a tunnel has ended");
@@ -197,7 +205,8 @@ impl Carrier {
         } else {
             self.notices.push((route, Notice::Progress(now + (now - attempt.since))));
         }
-        let others = crossing.take_tunnels().into_iter().filter(|&other| other != tunnel);
+        let kept = [Some(tunnel), crossing.proved];
+        let others = crossing.take_tunnels().into_iter().filter(move |&other| !kept.contains(&Some(other)));
         (crossing.open, crossing.stepped_at) = (Some(tunnel), now);
         std::mem::take(&mut crossing.waiting).iter().for_each(|it| crossing.send(now, &mut *self.tunnels, it));
         self.hang_up(others);
@@ -211,8 +220,9 @@ impl Carrier {
     }
 
     fn forget(&mut self, route: Route) {
-        let tunnels = self.crossings.remove(&route).expect("it is listed").take_tunnels();
-        self.hang_up(tunnels);
+        let mut crossing = self.crossings.remove(&route).expect("it is listed");
+        let former = crossing.proved.filter(|_| crossing.proved != crossing.open);
+        self.hang_up(crossing.take_tunnels().into_iter().chain(former));
     }
 
     /// The default network's tunnels were on the old one, and what waited for them may not leave by the new (RFC 9000 9.5).

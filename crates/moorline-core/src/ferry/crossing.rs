@@ -32,7 +32,13 @@ pub(super) struct Crossing {
     pub user: Option<Key>,
     /// The one that datagrams go by.
     pub open: Option<TunnelId>,
-    /// Oldest first. The first to open takes the place of all other tunnels.
+    /// The one by which the server last answered. It is kept until another has brought an answer.
+    pub proved: Option<TunnelId>,
+    /// The one that has brought the latest datagram.
+    pub heard_by: Option<TunnelId>,
+    /// Since when an answer was owed, at the last review.
+    pub owed_since: Option<Instant>,
+    /// Oldest first. The first to open takes the place of the others, and of the open one.
     pub attempts: Vec<Attempt>,
     /// For a tunnel to open.
     pub waiting: Vec<Vec<u8>>,
@@ -84,6 +90,7 @@ impl Crossing {
 
     pub fn on_ended(&mut self, now: Instant, tunnel: TunnelId, rng: &mut impl Rng) {
         self.open.take_if(|open| *open == tunnel);
+        self.proved.take_if(|proved| *proved == tunnel);
         self.attempts.retain(|attempt| attempt.tunnel != tunnel);
         let longest = REDIAL_WAIT << self.failures.min(DOUBLINGS_MAX);
         self.rests_until = now + rng.random_range(longest / 10..=longest);
@@ -93,9 +100,19 @@ impl Crossing {
     /// The server has answered by the open tunnel. Returns the others.
     pub fn on_answered(&mut self) -> Vec<TunnelId> {
         (self.failures, self.handshakes, self.reopenings) = (0, 0, 0);
-        self.attempts.drain(..).map(|attempt| attempt.tunnel).collect()
+        let former = std::mem::replace(&mut self.proved, self.open).filter(|&it| Some(it) != self.open);
+        self.attempts.drain(..).map(|attempt| attempt.tunnel).chain(former).collect()
     }
 
+    /// Goes back to the proved tunnel if the answer has come by that after all, as from a server that was only paused. A
+    /// balancer may have taken the newer one elsewhere, and that one is returned.
+    pub fn go_back(&mut self, owed_since: Option<Instant>) -> Option<TunnelId> {
+        let is_answered = std::mem::replace(&mut self.owed_since, owed_since).is_some_and(|it| Some(it) != owed_since);
+        let proved = self.proved.filter(|_| is_answered && self.heard_by == self.proved && self.open != self.proved)?;
+        self.open.replace(proved)
+    }
+
+    /// All but a proved one that has been left.
     pub fn take_tunnels(&mut self) -> Vec<TunnelId> {
         self.attempts.drain(..).map(|attempt| attempt.tunnel).chain(self.open.take()).collect()
     }

@@ -234,7 +234,7 @@ pub enum ReadError {
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 #[non_exhaustive]
 pub enum DatagramError {
-    /// The peer does not accept datagrams.
+    /// The peer does not accept datagrams. A browser accepts none that is empty.
     #[error("the peer does not accept datagrams")]
     Unsupported,
     /// It does not fit one packet.

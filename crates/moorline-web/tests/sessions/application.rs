@@ -94,6 +94,15 @@ fn datagrams_have_a_prefix_that_counts_against_their_size() {
 }
 
 #[test]
+fn a_page_is_sent_no_empty_datagram() {
+    let (mut world, raw, server) = raw_session(|_| {});
+    assert_eq!(world.turn(&server, |turn| turn.send_datagram(b"")), Err(DatagramError::Unsupported));
+    server.connection.send_datagram("".into()).unwrap();
+    world.quieten();
+    assert!(!world[raw].has_received(|frame| matches!(frame, Frame::Datagram(_))));
+}
+
+#[test]
 fn every_reset_and_stop_has_its_code_in_the_drafts_range() {
     let (mut world, raw, server) = raw_session(|_| {});
     for stream in [4, 8, 12, 16] {

@@ -125,3 +125,28 @@ fn reliable_bytes_that_come_ahead_of_their_session_are_offered() {
     assert_eq!(read.end, Some(Err(ReadError::Reset(7))));
     assert_eq!(read.data, b"ahoy", "reliable bytes were lost");
 }
+
+#[test]
+fn a_stream_that_is_stopped_before_its_reset_is_told_holds_no_memory() {
+    /// It reads nothing, and stops the stream at any datagram.
+    struct Stopper;
+    impl moorline_core::Handler for Stopper {
+        fn on_data(&mut self, _: &mut moorline_core::Turn<'_>, _: StreamId, _: &[u8], _: bool) -> usize {
+            0
+        }
+
+        fn on_datagram(&mut self, turn: &mut moorline_core::Turn<'_>, _: &[u8]) {
+            turn.stop(STREAM, 0);
+        }
+    }
+    let mut world = world_with(|setup| {
+        with_layer(setup);
+        setup.server.as_mut().unwrap().1 = std::sync::Arc::new(|_: &mut moorline_core::Turn<'_>| Stopper);
+    });
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    open_raw(&mut world, raw);
+    send(&mut world, raw, 4, 0, &[PREFIX, &pattern(1000)].concat(), false);
+    world[raw].send(&[reset_at(STREAM, 1003, 1003), Frame::Datagram(b"\0")]);
+    world.run_for(SECOND);
+    assert_eq!(world[SERVER].count(Metric::HeldBytes), 0);
+}

@@ -29,6 +29,8 @@ pub struct State {
     pub is_short_lived: bool,
     /// Tunnels up to this one carry nothing upwards.
     pub deaf_up_to: usize,
+    /// Tunnels after this one reach a machine that knows nothing of the connection.
+    pub astray_after: Option<usize>,
     pub player: Option<SocketAddr>,
     /// The gateway's address for the ferry, if that is not the one that phones dial.
     pub gateway: Option<SocketAddr>,
@@ -119,6 +121,9 @@ impl Ferry {
             }
             let (port, before) = (20_000 + id.0 as u16, sent.len());
             while let Some((_, mut bytes)) = tunnel.up.pop_front_if(|it| it.0 <= now && id.0 > state.deaf_up_to) {
+                if state.astray_after.is_some_and(|last| id.0 > last) {
+                    continue;
+                }
                 FerryKey::new(&KEY).stamp(&mut bytes, state.player.unwrap_or((CLIENT.address().ip(), port).into()));
                 sent.push(Datagram::new((FERRY, port).into(), state.gateway.unwrap_or(tunnel.route.remote), bytes));
             }
@@ -163,5 +168,22 @@ impl Tunnels for Ferry {
 
     fn poll(&mut self) -> Option<(TunnelId, TunnelEvent)> {
         self.state().events.pop_front()
+    }
+}
+
+#[test]
+fn a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it() {
+    for pause in [1500 * MS, 4 * SECOND, 15 * SECOND] {
+        let mut world = World::pair(trust_ferry);
+        let ferry = Ferry::new(&mut world);
+        let (client, server) = ferry.connect(&mut world);
+        let dials = ferry.state().dials;
+        (ferry.state().astray_after, world[SERVER].paused) = (Some(dials), true);
+        world.upload(&client, 100);
+        ferry.run_for(&mut world, pause);
+        world[SERVER].paused = false;
+        assert!(ferry.works_within(&mut world, SECOND, &client, &server), "after {pause} µs");
+        ferry.run_for(&mut world, 2 * SECOND);
+        assert_eq!(ferry.state().tunnels.len(), 1);
     }
 }

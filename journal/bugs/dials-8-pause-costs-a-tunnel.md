@@ -1,0 +1,14 @@
+# dials-8: a gateway's pause cost a phone its healthy tunnel
+
+**Found by** a model that tested the clients and connectors. routes-5's fix caused it.
+
+**How it showed.** After a pause of 1.5 s behind a TCP balancer that rewrites addresses, 6 of 20 phones timed out, and 8 waited 6 to 26 s.
+
+**Cause.** The old tunnel was hung up as soon as any ferry accepted a new one. That is no evidence that the new one reaches the gateway.
+
+**Fix.** The tunnel that last brought an answer stays until another has. If the overdue ACK comes by it, the phone goes back to it. Any other datagram is not enough, since a tunnel can work only downwards.
+Sending by both was rejected on paper: the gateway would follow whichever copy came first.
+
+**Test.** `a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it` failed with the fix turned off.
+
+**Cost.** A ferry has up to two tunnels for each phone while its gateway is silent.
