@@ -134,7 +134,7 @@ impl Carrier {
         let left = crossing.go_back(owed_since);
         self.notices.extend(left.map(|_| (route, Notice::Reopened(0))));
         let is_answered = crossing.open.is_some()
-            && crossing.heard_by == crossing.open
+            && crossing.is_heard[0]
             && crossing.heard_at >= crossing.stepped_at
             && owed_since.is_none_or(|since| since > crossing.stepped_at);
         let mut needless = if is_answered { crossing.on_answered() } else { Vec::new() };
@@ -175,7 +175,8 @@ impl Carrier {
             }
             TunnelEvent::Opened => self.on_opened(now, route, tunnel),
             TunnelEvent::Datagram(datagram) => {
-                (crossing.asked_at, crossing.heard_at, crossing.heard_by) = (None, now, Some(tunnel));
+                (crossing.asked_at, crossing.heard_at) = (None, now);
+                crossing.is_heard[usize::from(crossing.open != Some(tunnel))] = true;
                 self.received.push((route, datagram));
             }
             TunnelEvent::Ended(_) if crossing.proved == Some(tunnel) && crossing.open != Some(tunnel) => {
@@ -207,7 +208,7 @@ impl Carrier {
         }
         let kept = [Some(tunnel), crossing.proved];
         let others = crossing.take_tunnels().into_iter().filter(move |&other| !kept.contains(&Some(other)));
-        (crossing.open, crossing.stepped_at) = (Some(tunnel), now);
+        (crossing.open, crossing.stepped_at, crossing.is_heard) = (Some(tunnel), now, [false; 2]);
         std::mem::take(&mut crossing.waiting).iter().for_each(|it| crossing.send(now, &mut *self.tunnels, it));
         self.hang_up(others);
     }

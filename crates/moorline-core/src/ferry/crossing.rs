@@ -34,8 +34,8 @@ pub(super) struct Crossing {
     pub open: Option<TunnelId>,
     /// The one by which the server last answered. It is kept until another has brought an answer.
     pub proved: Option<TunnelId>,
-    /// The one that has brought the latest datagram.
-    pub heard_by: Option<TunnelId>,
+    /// Since the open one opened: whether it has brought a datagram, and whether the proved one has.
+    pub is_heard: [bool; 2],
     /// Since when an answer was owed, at the last review.
     pub owed_since: Option<Instant>,
     /// Oldest first. The first to open takes the place of the others, and of the open one.
@@ -61,8 +61,13 @@ pub(super) struct Crossing {
 impl Crossing {
     pub fn send(&mut self, now: Instant, tunnels: &mut dyn Tunnels, datagram: &[u8]) {
         (self.sent_at, self.asked_at) = (now, self.asked_at.or(Some(now)));
+        if datagram.len() > super::DATAGRAM_SIZE_MAX {
+            return;
+        }
+        if let Some(proved) = self.only_one_heard().filter(|&it| tunnels.unsent(it) < UNSENT_MAX) {
+            tunnels.send(proved, datagram.into());
+        }
         match self.open {
-            _ if datagram.len() > super::DATAGRAM_SIZE_MAX => {}
             Some(tunnel) if tunnels.unsent(tunnel) < UNSENT_MAX => tunnels.send(tunnel, datagram.into()),
             None if self.waiting.iter().map(Vec::len).sum::<usize>() < UNSENT_MAX => self.waiting.push(datagram.into()),
             _ => {}
@@ -108,8 +113,14 @@ impl Crossing {
     /// balancer may have taken the newer one elsewhere, and that one is returned.
     pub fn go_back(&mut self, owed_since: Option<Instant>) -> Option<TunnelId> {
         let is_answered = std::mem::replace(&mut self.owed_since, owed_since).is_some_and(|it| Some(it) != owed_since);
-        let proved = self.proved.filter(|_| is_answered && self.heard_by == self.proved && self.open != self.proved)?;
+        let proved = self.only_one_heard().filter(|_| is_answered)?;
+        self.is_heard = [true; 2];
         self.open.replace(proved)
+    }
+
+    /// The proved tunnel, if it has been left for one that has brought nothing, and is heard itself.
+    fn only_one_heard(&self) -> Option<TunnelId> {
+        self.proved.filter(|_| self.is_heard == [false, true])
     }
 
     /// All but a proved one that has been left.
