@@ -2,6 +2,7 @@
 
 use super::asking::SERVERS_SPARES;
 use crate::connection::{Connection, Dial};
+use crate::wire::Level;
 use crate::{Instant, Micros};
 
 impl Connection {
@@ -39,6 +40,8 @@ impl Connection {
         if self.may_migrate() && unanswered % SERVERS_SPARES == SERVERS_SPARES - 1 {
             self.cold.ids.local.rescue();
         }
+        // A dial's next probe timeout may come after its own, and the last one's packets went with the old tunnel.
+        self.retransmission().abandon_in_flight(now, Level::Initial);
         self.probe_route_in_use(now);
     }
 }

@@ -43,6 +43,20 @@ fn a_run_of_short_lived_tunnels_does_not_leave_the_gateway_without_ids() {
 }
 
 #[test]
+fn a_dial_sends_its_hello_by_each_new_tunnel() {
+    let mut world = World::pair(trust_ferry);
+    let (ferry, now) = (Ferry::new(&mut world), world.now);
+    world[CLIENT].configure_workers(now, |worker| worker.with_tunnels(Box::new(ferry.clone()), false));
+    ferry.state().deaf_up_to = usize::MAX;
+    let client = world.dial();
+    // Its next probe timeout would come after the handshake's.
+    ferry.run_for(&mut world, 7500 * MS);
+    ferry.state().deaf_up_to = 0;
+    ferry.end_tunnels();
+    assert!(ferry.run_until(&mut world, 3 * SECOND, || client.log().established), "{:?}", client.error());
+}
+
+#[test]
 fn a_close_follows_a_phone_to_its_new_tunnel() {
     for (mut world, ferry, client, _) in [on_tcp(), leaving_udp(use_inner_address)] {
         ferry.end_tunnels();
