@@ -28,6 +28,8 @@ struct Flow {
     holder: AtomicUsize,
     /// The gateway that was given the phone's last packet.
     chosen: AtomicUsize,
+    /// When a gateway was last killed to which the connection may have been moving, or 0.
+    target_killed: AtomicU64,
 }
 
 struct Backend {
@@ -74,10 +76,17 @@ impl Balancer {
     }
 
     /// A connection follows its packets, so it may have just moved to that gateway. Another's next reply shows that it had not.
+    /// One on a gateway that leaves may have been sent to any other.
     pub fn on_killed(&self, gateway: usize, now: Micros) {
         self.backends[gateway].history.lock().kill(now);
-        for flow in self.flows.iter().filter(|it| it.chosen.load(Relaxed) == gateway) {
-            flow.holder.store(gateway, Relaxed);
+        for flow in &self.flows {
+            let is_chosen = flow.chosen.load(Relaxed) == gateway;
+            if is_chosen {
+                flow.holder.store(gateway, Relaxed);
+            }
+            if is_chosen || self.backends[flow.replier.load(Relaxed)].used_from.load(Relaxed) == NEVER {
+                flow.target_killed.store(now, Relaxed);
+            }
         }
     }
 
@@ -87,8 +96,8 @@ impl Balancer {
         history.lock().kills.iter_mut().for_each(|kill| kill.end = kill.end.min(now));
     }
 
-    pub fn has_killed_since(&self, since: Micros) -> bool {
-        self.backends.iter().any(|it| it.history.lock().killed_since(since).is_some())
+    pub fn target_killed(&self, role: usize, since: Micros) -> Option<Micros> {
+        Some(self.flows[role].target_killed.load(Relaxed)).filter(|&killed| killed > since)
     }
 
     /// When the process was killed that had the connection which this role began at `answered`.
@@ -116,6 +125,20 @@ mod tests {
         assert_eq!(balancer.orphaned(0, 5), Some(30));
         balancer.on_reply(50, addresses[0], Some(0));
         assert_eq!(balancer.orphaned(0, 5), None);
+    }
+
+    #[test]
+    fn a_kill_can_lose_only_the_moves_of_phones_that_were_sent_to_it_or_whose_gateway_leaves() {
+        let addresses = [1, 2, 3].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let balancer = Balancer::new(&addresses, 3);
+        for (role, (replier, chosen)) in [(0, 0), (0, 2), (1, 0)].into_iter().enumerate() {
+            balancer.on_reply(10, addresses[replier], Some(role));
+            balancer.flows[role].chosen.store(chosen, Relaxed);
+        }
+        balancer.remove(1);
+        balancer.on_killed(2, 30);
+        assert_eq!([0, 1, 2].map(|role| balancer.target_killed(role, 5)), [None, Some(30), Some(30)]);
+        assert_eq!(balancer.target_killed(1, 40), None, "the role's next connection");
     }
 
     #[test]

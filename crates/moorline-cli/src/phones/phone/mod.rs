@@ -294,15 +294,19 @@ impl Phone {
         self.world.setting.failover && (self.orphaned().is_some() || was_paused || self.world.setting.expect_outages)
     }
 
+    /// Whether it may have been on its way to a gateway that was killed, and has heard nothing since.
+    fn may_have_lost_a_move(&self, connection: &Turn<'_>) -> bool {
+        let heard = connection.now().0.saturating_sub(connection.since_heard().as_micros() as Micros);
+        let killed = self.world.balancer.as_ref().and_then(|it| it.target_killed(self.role, self.answered));
+        killed.is_some_and(|killed| heard < killed + SECOND + self.part.network.round_trip())
+    }
+
     /// Decides whether the workload accounts for the end of a confirmed connection.
     fn judge_end(&self, connection: &Turn<'_>, error: &ConnectionError) {
         let now = connection.now().0;
         let silent = matches!(error, ConnectionError::Reset | ConnectionError::TimedOut);
         let was_given_up =
             matches!(error, ConnectionError::PeerFailed(error) if error.code == moorline::Code::NO_ERROR);
-        // A phone that keeps changing network late in an outage can have no ID left when that ends.
-        let has_spent_its_ids = matches!(error, ConnectionError::Failed(error)
-            if error.code == moorline::Code::NO_VIABLE_PATH && error.reason.contains("no connection ID"));
         // Keep-alives and backed-off probes can stretch a cut this long into an idle timeout.
         let is_long = |cut: &Range<Micros>| {
             cut.end - cut.start >= KEEP_ALIVE && self.started < cut.end && now < cut.end + HANG_LIMIT
@@ -317,14 +321,10 @@ impl Phone {
                 return self.report(connection, Group::Hung, "after_kill".into(), error);
             }
             Some(_) if silent => "after_kill",
-            // The fleet compares their number with the gateways' own count.
-            None if silent && self.world.balancer.as_ref().is_some_and(|it| it.has_killed_since(self.answered)) => {
-                "after_lost_move"
-            }
+            // The fleet also demands that the gateways have counted as many.
+            None if silent && self.may_have_lost_a_move(connection) => "after_lost_move",
             None if (silent || was_given_up) && was_cut_long => "after_long_outage",
-            _ if self.world.setting.expect_outages && (could_be_an_outage(error) || has_spent_its_ids) => {
-                "after_outside_outage"
-            }
+            _ if self.world.setting.expect_outages && could_be_an_outage(error) => "after_outside_outage",
             _ => return self.report(connection, Group::UnexpectedClose, cause(error), error),
         };
         self.world.stats(connection).count(Group::ExpectedEnd, format!("{}_{excuse}", cause(error)));
