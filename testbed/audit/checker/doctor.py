@@ -99,6 +99,28 @@ def confirm_a_close_falsely(_: Lane, connection: Connection) -> bool:
     return bool(streams) and connection.client.how("end") == "closed_delivered"
 
 
+def stop_unfinished_by_a_close(_: Lane, connection: Connection) -> bool:
+    """The server is stopped with the dropped code once the phone has closed, on a stream that it never finished."""
+    closed = connection.client.when("close")
+    for stream in connection.streams.values() if closed < math.inf else ():
+        if (stream.client.how("recv_end"), stream.client.how("send_end")) == ("fin", "delivered") and stream.server:
+            connection.dial["stack"] = "Moorline"
+            forget("finish")(stream.server)
+            stream.server.append({"e": "send_end", "how": "stopped", "code": 11, "t": closed})
+            return True
+    return False
+
+
+def tell_a_successor_again(events: Events) -> None:
+    events.append({**events.first("recv_end", "end"), "file": "another"})
+
+
+def end_twice(_: Lane, connection: Connection) -> bool:
+    if has_ended := bool(connection.server.first("end")):
+        tell_a_successor_again(connection.server)
+    return has_ended
+
+
 def reset_a_live_phone(_: Lane, connection: Connection) -> bool:
     connection.server.insert(0, {"e": "end", "how": "reset", "t": connection.dial["t"] - 1})
     return True

@@ -206,13 +206,7 @@ class Lane:
                 continue
             connection = self.connections[event["c"]]
             place = connection if event["s"] is None else connection.streams[event["s"]]
-            events = getattr(place, "datagrams" if event["e"] in ("in", "out") else side)
-            # A successor is told again how a stream or a connection ended.
-            told = events.first(event["e"]) if event["e"] in ("recv_end", "end") else {}
-            if told and told["file"] != path.name and (told["how"], told["code"]) == (event["how"], event["code"]):
-                told["file"] = path.name
-            else:
-                events.append(event)
+            getattr(place, "datagrams" if event["e"] in ("in", "out") else side).append(event)
 
     def death(self, connection: Connection) -> Fault | None:
         """The kill or drain that ended the process which answered this connection."""

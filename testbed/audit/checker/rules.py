@@ -29,11 +29,19 @@ CONNECTION_RULES: dict[str, tuple[ConnectionRule, list[Doctoring]]] = {
     "P1 graceful close": (streams.graceful_close, [on_every_stream("client", rewrite("recv_end", how="connection"))]),
     "P1 true error": (
         streams.true_error,
-        [on_stream(side, "E", rewrite("recv_end", how="reset", code=1)) for side in ("client", "server")],
+        [
+            *(on_stream(side, "E", rewrite("recv_end", how="reset", code=1)) for side in ("client", "server")),
+            doctor.stop_unfinished_by_a_close,
+        ],
     ),
     "P1 outcome": (
         streams.outcome,
-        [undisturbed(on_every_stream("client", doctor.forget("send_end"))), undisturbed(doctor.forget_server_outcome)],
+        [
+            undisturbed(on_every_stream("client", doctor.forget("send_end"))),
+            undisturbed(doctor.forget_server_outcome),
+            on_stream("server", "E", doctor.tell_a_successor_again),
+            doctor.end_twice,
+        ],
     ),
     "P1 deadline": (streams.deadline, [on_every_stream("client", doctor.delay_reads(0.07))]),
     "P2 true reset": (

@@ -134,9 +134,10 @@ def true_error(lane: Lane, connection: Connection) -> Cases:
             own, peer = (stream.client, stream.server) if side == "client" else (stream.server, stream.client)
             for end in own.named("recv_end", "send_end"):
                 if (end["e"], end["how"]) in (("recv_end", "reset"), ("send_end", "stopped")):
-                    # A Moorline phone's close stops, with its dropped code, a stream that ends meanwhile.
+                    # A Moorline phone's close stops, with its dropped code, a stream that the server has finished.
                     closed = connection.dial["stack"] == "Moorline" and connection.client.when("close") <= end["t"]
-                    by_close = closed and (side, end["e"], end["code"]) == ("server", "send_end", 11)
+                    finished = stream.server.when("finish") <= end["t"]
+                    by_close = closed and finished and (side, end["e"], end["code"]) == ("server", "send_end", 11)
                     yield require(
                         by_close or end["code"] in _codes_given(lane, stream, peer),
                         f"stream {number}: {side} saw {end}",
@@ -161,7 +162,10 @@ def _codes_given(lane: Lane, stream: Stream, peer: Events) -> set[int]:
 
 
 def outcome(lane: Lane, connection: Connection) -> Cases:
-    """Each end is told once how each half of each stream ended, unless it was killed first."""
+    """Each end is told once how each half of each stream ended, unless it was killed first. No end is told twice."""
+    for side in ("client", "server"):
+        if told := len(getattr(connection, side).named("end")):
+            yield require(told == 1, f"the {side} noted the connection's end {told} times")
     for number, stream in connection.streams.items():
         for side, events in (("client", stream.client), ("server", stream.server)):
             for name in ("send_end", "recv_end") if events else ():
