@@ -15,6 +15,7 @@ import pods
 from fleet import Fleet, Gateway, Phones, wait_until
 
 HOUR_APART_S = (0, 3600, 0, 3600)
+ACCEPT_GAP_MAX_MS = 2000
 PHONE_FAULTS = ("wrong", "stalled", "hung", "unexpected_closes", "unexpected_stream_resets")
 
 
@@ -48,6 +49,10 @@ class Verdict:
         faults = {fault: report[fault] for fault in PHONE_FAULTS if report[fault]}
         self.equal("faults that the phones saw", faults, {})
         self.equal("the phones' exit status", report["exit_status"], 0)
+        # The phones do not judge this beside outages, but the balancer drops a dead gateway within a second.
+        gap_ms = report["handshakes"]["longest_gap_ms"]
+        self.check(gap_ms <= ACCEPT_GAP_MAX_MS, f"the longest time in which no dial succeeded: {gap_ms} ms")
+        # A lost room is among these.
         ends = report["expected_ends"]
         ends = {cause.removesuffix("_after_outside_outage"): count for cause, count in ends.items()}
         self.equal("connections that the phones lost", ends, expected_ends)
