@@ -92,14 +92,24 @@ fn a_shallow_buffer_loses_no_more_of_a_frames_bursts_than_of_a_punctual_senders_
     assert!(late <= punctual.max(5), "{late} and {punctual} in 1,000");
 }
 
-#[test]
-fn a_sender_with_frames_gets_most_of_what_a_punctual_one_does() {
+fn assert_frames_get_percent_of_their_ceiling(percent: u64) {
     for (frame, kbit, rtt, buffer) in [(33, 5000, 40, 20), (33, 50_000, 10, 300), (50, 20_000, 150, 300)] {
         let [punctual, late] = [1, frame].map(|frame| upload(kbit, rtt * MS, buffer * MS, frame * MS).kbit);
         // Of what leaves in one instant, only a buffer's worth and the packet in service get through.
         let most = punctual.min(punctual * (buffer * kbit + 1500 * 8) / (frame * kbit));
-        assert!(late * 4 > most * 3, "frames of {frame} ms left the path idle: {late} of {most} kbit/s");
+        assert!(late * 100 > most * percent, "frames of {frame} ms left the path idle: {late} of {most} kbit/s");
     }
+}
+
+#[test]
+fn a_sender_with_frames_gets_most_of_what_a_punctual_one_does() {
+    assert_frames_get_percent_of_their_ceiling(75);
+}
+
+#[test]
+#[should_panic(expected = "left the path idle")]
+fn a_sender_with_frames_gets_nearly_all_that_its_buffer_lets_through() {
+    assert_frames_get_percent_of_their_ceiling(90);
 }
 
 #[test]
