@@ -68,6 +68,9 @@ impl Clerk {
             self.standing.set_list(cx.siblings.clone());
             self.next_reminder = now + REMIND_EVERY;
         }
+        if self.cluster.0.evacuation.get().is_some() {
+            self.standing.leave();
+        }
         self.own_judge(now);
         for (message, lane) in messages {
             match message {
@@ -154,6 +157,7 @@ impl Clerk {
     }
 
     fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
+        self.standing.note_sender(now, beat.entry.peer);
         if self.own_judge(now).is_fresh(now, beat) {
             self.standing.on_beat(now, beat);
         }

@@ -12,7 +12,7 @@ pub fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {
     room_with_budget(1 << 30)
 }
 
-fn room_with_budget<const N: usize>(memory_budget: u64) -> (Scene, u64, [HostId; N], [HostId; N]) {
+pub fn room_with_budget<const N: usize>(memory_budget: u64) -> (Scene, u64, [HostId; N], [HostId; N]) {
     room_in(Scene::new(1, N as u16, 2, memory_budget))
 }
 

@@ -1,5 +1,7 @@
 //! Who is in.
 
+mod pairs;
+
 use crate::*;
 use moorline_core::Metric;
 use moorline_core::keys::{FleetKeys, Identity};

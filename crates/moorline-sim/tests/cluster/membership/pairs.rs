@@ -1,0 +1,115 @@
+//! A cluster of two, one of which leaves in good order. The site fails any test in which there are two clusters.
+
+use crate::groups::{endings, heard, room_with_budget};
+use crate::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+
+fn begin_leaving(site: &mut Site, host: HostId) {
+    site.world[host].endpoint.evacuate(1000, Duration::from_secs(30), 0);
+}
+
+fn leave(site: &mut Site, host: HostId) {
+    begin_leaving(site, host);
+    within(site, 10 * SECOND, |site| !site.world[host].endpoint.is_evacuating());
+    // As if its farewell were lost.
+    site.kill(host);
+}
+
+#[test]
+fn a_deploy_of_two_ends_no_term_and_loses_no_member() {
+    let (mut scene, _, gateways, phones) = room_with_budget::<2>(1 << 30);
+    for (index, absence) in [(0, MS), (1, MS), (0, 10 * SECOND)] {
+        let (leaver, other) = (gateways[index], gateways[1 - index]);
+        let terms_ended = scene.site.terms_ended(other);
+        scene.set_pool(vec![other]);
+        begin_leaving(&mut scene.site, leaver);
+        assert!(scene.run_until(10 * SECOND, |it| !it.site.world[leaver].endpoint.is_evacuating()).unwrap());
+        scene.site.world[leaver].endpoint.shut_down();
+        scene.run_for(10 * MS).unwrap();
+        scene.kill(leaver);
+        scene.run_for(absence).unwrap();
+        scene.restart(leaver);
+        let before = phones.map(|phone| heard(&scene, phone));
+        assert!(scene.run_until(3 * SECOND, |it| it.site.are_the_cluster(&gateways)).unwrap());
+        assert_eq!(scene.site.terms_ended(other), terms_ended);
+        assert_eq!(phones.map(|phone| endings(&scene, phone)), [[None], [None]]);
+        assert!((0..2).all(|it| heard(&scene, phones[it]) > before[it]));
+    }
+    scene.settle().unwrap();
+    scene.record().judge_senders().unwrap();
+}
+
+#[test]
+fn a_proxy_ends_once_the_leaver_is_back() {
+    let (mut site, both @ [leaver, other]) = cluster();
+    leave(&mut site, leaver);
+    site.restart(leaver, |_| {});
+    run(&mut site, 3 * SECOND);
+    assert!(site.are_the_cluster(&both) && site.terms_ended(other) == 0);
+    site.wires.borrow_mut().cut(&[leaver], &[other]);
+    site.set_list(leaver, &[leaver]);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&[leaver]));
+}
+
+#[test]
+fn two_that_leave_and_are_then_split_are_not_two_clusters() {
+    for apart in [0, 100 * MS, 600 * MS] {
+        let (mut site, [one, other]) = cluster();
+        begin_leaving(&mut site, one);
+        run(&mut site, apart);
+        begin_leaving(&mut site, other);
+        run(&mut site, 600 * MS);
+        site.wires.borrow_mut().cut(&[one], &[other]);
+        run(&mut site, 5 * SECOND);
+    }
+}
+
+#[test]
+fn a_leaver_cannot_take_the_holder_of_its_proxy_off_the_list_behind_a_split() {
+    let (mut site, [leaver, holder]) = cluster();
+    begin_leaving(&mut site, leaver);
+    run(&mut site, 600 * MS);
+    site.wires.borrow_mut().cut(&[leaver], &[holder]);
+    site.set_list(leaver, &[leaver]);
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&[holder]));
+}
+
+#[test]
+fn nor_can_a_successor_that_has_learnt_the_judges_from_a_third() {
+    let (mut site, [leaver, holder]) = cluster();
+    let third = site.add(2);
+    site.set_list(third, &[leaver, holder, third]);
+    run(&mut site, 3 * SECOND);
+    leave(&mut site, leaver);
+    site.wires.borrow_mut().cut(&[leaver, third], &[holder]);
+    site.set_list(leaver, &[leaver, holder, third]);
+    site.restart(leaver, |_| {});
+    run(&mut site, 2 * SECOND);
+    [leaver, third].into_iter().for_each(|host| site.set_list(host, &[leaver, third]));
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&[holder]));
+}
+
+#[test]
+fn random_stops_and_starts_amid_splits_and_delays_give_one_cluster() {
+    (0..100).into_par_iter().for_each(|seed| {
+        let (mut rng, (mut site, both)) = (StdRng::seed_from_u64(seed), cluster::<2>());
+        for _ in 0..30 {
+            let [host, other] = if rng.random() { both } else { [both[1], both[0]] };
+            match rng.random_range(0..9) {
+                0 | 1 => begin_leaving(&mut site, host),
+                2 => site.world[host].endpoint.shut_down(),
+                3 | 4 => site.restart(host, |_| {}),
+                5 => site.wires.borrow_mut().cut_one_way(&[host], &[other]),
+                6 => site.wires.borrow_mut().jitter = rng.random_range(0..SECOND),
+                _ => site.wires.borrow_mut().faults.clear(),
+            }
+            let span = if rng.random() { 300 * MS } else { 3 * SECOND };
+            assert_eq!(site.run_for(rng.random_range(0..span)), Ok(()), "seed {seed}");
+        }
+    });
+}
