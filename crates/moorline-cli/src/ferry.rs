@@ -151,6 +151,6 @@ fn routes(ferry: Ferry) -> axum::Router {
     let for_page = ferry.clone();
     axum::Router::new()
         .route("/metrics", get(async move || ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], for_page.prometheus())))
-        .route("/readyz", get(async move || gateway::verdict(!ferry.is_draining(), "draining\n")))
+        .route("/readyz", get(async move || gateway::verdict(ferry.is_ready().await, "draining\n")))
         .route("/healthz", get(async || "ok\n"))
 }

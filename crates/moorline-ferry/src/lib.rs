@@ -20,6 +20,7 @@ mod metrics;
 mod places;
 mod proxies;
 mod rate;
+mod readiness;
 mod tunnel;
 
 pub use config::Config;
@@ -31,6 +32,7 @@ use moorline_core::ConfigError;
 use moorline_core::tls::ServerTls;
 use places::Places;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
@@ -55,6 +57,8 @@ struct Shared {
     drain: watch::Sender<Option<Duration>>,
     /// Each permit ends one tunnel.
     dismissals: Semaphore,
+    /// By its last answer.
+    is_gateway_ready: AtomicBool,
 }
 
 impl Ferry {
@@ -67,6 +71,7 @@ impl Ferry {
             metrics: Metrics::default(),
             drain: watch::Sender::new(None),
             dismissals: Semaphore::new(0),
+            is_gateway_ready: AtomicBool::new(true),
         })))
     }
 

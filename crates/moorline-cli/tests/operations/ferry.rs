@@ -1,16 +1,17 @@
 //! `moorline ferry`.
 
 use crate::site::{Gateway, Site, assert_echoes, block_on};
+use crate::supervision::status;
 use moorline::{Client, ClientTls};
 use rustix::process::Signal;
 use std::net::{SocketAddr, UdpSocket};
 
 const PROVED: &str = "ferried_datagrams_total{address=\"proved\"}";
 
-fn start() -> (Site, Gateway, Gateway) {
+fn start(gateways_flags: &str) -> (Site, Gateway, Gateway) {
     let site = Site::new();
     site.succeed("keys ferry ferry.key");
-    let gateway = site.gateway("--ferry-key ferry.key");
+    let gateway = site.gateway(&format!("--ferry-key ferry.key {gateways_flags}"));
     let flags = "--listen 127.0.0.1:0 --metrics 127.0.0.1:0 --ferry-key ferry.key";
     let ferry = Gateway::start(site.command(&format!("ferry {flags} --to {}", gateway.address)));
     (site, gateway, ferry)
@@ -18,7 +19,7 @@ fn start() -> (Site, Gateway, Gateway) {
 
 #[test]
 fn a_phone_falls_back_to_tcp_and_keeps_its_connection_through_a_take_over() {
-    let (site, mut old, mut ferry) = start();
+    let (site, mut old, mut ferry) = start("");
     let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
     let tls = ClientTls::trusting_pem(&std::fs::read(site.path("cert.pem")).unwrap()).unwrap().alpn(["harbor/1"]);
     let client = Client::builder(tls.build().unwrap()).tcp_port(Some(ferry.address.port()));
@@ -40,8 +41,37 @@ fn a_phone_falls_back_to_tcp_and_keeps_its_connection_through_a_take_over() {
 }
 
 #[test]
+fn a_ferry_is_not_ready_while_its_gateway_leaves_or_is_gone() {
+    let (site, mut gateway, ferry) = start("--drain-per-s 1 --drain-timeout 1h");
+    assert_eq!(status(&ferry, "/readyz"), 200);
+    let client = site.client();
+    block_on(async {
+        // They keep the drain going for 30 s or more.
+        let mut phones = Vec::new();
+        for _ in 0..60 {
+            phones.push(gateway.connect(&client).await);
+            assert_echoes(phones.last().unwrap()).await;
+        }
+        gateway.signal(Signal::TERM);
+        gateway.await_log("draining");
+        assert_eq!((status(&gateway, "/readyz"), status(&ferry, "/readyz")), (503, 503));
+        assert_eq!(status(&gateway, "/healthz"), 200);
+        gateway.signal(Signal::KILL);
+        gateway.await_exit();
+    });
+    assert_eq!((status(&ferry, "/readyz"), status(&ferry, "/healthz")), (503, 200));
+    let mut gateway = Gateway::start(site.gateway_command(gateway.address, ""));
+    assert_eq!(status(&ferry, "/readyz"), 200);
+    gateway.signal(Signal::STOP);
+    assert_eq!(status(&ferry, "/readyz"), 200);
+    gateway.signal(Signal::KILL);
+    gateway.await_exit();
+    assert_eq!(status(&ferry, "/readyz"), 503);
+}
+
+#[test]
 fn phones_on_tcp_are_a_population_of_their_own() {
-    let (site, gateway, ferry) = start();
+    let (site, gateway, ferry) = start("");
     let streams = "streams = [{ kind = 'echo', hz = 5 }, { kind = 'room', hz = 2, room_size = [4, 4] }]";
     let churn = "handshakes_per_s = 5\nvanish_share = 0.5\nrebinds_per_s = 10";
     site.write("small.toml", format!("phones = 20\nduration_s = 2\n[[population]]\n{streams}\n[churn]\n{churn}"));

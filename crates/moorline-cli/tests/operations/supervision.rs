@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
-fn status(gateway: &Gateway, path: &str) -> u16 {
+pub fn status(gateway: &Gateway, path: &str) -> u16 {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
     agent.get(format!("http://{}{path}", gateway.metrics)).call().unwrap().status().into()
 }

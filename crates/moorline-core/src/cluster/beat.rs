@@ -98,7 +98,7 @@ pub(super) struct Beat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
-    /// The beat may be a replay, and has had no effect.
+    /// The beat may be a replay, so it can only have ended a term.
     Stale,
     /// More of the roll follows the next beat.
     Partial,

@@ -57,6 +57,9 @@ impl Judge {
         self.strike_off_silent(now);
         let mut answer = self.blank_answer(now, beat.entry.peer.term, beat.sent_at, summary);
         if !self.is_fresh(now, beat) {
+            if self.ends_term(beat) {
+                self.note(now, beat);
+            }
             return answer;
         }
         let is_enrolled = self.note(now, beat);
@@ -119,6 +122,13 @@ impl Judge {
         beat.stamp.incarnation == self.incarnation
             && now - beat.stamp.at < HOLD
             && !self.roll.get(&beat.entry.peer.gateway).is_some_and(is_repeat)
+    }
+
+    /// Whether it says that its sender has gone out since the last beat that counted. That is true however stale its
+    /// stamp, and a gateway that cannot receive has no fresh one.
+    fn ends_term(&self, beat: &Beat) -> bool {
+        let is_later = |line: &Line| line.is_of_sender(beat) && line.entry.is_enrolled && beat.sent_at > line.sent_at;
+        !beat.entry.is_enrolled && self.roll.get(&beat.entry.peer.gateway).is_some_and(is_later)
     }
 
     /// Returns whether the sender is now on the roll. A process that asks for another term, or for none, has ended its

@@ -5,11 +5,14 @@
 
 mod carrier;
 mod crossing;
+mod readiness;
 mod route;
 mod stamp;
 
 pub(crate) use carrier::{Carrier, Notice};
 pub use carrier::{TunnelEvent, TunnelId, Tunnels};
+pub(crate) use readiness::write_readiness;
+pub use readiness::{readiness_in, readiness_question};
 pub(crate) use route::own_address;
 pub(crate) use stamp::unstamp;
 pub use stamp::{FerryKey, STAMP_LEN};

@@ -73,6 +73,34 @@ fn a_room_whose_home_is_lost_works_again_within_two_seconds() {
     phones[1..].iter().for_each(|&phone| assert_eq!(endings(&scene, phone), [None]));
 }
 
+#[test]
+fn a_room_whose_keeper_sends_but_cannot_receive_works_again_within_two_seconds() {
+    deafen_a_keeper(false);
+}
+
+#[test]
+fn so_it_does_if_a_judge_misses_every_other_beat_of_the_keeper_that_cannot_receive() {
+    deafen_a_keeper(true);
+}
+
+fn deafen_a_keeper(loses_beats: bool) {
+    for (keeper, phase) in (0..2).flat_map(|keeper| (0..4).map(move |phase| (keeper, phase))) {
+        let (mut scene, room, gateways, phones) = room();
+        scene.site.wires.borrow_mut().has_detours = true;
+        scene.run_for(phase * 80 * MS).unwrap();
+        let deaf = scene.keepers(room)[keeper];
+        let (others, phones): (Vec<_>, Vec<_>) = gateways.into_iter().zip(phones).filter(|it| it.0 != deaf).unzip();
+        scene.site.wires.borrow_mut().cut_one_way(&others, &[deaf]);
+        scene.site.wires.borrow_mut().flooded = loses_beats.then_some((others[2], true));
+        scene.run_for(100 * MS).unwrap();
+        let before = Vec::from_iter(phones.iter().map(|&phone| heard(&scene, phone)));
+        scene.run_for(1900 * MS).unwrap();
+        assert!(phones.iter().zip(before).all(|(&it, before)| heard(&scene, it) > before), "the room stands still");
+        phones.iter().for_each(|&phone| assert_eq!(endings(&scene, phone), [None]));
+        assert_eq!(scene.count(Metric::VersionNegotiationsSent), 0, "a beat was taken for a dial");
+    }
+}
+
 /// A room among five gateways whose two keepers have just been killed, and the others with their phones.
 fn room_without_keepers(adjust: impl FnOnce(&mut Scene)) -> (Scene, u64, Vec<HostId>, Vec<HostId>) {
     let (mut scene, room, gateways, phones) = room_with_budget::<5>(1 << 30);
