@@ -331,7 +331,6 @@ fn uploads_to_a_paused_application_keep_newcomers_out_and_none_is_ended() {
 }
 
 #[test]
-#[should_panic(expected = "every newcomer was refused")]
 fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
     let mut world = World::pair(|config| config.memory_budget = 200_000);
     let mut admitted = 0;

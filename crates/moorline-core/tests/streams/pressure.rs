@@ -92,14 +92,12 @@ fn a_receive_limit_within_the_budget_makes_senders_wait_and_stops_their_siblings
 }
 
 #[test]
-fn unread_bytes_that_must_go_end_their_connection_and_are_offered_once_more() {
+fn unread_bytes_stay_although_a_charge_passes_the_budget() {
     let (mut world, client, server, streams) = upload_unread(4, false);
     let _charge = world.turn(&server, |turn| turn.charge(140_000));
-    // Nothing offers the bytes again before the end.
-    server.log().paused = false;
-    world.turn(&client, |turn| turn.ping());
-    world.expect(SECOND, |_| client.error().is_some());
-    assert_eq!(client.peer_failure(), Some(Code::INTERNAL_ERROR));
+    world.run_for(20 * SECOND);
+    streams.iter().for_each(|&stream| world.resume(&server, stream));
+    assert_eq!((client.error(), world[SERVER].count(Metric::StreamOverflows)), (None, 0));
     assert!(streams.iter().all(|&stream| server.read(stream).data == pattern(30_000)));
 }
 
@@ -203,7 +201,6 @@ fn a_reader_whose_acks_are_queued_behind_its_upload_is_not_reset() {
 }
 
 #[test]
-#[should_panic(expected = "the connection was ended")]
 fn senders_wait_before_any_unread_byte_goes_for_memory() {
     for fin in [false, true] {
         let (mut world, client, server, streams) = upload_unread(7, fin);

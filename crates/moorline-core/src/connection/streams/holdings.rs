@@ -1,6 +1,7 @@
 //! The memory that streams hold, which end is to blame for it, and eviction.
 
 use super::{Stream, Streams};
+use crate::memory::loans::Kept;
 use crate::{Instant, MILLISECOND, Micros, SendError, StreamId};
 use std::ops::Range;
 
@@ -17,8 +18,8 @@ pub(crate) enum Held {
     WithoutCredit { for_ms: u32 },
     /// One gap has been open for this long.
     BehindOldGap { for_ms: u32 },
-    /// Slower admission does not shrink it: backlogs, and all that was received.
-    BeyondAdmission,
+    /// Posts that wait, which slower admission does not shrink.
+    Backlog,
 }
 
 impl Stream {
@@ -43,7 +44,7 @@ impl Stream {
             Held::BehindOldGap { for_ms } => {
                 (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
             }
-            Held::BeyondAdmission => (send.backlog(), receive.footprint()),
+            Held::Backlog => (send.backlog(), 0),
         }
     }
 }
@@ -64,6 +65,23 @@ impl Streams {
         self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
     }
 
+    pub fn kept_for_application(&self) -> Kept {
+        let mut kept = Kept::default();
+        for receive in self.table.streams().iter().map(|stream| &stream.receive).filter(|it| it.held() > 0) {
+            kept.all += receive.held();
+            kept.unread += receive.held_in_order();
+            // A window that has grown says nothing of its messages' lengths.
+            kept.claim += receive.awaited().min(receive.held().max(self.window.into()));
+            kept.awaits_us |= receive.awaited() == 0;
+        }
+        kept.claim = kept.claim.max(if kept.awaits_us { self.window.into() } else { 0 });
+        kept
+    }
+
+    pub fn growth_for(&self, id: StreamId, offset: u64, data: &[u8]) -> u64 {
+        self.get(id).map_or(data.len() as u64, |stream| stream.receive.growth_for(offset, data))
+    }
+
     /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.
     pub fn is_without_credit(&self, id: StreamId, span: Micros, now: Instant) -> bool {
         let for_ms = (span / MILLISECOND).try_into().unwrap_or(u32::MAX);
@@ -80,6 +98,12 @@ impl Streams {
     /// The bytes that the peer has taken so far, by its credit and its acknowledgements.
     pub fn sent(&self) -> u64 {
         self.sent
+    }
+
+    /// Each byte counts half when it is sent, and half when it is acknowledged. Our own budget can stop the first.
+    pub fn taken_by_peer(&self) -> u64 {
+        let in_flight = self.totals.unacknowledged.wrapping_sub(self.totals.unsent as u32);
+        self.sent.saturating_sub(u64::from(in_flight) / 2)
     }
 
     /// The bytes sent and read so far.
