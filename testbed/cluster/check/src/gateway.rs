@@ -242,6 +242,7 @@ impl Player {
             publisher.publish_waiting(&self.store(&mut progress, &data).await).await;
             if publisher.confirmed().await.is_err() {
                 send.reset(CODE_ROOM_LOST);
+                recv.stop(CODE_ROOM_LOST);
                 return Ok(());
             }
         }
