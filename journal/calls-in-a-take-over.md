@@ -41,6 +41,17 @@ A successor's FIN or close must follow each post and publication that has return
 The others were weighed on paper, and none was built or timed. An ending that finds no claim goes on at once, as it always did. One that finds a claim
 waits, with its connection's later calls behind it. After 2 s the connection fails, since its FIN can be neither sent nor put off any longer.
 
+### After the fence
+
+The note at its undoing proposed to hold back only the one stream's FIN. That cannot serve a member. It must get a late publication that was accepted before its FIN,
+and none of the successor's later ones, which may stand ahead of that in the log. So the successor's publications would have to wait too, which is the fence again.
+Two other designs were worked out on paper, and neither is built.
+
+| option | what it gives | what it costs |
+|---|---|---|
+| A late call returns only once the successor has it | One mechanism less. A call that has returned also outlives its process. | `post` would wait for a paused successor, with the caller's locks held. A call in the freeze cannot wait at all, since `save` may need those locks, so that window stays. |
+| The old process appends each item to a memfd before the call returns, and the successor reads on in it ahead of any ending | Nobody waits for another process, and no call is held. It is the one to try. | A system call for each FIN of an inherited connection. Full groups must take those items, and hold the old process back afterwards. Calls after the last records must be written at once, and be void if the freeze is abandoned. The socket stays for 0.2.0. |
+
 ## The cost
 
 - A message or a closure in the last milliseconds before the commit now ends its connection. It used to get `Gone`.

@@ -8,6 +8,6 @@
 
 **Fix.** An established connection takes the other IP version's addresses from any late answer, also from another network's. Those of its own version may be other servers, and are left out as before.
 
-**Test.** `an_address_that_comes_after_the_handshake_is_tried_when_the_other_ip_version_fails` failed without it.
+**Test.** `an_address_that_comes_after_the_handshake_is_tried_when_the_other_ip_version_fails` failed without it. The finder's script and its control passed one run each: 0 of 4 timed out.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes the whole timeout, less three probe timeouts for the two ends' different views of the last packet. A phone that was away for longer still cannot tell the two apart.
 
-**Test.** `a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure` failed without it, at 18 s.
+**Test.** `a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure` failed without it, at 18 s. The finder's script and its control passed one run each: all six players met on the second gateway.
 
 **Cost.** None.

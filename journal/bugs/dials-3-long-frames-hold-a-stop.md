@@ -10,6 +10,6 @@
 
 **Siblings.** [dials-7](dials-7-long-frames-keep-a-dead-server.md) had the same fault. A silence was already excused only once.
 
-**Test.** `so_it_does_from_a_phone_whose_every_frame_is_long` failed without it.
+**Test.** `so_it_does_from_a_phone_whose_every_frame_is_long` failed without it. The finder's script and its control passed one run each: the server was told after 9.6 s.
 
 **Cost.** After a stall the peer has what was left of its 2 s, and at least 250 ms, where it had all of them again.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a finish, join or `writer` fails as on any closing connection. The close came before the post, and the post before the call.
 
-**Test.** `a_turns_fin_or_join_does_not_pass_a_post_that_is_behind_a_queued_close` failed without it.
+**Test.** `a_turns_fin_or_join_does_not_pass_a_post_that_is_behind_a_queued_close` failed without it. The finder's script and its control passed one run each: none of the 262 feeds that ended cleanly lacked a post.
 
 **Cost.** One more search of the queue, only for a call that must wait.

@@ -6,10 +6,10 @@
 
 **Cause.** The queued join was looked for only while posts still waited.
 
-**Fix.** It is looked for whenever anything is queued. That closure's `post` is still taken, ahead of the greeting, since it was queued before the join.
-Refusing it too was built, and lost one thread's message in `a_turns_join_keeps_one_threads_calls_in_order`.
+**Fix.** A connection notes that such a join waits, and every write of a turn then looks for it, and gives `NotOpen` as in 0.2.0.
+`a_turns_join_keeps_one_threads_calls_in_order` had demanded that a later closure's post be taken, against `join`'s documentation. It now expects the stream without that post.
 
 **Test.** `a_join_that_waits_for_a_post_has_taken_its_stream_already` failed with the fix turned off.
 My first form also took a moved member's seating for a join, and `a_member_of_a_cluster_group_moves_and_misses_nothing` hung. No simulated test saw that.
 
-**Cost.** One more search of the queue for those three calls, if it is not empty. It was not timed.
+**Cost.** One flag is tested in each of a turn's sends and posts. It was not timed alone.

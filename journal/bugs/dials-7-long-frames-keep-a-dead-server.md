@@ -8,6 +8,6 @@
 
 **Fix.** Only one does, in each dial.
 
-**Test.** `a_client_whose_every_frame_is_long_still_leaves_a_dead_server` failed with the fix turned off.
+**Test.** `a_client_whose_every_frame_is_long_still_leaves_a_dead_server` failed with the fix turned off. **The finder's script still fails:** 5.8 to 6.0 s, on a busy machine. Its control passes.
 
 **Cost.** Such a client waits up to twice `dial_timeout`. Two long absences in one dial can still skip a healthy server.

@@ -9,6 +9,6 @@
 **Fix.** The tunnel that last brought an answer stays until another has. While only that one is heard, datagrams go by both, and an ACK then takes the phone back to it.
 Any other datagram is not enough, since a tunnel can work only downwards. My first form sent no copies, and failed after a pause of 4 s.
 
-**Test.** `a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it` failed with the fix turned off.
+**Test.** `a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it` failed with the fix turned off. The finder's script and its control passed one run each: none of 20 phones waited.
 
 **Cost.** A ferry has up to two tunnels for each phone while its gateway is silent.

@@ -8,6 +8,6 @@
 
 **Fix.** It always frees it.
 
-**Test.** `a_stream_that_is_stopped_before_its_reset_is_told_holds_no_memory` failed with the fix turned off.
+**Test.** `a_stream_that_is_stopped_before_its_reset_is_told_holds_no_memory` failed with the fix turned off. The finder's script and its control passed one run each: no bytes were held.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An empty datagram for a session's peer that is not Moorline is refused, as `Unsupported`.
 
-**Test.** `a_page_is_sent_no_empty_datagram` failed with the fix turned off.
+**Test.** `a_page_is_sent_no_empty_datagram` failed with the fix turned off. The finder's script and its control pass.
 
 **Cost.** Firefox, which took them, gets none either. A server cannot tell the two apart but by guessing.

@@ -1,6 +1,6 @@
 /* Moorline's client. docs/c.md is the guide.
  *
- * Any thread may make any call. None waits for the network, none calls back, and none keeps a pointer after it returns.
+ * Any thread may make any call. Only `moorline_shutdown` waits for the network. None calls back, and none keeps a pointer after it returns.
  * Text is UTF-8 and ends with a zero. A handle is a number that is not used again: 0, or one that was freed, is an error. */
 
 #ifndef MOORLINE_H

@@ -49,6 +49,8 @@ pub(crate) struct Cold {
     compacts_after: Option<u8>,
     /// See `queued_close.rs`. It takes no room here.
     pub(super) close_awaits_queue: bool,
+    /// A turn's own join may still wait in the queue. It takes no room here.
+    pub(super) may_have_queued_join: bool,
     /// It takes no room here.
     passage: Option<Passage>,
     /// One more than the partition that it should move to. It takes no room here.
@@ -67,6 +69,7 @@ impl Cold {
             passage: None,
             destination: None,
             close_awaits_queue: false,
+            may_have_queued_join: false,
             parts,
         }
     }

@@ -17,6 +17,11 @@ impl Connection {
         self.cold.is_pending() && self.cold.close_awaits_queue
     }
 
+    #[inline(always)]
+    pub fn may_have_queued_join(&mut self) -> &mut bool {
+        &mut self.cold.may_have_queued_join
+    }
+
     /// Whether a close has begun, even if the present operation goes ahead of it.
     pub fn has_begun_to_close(&self) -> bool {
         !self.is_open() || self.close_awaits_queue()

@@ -6,6 +6,7 @@
 
 use super::{Key, Operation};
 use crate::connection::{Connection, Context};
+use crate::cpu::usual::rare;
 use crate::{ConnectionError, SendError, StreamId};
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -55,9 +56,9 @@ impl Connection {
         if !may_have_any || !self.streams.is_fed_by_handler(stream) {
             return Ok(false);
         }
+        self.check_no_join_waits(cx, stream)?;
         let some_wait = self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
-        let takes_it = |it: &Operation| (some_wait || it.is_handlers_join()) && it.takes_from_handler() == Some(stream);
-        if self.has_queued(cx, takes_it) {
+        if some_wait && self.has_queued(cx, |operation| operation.takes_from_handler() == Some(stream)) {
             return Err(SendError::NotOpen);
         }
         let is_closed = Cell::new(false);
@@ -69,6 +70,19 @@ impl Connection {
             return Err(SendError::Connection(ConnectionError::Closed { delivered: false }));
         }
         Ok(some_wait && self.is_open() && self.streams.is_fed_by_handler(stream))
+    }
+
+    /// A stream is its group's from the call of `join` on, even if that had to be put off.
+    #[inline(always)]
+    pub(super) fn check_no_join_waits(&mut self, cx: &mut Context, stream: StreamId) -> Result<(), SendError> {
+        let waits = rare!(*self.may_have_queued_join()) && self.has_queued_join(cx, stream);
+        if waits { Err(SendError::NotOpen) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn has_queued_join(&mut self, cx: &mut Context, stream: StreamId) -> bool {
+        *self.may_have_queued_join() = self.has_queued(cx, Operation::is_handlers_join);
+        self.has_queued(cx, |it| it.is_handlers_join() && it.takes_from_handler() == Some(stream))
     }
 
     /// Closes, and still takes the writes that have been queued so far.
@@ -85,6 +99,7 @@ impl Connection {
 
     /// Queues a turn's own call. It has succeeded, so it goes ahead of any close. A queue that refuses it ends the connection.
     pub(super) fn put_off(&mut self, cx: &mut Context, operation: Operation) {
+        *self.may_have_queued_join() |= operation.is_handlers_join();
         if let Some((_, rest)) = lent(cx).filter(|(key, _)| *key == self.key)
             && let Some(close) = rest.iter().position(Operation::is_close)
         {

@@ -150,7 +150,8 @@ fn a_turns_join_keeps_one_threads_calls_in_order() {
             turn.close(0, "");
         },
         |_, [client, server], stream, ()| {
-            assert_eq!(client.read(stream), whole(b"12345"));
+            // The closure's post comes after the join, and is refused.
+            assert_eq!(client.read(stream), whole(b"1345"));
             assert_eq!(server.error(), Some(ConnectionError::Closed { delivered: true }));
         },
     );
@@ -224,8 +225,10 @@ fn a_turns_fin_or_join_does_not_pass_a_post_that_is_behind_a_queued_close() {
 
 #[test]
 fn a_join_that_waits_for_a_post_has_taken_its_stream_already() {
-    let calls: [fn(&mut Turn<'_>, StreamId) -> Option<SendError>; 3] = [
+    let calls: [fn(&mut Turn<'_>, StreamId) -> Option<SendError>; 5] = [
         |turn, stream| turn.finish(stream).err(),
+        |turn, stream| turn.post(stream, b"x").err(),
+        |turn, stream| turn.send(stream, b"x").err(),
         |turn, stream| turn.writer(stream).err(),
         |turn, stream| turn.join(stream, &turn.group(2)).err(),
     ];

@@ -123,3 +123,24 @@ fn streams_that_came_ahead_of_the_request_pass_a_deploy() {
     assert_eq!(heard(10), ["opened", "ahoy", "Reset(7), reliable"]);
     assert_eq!(heard(12), ["opened", "later."]);
 }
+
+#[test]
+#[should_panic(expected = "nobody has read it")]
+fn a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read() {
+    let mut world = world_with(keeping);
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", true);
+    let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
+    let number = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_early)).unwrap().number;
+    world.quieten();
+    let is_confirmed = world[raw]
+        .received
+        .last()
+        .unwrap()
+        .has(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))));
+    send(&mut world, raw, 2, 0, GREETING, false);
+    let to_another_path = Vec::from_iter(CONNECT.iter().map(|&byte| if byte == b'g' { b'n' } else { byte }));
+    send(&mut world, raw, 0, 0, &to_another_path, false);
+    world.run_for(SECOND);
+    assert!(!is_confirmed || heard(4).contains(&"ahoy.".into()), "nobody has read it");
+}

@@ -132,7 +132,7 @@ impl ServerBuilder {
     /// Like [`Self::siblings`], and also has these gateways form a cluster: they agree on [who is in](Server::cluster_members),
     /// and link to each other. The list must have this server too. [`Endpoint::set_siblings`] replaces it.
     ///
-    /// Give new gateways higher numbers, and stop old ones before the list drops them. docs/cluster.md has the steps.
+    /// docs/cluster.md has the steps for adding and removing gateways.
     pub fn cluster(mut self, gateways: HashMap<u16, SocketAddr>) -> Self {
         self.cluster.get_or_insert_default();
         self.siblings(gateways)
