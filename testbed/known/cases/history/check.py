@@ -652,7 +652,8 @@ def judge(lines, net, events, logs):
                         and homes(room, f["t0"] - 1, f["t0"] - 1) <= set(f["gws"])
                         and not gateways(s.c, f["t0"] - S, f["t0"] + 2 * S) & set(f["gws"])
                     ):
-                        rule("N17: a lost home gives code 3 within 2 s", s.over < f["t0"] + 2.1 * S, text)
+                        is_reset = s.ending == "reset 3" and s.over < f["t0"] + 2.1 * S
+                        rule("N15: a lost home resets no member elsewhere", not is_reset, text)
                     if (
                         is_out
                         and f["kind"] == "cut"

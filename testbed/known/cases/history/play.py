@@ -278,7 +278,7 @@ FAULTS = {
     "baddeploy": lambda n: deploy(n, harm=pick(["pause old", "pause new", "kill old", "kill new"])),
     "longcut": lambda n: cut(float(env("CUT", 70)), [n], others(n)),
     "longpause": lambda n: pause(float(env("PAUSE", 20)), n),
-    "cutterm": lambda n: together(lambda: cut(32, [n], others(n)), lambda: (sleep(5), term(n)), spread=0),
+    "cutterm": lambda n: together(lambda: FAULTS["longcut"](n), lambda: (sleep(5), term(n)), spread=0),
     "cutkill": lambda n: together(lambda: cut(0.7, [n], others(n)), lambda: (sleep(0.6), kill(n, down=1)), spread=0),
 }
 

@@ -128,6 +128,7 @@ async fn stream(phone: &Phone, job: Job) -> Option<()> {
         (_, ..0.35) => 0,
         (_, ..0.43) => between(1..3),
         (_, ..0.85) => between(3..*ROOMS),
+        _ if setting("WITNESSED", 0.) > 0. => between(3..*ROOMS),
         _ => 1000 + now() / 4_000_000 % 1000 * 10 + between(..8),
     };
     let is_room = matches!(job, Job::Room | Job::Witness(_));
