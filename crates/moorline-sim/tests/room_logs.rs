@@ -478,5 +478,47 @@ fn when_all_gateways_stop_those_without_links_stay_for_the_last() {
     gateways.iter().for_each(|&it| site.world[it].endpoint.evacuate(100, Duration::from_secs(6), 0));
     site.run_for(3 * SECOND).unwrap();
     assert_eq!(gateways.map(|it| site.world[it].endpoint.may_exit()), [false; 5]);
+    assert!(site.world[gateways[4]].endpoint.owed().is_nothing(), "it has never had a log");
     assert!(site.run_until(6 * SECOND, |site| gateways.iter().all(|&it| site.world[it].endpoint.may_exit())).unwrap());
+}
+
+#[test]
+fn an_added_gateway_loses_no_message_in_a_cut_of_minutes_before_the_others_have_the_new_list() {
+    let mut scene = Scene::new(1, 4, 2, 1 << 30);
+    let gateways = scene.gateways.clone();
+    let (old, added) = (&gateways[..3], gateways[3]);
+    scene.kill(added);
+    for &gateway in old {
+        scene.site.set_list(gateway, old);
+        scene.restart(gateway);
+    }
+    scene.run_for(5 * SECOND).unwrap();
+    scene.restart(added);
+    scene.run_for(5 * SECOND).unwrap();
+    let room = (0..).find(|&room| scene.site.view(added).unwrap().home(room) == 0).unwrap();
+    let [mut behind_cut, mut other] = [added, old[0]].map(|it| attached(&mut scene, it, room));
+    scene.site.wires.borrow_mut().cut(old, &[added]);
+    behind_cut.publish(b"kept").unwrap();
+    for _ in 0..190 {
+        other.publish(b"more").unwrap();
+        scene.run_for(SECOND).unwrap();
+    }
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(outcome(&mut behind_cut), Poll::Ready(Ok(())), "the message was given up");
+}
+
+/// It stays in, or soon enters again and takes its rooms back.
+#[test]
+#[should_panic(expected = "a room has stood still")]
+fn a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere() {
+    let (mut scene, room, gateways) = empty_room();
+    let mut server = attached(&mut scene, gateways[3], room);
+    let wires = gateways[1..].iter().flat_map(|&other| [(other, gateways[0]), (gateways[0], other)]);
+    scene.site.wires.borrow_mut().lossy.extend(wires.map(|wire| (wire, 0.5)));
+    for _ in 0..100 {
+        server.publish(b"more").unwrap();
+        let has_outcome = (0..140).any(|_| scene.run_for(50 * MS).is_ok() && outcome(&mut server).is_ready());
+        assert!(has_outcome, "a room has stood still for 7 s");
+    }
 }

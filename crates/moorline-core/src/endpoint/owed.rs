@@ -54,12 +54,13 @@ impl Endpoint {
             tasks: service.map_or(0, |it| it.unfinished_connections()),
             late: self.late().map_or(0, |it| it.waiting()),
             messages: cluster.is_some_and(|it| !it.has_confirmed_all()),
-            logs: self.evacuation().is_some() && cluster.is_some_and(|it| !it.has_handed_over_logs() || it.is_needed()),
+            logs: self.evacuation().is_some() && cluster.is_some_and(|it| !it.has_handed_over_logs()),
         }
     }
 
     /// Whether a [drain](Self::drain) or an [evacuation](Self::evacuate) is over: no connection is left, no packet needs
-    /// forwarding, and nothing is [owed](Self::owed). No deadline ends the wait for what is owed.
+    /// forwarding, nothing is [owed](Self::owed), and no sibling that also leaves needs this one's vote.
+    /// No deadline ends the wait for what is owed.
     pub fn may_exit(&self) -> bool {
         // Only once it drains can no connection come after the look.
         self.drain_code().is_some()
@@ -67,5 +68,6 @@ impl Endpoint {
             && self.evacuation().is_none_or(|it| it.has_served_out())
             && self.is_idle()
             && self.owed().is_nothing()
+            && !self.cluster().is_some_and(|it| it.is_needed())
     }
 }

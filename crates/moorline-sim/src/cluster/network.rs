@@ -27,6 +27,8 @@ pub struct Wires {
     pub flooded: Option<(HostId, bool)>,
     /// The share of datagrams that are lost. As many arrive twice.
     pub loss: f64,
+    /// By sender and receiver: a further share that is lost.
+    pub lossy: BTreeMap<(HostId, HostId), f64>,
     /// The most by which a datagram's delay varies.
     pub jitter: Micros,
     /// Some of the datagrams that have arrived, for a stranger to send again.
@@ -43,6 +45,7 @@ impl Wires {
             backlog: 0,
             flooded: None,
             loss: 0.0,
+            lossy: BTreeMap::new(),
             jitter: 0,
             recorded: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -78,6 +81,9 @@ impl Network for Wires {
         }
         let is_too_long = ends.and_then(|ends| self.narrow.get(&ends)).is_some_and(|&max| datagram.bytes.len() > max);
         if is_too_long || !self.has_detours && is_probe_for_detour(&datagram.bytes) {
+            return;
+        }
+        if ends.and_then(|ends| self.lossy.get(&ends)).is_some_and(|&share| self.rng.random_bool(share)) {
             return;
         }
         let is_links = matches!(datagram.bytes.first(), Some(&(LINK_SHORT | DETOUR)));

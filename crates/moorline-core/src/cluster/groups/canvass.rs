@@ -1,5 +1,5 @@
 //! A question that every gateway must answer, however long it is away. Its next process may answer for it, and one that
-//! is off the list has no next.
+//! has been taken off the list has no next.
 
 use super::Scope;
 use super::frame::Frame;
@@ -35,6 +35,7 @@ impl Canvass {
         self.answered.extend(scope.ring.homes.iter().filter(|&&it| !scope.ring.keeps(it)));
         let question = question();
         view.gateways().filter(|&it| self.awaits(it)).flat_map(|it| scope.way_to(it)).for_each(|it| it.send(&question));
-        !view.gateways().chain(endpoint.settings().siblings.keys().copied()).any(|it| self.awaits(it))
+        let known = view.gateways().chain(scope.cluster.newcomers());
+        !known.chain(endpoint.settings().siblings.keys().copied()).any(|it| self.awaits(it))
     }
 }

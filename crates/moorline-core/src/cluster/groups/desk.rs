@@ -242,6 +242,8 @@ impl Desk {
             if ring.do_all_leave && has_finished(cx.endpoint()) {
                 lock(&self.cluster.groups().siblings).finish();
             }
+            let list = cx.endpoint().settings().siblings.clone();
+            lock(&self.cluster.groups().siblings).newcomers.note_list(|gateway| list.contains_key(&gateway));
             let goes_on = lock(&self.cluster.groups().siblings).probe(&self.cluster);
             self.next_probe = if goes_on { now + PROBE_EVERY } else { Instant::NEVER };
         }

@@ -390,7 +390,7 @@ impl Log {
         for gateway in Vec::from_iter(self.missing()) {
             if scope.ring.has(gateway) {
                 scope.way_to(gateway).into_iter().for_each(|way| way.send(&Frame::Call { name: self.name }));
-            } else if !endpoint.settings().siblings.contains_key(&gateway) {
+            } else if !scope.cluster.may_return(endpoint, gateway) {
                 self.senders.release(gateway);
             }
         }

@@ -25,6 +25,7 @@ mod homes;
 mod inquiry;
 mod log;
 mod members;
+mod newcomers;
 mod replica;
 mod ring;
 mod saved;
@@ -211,6 +212,16 @@ impl Cluster {
             let holds_nothing = |view: &Arc<_>| homes.is_empty() && !homes.ended.is_needed_in(view);
             ring.is_leaving && (ring.do_all_leave || ring.view.as_ref().is_none_or(holds_nothing))
         })
+    }
+
+    /// Whether that gateway may come back, however long it has been out.
+    pub(crate) fn may_return(&self, endpoint: &Endpoint, gateway: u16) -> bool {
+        let is_listed = endpoint.settings().siblings.contains_key(&gateway);
+        is_listed || self.newcomers().contains(&gateway)
+    }
+
+    fn newcomers(&self) -> Vec<u16> {
+        lock(&self.groups().siblings).newcomers.never_listed().collect()
     }
 
     /// Whether all gateways are leaving, and one that may yet publish needs this one's logs, or its vote.

@@ -2,6 +2,7 @@
 
 use super::frame::Frame;
 use super::inquiry::{Inquiry, Rivals};
+use super::newcomers::Newcomers;
 use super::way::Way;
 use super::witness::{Statement, Testimony, Witness, process_of};
 use crate::cluster::view::first_for;
@@ -113,6 +114,7 @@ pub(super) struct Siblings {
     /// Of those that keep copies.
     statements: BTreeMap<(u16, u64), Statement>,
     witness: Witness,
+    pub newcomers: Newcomers,
     #[cfg(feature = "test-hooks")]
     pub poses_as_last_release: bool,
     own: Status,
@@ -413,6 +415,7 @@ impl Siblings {
             self.statements.retain(|&it, _| is_known(it));
             if self.ring.view.as_ref() != Some(view) {
                 self.witness.follow(view);
+                self.newcomers.follow(view);
             }
             let (own, term) = (process_of(&view.own()), view.own().term.count);
             let statements = self.statements.iter().map(|(&process, &statement)| (process, statement));

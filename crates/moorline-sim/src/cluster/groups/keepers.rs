@@ -65,6 +65,20 @@ impl Run {
         hop
     }
 
+    /// Its victims keep going out and taking their rooms back, on links that keep ending.
+    pub(super) fn play_loss(&mut self) -> Verdict {
+        self.pass(2 * SECOND)?;
+        let mut hosts = self.scene.gateways.clone();
+        hosts.shuffle(&mut self.rng);
+        let (victims, others) = hosts.split_at(pick(&mut self.rng, &[1, 1, 2]));
+        _ = writeln!(self.trace, "{:?} Lossy {victims:?}", self.scene.site.world.now());
+        self.strike(Fault::Lossy, victims, others);
+        self.pass(20 * SECOND)?;
+        self.recover()?;
+        self.scene.record().judge_acknowledged()?;
+        self.judge_leftovers()
+    }
+
     /// Two gateways or more are paused or cut off, and return together or in turn.
     pub(super) fn play_split(&mut self) -> Verdict {
         self.pass(2 * SECOND)?;

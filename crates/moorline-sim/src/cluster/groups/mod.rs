@@ -117,7 +117,7 @@ pub fn run_succession(seed: u64) -> Report {
     run(seed, Some(Weather::Succession))
 }
 
-/// The same, with one pause or cut that takes several gateways.
+/// The same, with one pause or cut that takes several gateways, or with heavy loss.
 pub fn run_split(seed: u64) -> Report {
     run(seed, Some(Weather::Split))
 }
@@ -144,6 +144,7 @@ fn run(seed: u64, forced: Option<Weather>) -> Report {
             if is_tight { 1 << 20 } else { 1 << 30 },
             idle_timeout,
         ),
+        seed,
         rng,
         weather,
         has_moves,
@@ -162,6 +163,7 @@ fn run(seed: u64, forced: Option<Weather>) -> Report {
 
 struct Run {
     scene: Scene,
+    seed: u64,
     rng: StdRng,
     weather: Weather,
     has_moves: bool,
@@ -199,6 +201,7 @@ impl Run {
         match self.weather {
             Weather::OneFault => return self.play_one_fault(),
             Weather::Succession => return self.play_succession(),
+            Weather::Split if self.seed % 5 == 4 => return self.play_loss(),
             Weather::Split => return self.play_split(),
             _ => {}
         }
@@ -308,6 +311,7 @@ impl Run {
 
     fn mend(&mut self) {
         self.scene.site.wires.borrow_mut().faults.clear();
+        self.scene.site.wires.borrow_mut().lossy.clear();
         let abdicated = std::mem::take(&mut self.abdicated);
         for host in self.scene.gateways.clone() {
             self.scene.site.world[host].paused = false;
@@ -420,6 +424,8 @@ impl Run {
         demand!(left == [0; 3], "group leak", "these groups, logs and bytes are left: {left:?}");
         let keeper = self.scene.gateways.iter().find(|&&host| !self.scene.site.cluster(host).logs_kept().is_empty());
         demand!(keeper.is_none(), "group leak", "{keeper:?} still has a copy of a log");
+        let stayer = self.scene.gateways.iter().find(|&&host| !self.scene.site.world[host].endpoint.may_exit());
+        demand!(stayer.is_none(), "group stall", "{stayer:?} cannot exit");
         Ok(())
     }
 }

@@ -23,6 +23,8 @@ pub(super) enum Fault {
     Mute,
     /// Both ends are its victims.
     CutLink,
+    /// Half of its packets are lost, each way.
+    Lossy,
 }
 
 impl Run {
@@ -87,6 +89,10 @@ impl Run {
             Fault::CutOff => wires.borrow_mut().cut(victims, others),
             Fault::Deaf => wires.borrow_mut().cut_one_way(others, victims),
             Fault::Mute => wires.borrow_mut().cut_one_way(victims, others),
+            Fault::Lossy => {
+                let pairs = victims.iter().flat_map(|&one| others.iter().flat_map(move |&it| [(one, it), (it, one)]));
+                wires.borrow_mut().lossy.extend(pairs.map(|pair| (pair, 0.5)));
+            }
             Fault::CutLink => wires.borrow_mut().cut(&victims[..1], &victims[1..]),
         }
     }

@@ -70,7 +70,7 @@ impl Ended {
     }
 
     pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
-        let may_return = |gateway| scope.ring.has(gateway) || endpoint.settings().siblings.contains_key(&gateway);
+        let may_return = |gateway| scope.ring.has(gateway) || scope.cluster.may_return(endpoint, gateway);
         for mut copy in std::mem::take(&mut self.undecided).into_values().filter(|it| it.keepers().all(may_return)) {
             copy.visit(scope, endpoint);
             let fate = copy.tend(scope, false);

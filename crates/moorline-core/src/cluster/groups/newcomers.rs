@@ -1,0 +1,27 @@
+//! Which gateways may come back. One that has been taken off the list will not. But one that was added runs for any time
+//! before this gateway's list has it.
+
+use crate::cluster::View;
+use std::collections::BTreeMap;
+
+/// By gateway: the incarnation of its latest process in a view, and whether the list has had it since.
+#[derive(Default)]
+pub(super) struct Newcomers(BTreeMap<u16, (u64, bool)>);
+
+impl Newcomers {
+    pub fn follow(&mut self, view: &View) {
+        for peer in view.members() {
+            if self.0.get(&peer.gateway).is_none_or(|&(known, _)| known != peer.term.incarnation) {
+                self.0.insert(peer.gateway, (peer.term.incarnation, false));
+            }
+        }
+    }
+
+    pub fn note_list(&mut self, is_listed: impl Fn(u16) -> bool) {
+        self.0.iter_mut().for_each(|(&gateway, (_, was_listed))| *was_listed |= is_listed(gateway));
+    }
+
+    pub fn never_listed(&self) -> impl Iterator<Item = u16> {
+        self.0.iter().filter(|(_, (_, was_listed))| !was_listed).map(|(&gateway, _)| gateway)
+    }
+}
