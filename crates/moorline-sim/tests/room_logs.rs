@@ -512,13 +512,73 @@ fn an_added_gateway_loses_no_message_in_a_cut_of_minutes_before_the_others_have_
 #[test]
 #[should_panic(expected = "a room has stood still")]
 fn a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere() {
-    let (mut scene, room, gateways) = empty_room();
-    let mut server = attached(&mut scene, gateways[3], room);
-    let wires = gateways[1..].iter().flat_map(|&other| [(other, gateways[0]), (gateways[0], other)]);
+    let (mut scene, _, gateways) = empty_room();
+    let mut servers = Vec::from_iter((0..12).map(|room| (attached(&mut scene, gateways[0], room), 0)));
+    let _readers = Vec::from_iter((0..12).map(|room| publisher(&scene, gateways[3], room)));
+    let wires = gateways[..3].iter().flat_map(|&other| [(other, gateways[3]), (gateways[3], other)]);
     scene.site.wires.borrow_mut().lossy.extend(wires.map(|wire| (wire, 0.5)));
-    for _ in 0..100 {
-        server.publish(b"more").unwrap();
-        let has_outcome = (0..140).any(|_| scene.run_for(50 * MS).is_ok() && outcome(&mut server).is_ready());
-        assert!(has_outcome, "a room has stood still for 7 s");
+    for now in (0..120 * SECOND).step_by(50 * MS as usize) {
+        for (server, published_at) in &mut servers {
+            if outcome(server).is_ready() {
+                server.publish(&[0; 100]).unwrap();
+                *published_at = now;
+            }
+            assert!(now - *published_at < 7 * SECOND, "a room has stood still for 7 s");
+        }
+        scene.run_for(50 * MS).unwrap();
     }
+}
+
+/// They go on ordering what they are sent until they are out.
+#[test]
+fn what_two_mute_keepers_have_ordered_for_nobody_goes_to_the_next_log() {
+    let mut scene = Scene::new(1, 5, 2, 1 << 30);
+    scene.run_for(3 * SECOND).unwrap();
+    drop(attached(&mut scene, HostId(0), 7));
+    let (keepers, others): (Vec<_>, Vec<_>) = scene.gateways.iter().partition(|it| scene.keepers(7).contains(it));
+    scene.set_pool(others.clone());
+    scene.record().plan = Plan { rooms: vec![7], streams: 1, ..Plan::default() };
+    others.iter().for_each(|&it| _ = scene.dial_through(it));
+    scene.run_for(SECOND).unwrap();
+    scene.site.wires.borrow_mut().cut_one_way(&keepers, &others);
+    scene.run_for(4 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+    scene.record().judge_acknowledged().unwrap();
+}
+
+/// The link on which it gave its ticket ends, and then everybody is out.
+#[test]
+fn a_recruit_that_never_had_its_copy_is_not_taken_for_one_that_went_on() {
+    let is_lost = |&phase: &u64| {
+        let (mut scene, room, gateways) = empty_room();
+        let mut server = attached(&mut scene, gateways[0], room);
+        scene.site.wires.borrow_mut().backlog = 20 * MS;
+        scene.site.cluster(scene.keepers(room)[1]).hand_over_logs();
+        scene.run_for(phase * 20 * MS + 10 * MS).unwrap();
+        (1..4).for_each(|it| scene.site.wires.borrow_mut().cut(&gateways[..it], &gateways[it..]));
+        server.publish(b"amid").unwrap();
+        scene.run_for(6 * SECOND).unwrap();
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.run_for(8 * SECOND).unwrap();
+        outcome(&mut server) != Poll::Ready(Ok(()))
+    };
+    assert_eq!((0..12).into_par_iter().filter(is_lost).collect::<Vec<_>>(), [0; 0]);
+}
+
+#[test]
+fn a_member_whose_message_is_in_doubt_is_not_stopped_while_its_later_ones_are_unread() {
+    let (mut scene, room, _) = busy_room(5);
+    let keepers = scene.keepers(room);
+    scene.record().plan.ignores_loss = true;
+    pause(&mut scene, &keepers, true);
+    scene.run_for(500 * MS).unwrap();
+    scene.record().plan.is_holding = true;
+    scene.run_for(2 * SECOND).unwrap();
+    assert!(scene.record().parties.iter().all(|party| !party.is_stopped));
+}
+
+#[test]
+fn a_gateway_that_refuses_a_member_sends_nothing_past_its_neighbours() {
+    assert_eq!(moorline_sim::run_groups(179_951_128_100_015).violation, None);
 }

@@ -243,3 +243,20 @@ fn a_close_after_a_move_follows_what_a_neighbour_said_before() {
     let mover = move_behind_a_neighbour(&mut Stage::new(), |_| {}, |mover| mover.cue(|turn, _| turn.close(0, "")));
     assert_eq!(mover.heard(), "1");
 }
+
+#[test]
+fn a_member_that_moves_before_its_join_is_answered_does_not_pass_a_neighbour_either() {
+    let mut stage = Stage::new();
+    let (listener, mover) = (stage.member(0), stage.connect(1));
+    stage.cut(1);
+    mover.join(stage.group(1));
+    stage.run(10 * MS);
+    stage.group(1).publish(b"1").unwrap();
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(300 * MS);
+    assert!(mover.say(b"2"));
+    stage.run(300 * MS);
+    stage.heal();
+    stage.run(3 * SECOND);
+    assert_eq!(listener.heard(), "12");
+}

@@ -32,7 +32,7 @@ impl Canvass {
             return false;
         }
         // The release before skips the question, and has no part in its subject.
-        self.answered.extend(scope.ring.homes.iter().filter(|&&it| !scope.ring.keeps(it)));
+        self.answered.extend(view.gateways().filter(|&it| scope.ring.runs_last_release(it)));
         let question = question();
         view.gateways().filter(|&it| self.awaits(it)).flat_map(|it| scope.way_to(it)).for_each(|it| it.send(&question));
         let known = view.gateways().chain(scope.cluster.newcomers());

@@ -37,26 +37,24 @@ pub(super) struct Tray {
 }
 
 #[cfg(feature = "test-hooks")]
-type Watcher = Arc<dyn Fn(u64, Option<u64>, &[u8]) + Send + Sync>;
+type Watcher = Arc<dyn Fn(u64, Option<u64>, bool, &[u8]) + Send + Sync>;
 
 #[cfg(feature = "test-hooks")]
 impl Cluster {
-    /// Shows `watcher` the epoch, the offset and the message of each entry that a home gives to this gateway, or
-    /// that all the keepers of a log here have. Those that it sends to a home have no offset.
+    /// Shows `watcher` each entry's epoch, its offset if that is known, whether a replica has had it, and its message. That
+    /// is when this gateway sends it, when all the keepers of a log here have it, and when it comes or is called a repeat.
     pub fn watch_entries(&self, watcher: Watcher) {
         _ = self.groups().trays[0].watcher.set(watcher);
     }
 
-    pub(super) fn show_sent(&self, epoch: u64, entries: &[u8]) {
-        let Some(watcher) = self.groups().trays[0].watcher.get() else { return };
-        super::frame::Entry::all_in(entries).for_each(|entry| watcher(epoch, None, entry.message));
+    pub(super) fn show(&self, epoch: u64, offset: Option<u64>, has_come: bool, message: &[u8]) {
+        self.groups().trays[0].watcher.get().into_iter().for_each(|it| it(epoch, offset, has_come, message));
     }
 
-    pub(super) fn show_entries(&self, mut from: super::frame::Mark, entries: &[u8]) {
-        let Some(watcher) = self.groups().trays[0].watcher.get() else { return };
+    pub(super) fn show_all(&self, epoch: u64, mut offset: Option<u64>, entries: &[u8]) {
         for entry in super::frame::Entry::all_in(entries) {
-            watcher(from.epoch, Some(from.offset), entry.message);
-            from.offset += entry.len() as u64;
+            self.show(epoch, offset, false, entry.message);
+            offset = offset.map(|offset| offset + entry.len() as u64);
         }
     }
 }
@@ -296,10 +294,6 @@ impl Desk {
     fn on_frame(&mut self, endpoint: &Endpoint, now: Instant, ring: &mut Arc<Ring>, way: &Arc<Way>, frame: Frame<'_>) {
         let (cluster, siblings) = (&self.cluster, &self.cluster.groups().siblings);
         let at = Arrival { cluster, ring, way };
-        #[cfg(feature = "test-hooks")]
-        if let Frame::Entries { from, entries, .. } = frame {
-            cluster.show_entries(from, entries);
-        }
         match frame {
             Frame::Status { term, is_leaving, is_cut_off } => {
                 lock(siblings).on_status(way, term, is_leaving, is_cut_off);
@@ -398,6 +392,13 @@ impl Desk {
                 at.any_replica(name, |it, cx| it.stop_waiting(cx, |own, _| own == ticket))
             }
             Frame::Head { name, attempt, offset } => at.replica(name, |it, _| it.on_head(attempt, offset)),
+            Frame::HowFar { name, epoch } => {
+                let reading = cluster.with_shard_of(name, |replicas, _, scope| replicas.reading(scope, name, epoch));
+                reading.into_iter().for_each(|reading| way.send(&Frame::Read { name, epoch, reading }));
+            }
+            Frame::Read { name, epoch, reading } => {
+                at.home(name, |it, _| it.ended.on_read(name, epoch, way.gateway, reading))
+            }
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {

@@ -210,6 +210,20 @@ kinds! {
     42 Passed { name: u64, ticket: u64 },
     /// Comes just ahead of an `Attached` whose mark is behind this offset, up to which the log has been given.
     43 Head { name: u64, attempt: u64, offset: u64 },
+    /// That log has ended. The receiver answers once no replica of its reads it.
+    44 HowFar { name: u64, epoch: u64 },
+    45 Read { name: u64, epoch: u64, reading: Reading },
+}
+
+fields! {
+    /// How far a gateway recalls having read a log.
+    #[derive(Clone, Copy, Default)]
+    struct Reading {
+        offset: Option<u64>,
+        /// It has forgotten nothing of the attempts from the first of these up to the second.
+        since: u64,
+        until: u64,
+    }
 }
 
 fields! {

@@ -1,6 +1,7 @@
 //! A group's log at its home: the order of its messages, and the replicas that read it.
 
 mod copying;
+mod reach;
 mod senders;
 
 use super::frame::{CREDIT_MAX, Entry, Frame, Latest, Mark, SavedReader};
@@ -11,6 +12,7 @@ use super::{Held, Scope};
 use crate::Endpoint;
 use crate::cluster::Peer;
 use bytes::{Buf, BytesMut};
+use reach::{Reach, Stay};
 use senders::Senders;
 use std::sync::Arc;
 
@@ -53,6 +55,8 @@ struct Reader {
     gateway: u16,
     /// With the attempt. `None` until its replica attaches again.
     way: Option<(Arc<Way>, u64)>,
+    /// That of its attach here, even once the way has gone.
+    attached_as: Option<u64>,
     sent: u64,
     acked: u64,
     visits_away: u8,
@@ -73,6 +77,7 @@ impl Reader {
     fn new(gateway: u16, way: Option<(Arc<Way>, u64)>, offset: u64) -> Self {
         Self {
             gateway,
+            attached_as: way.as_ref().map(|&(_, attempt)| attempt),
             way,
             sent: offset,
             acked: offset,
@@ -131,6 +136,7 @@ pub(super) struct Log {
     kept: u64,
     /// No home has given anything past this one.
     given: u64,
+    pub reach: Reach,
     visits: u32,
     visits_unread: u8,
     held: Held,
@@ -167,7 +173,7 @@ impl Log {
     pub fn keep(&mut self, _scope: Scope<'_>, offset: u64) {
         if offset > self.kept {
             #[cfg(feature = "test-hooks")]
-            _scope.cluster.show_entries(Mark { offset: self.kept, ..self.start }, self.entries_in(self.kept, offset));
+            _scope.cluster.show_all(self.epoch(), Some(self.kept), self.entries_in(self.kept, offset));
             (self.kept, self.given) = (offset, self.given.max(offset));
             self.send();
         }
@@ -193,15 +199,22 @@ impl Log {
         }
         self.senders.note_answer(way.gateway, self.head());
         // An attach on another way that is up may be the later one.
-        self.readers.retain(|it| !(it.is_on(&way) || it.gateway == way.gateway && it.is_away()));
+        self.dismiss(|it| it.is_on(&way) || it.gateway == way.gateway && it.is_away());
         self.readers.push(Reader::new(way.gateway, Some((way, attempt)), from.offset));
         (self.visits_unread, self.has_news_of_readers) = (0, true);
         self.send();
     }
 
+    fn dismiss(&mut self, has_gone: impl Fn(&Reader) -> bool) {
+        for Reader { gateway, attached_as, sent, .. } in self.readers.extract_if(.., |reader| has_gone(reader)) {
+            self.reach.note(Stay { gateway, attempt: attached_as, sent });
+        }
+    }
+
     pub fn detach(&mut self, way: &Arc<Way>) {
-        if let Some(index) = self.readers.iter().position(|reader| reader.is_on(way)) {
-            self.senders.release(self.readers.remove(index).gateway);
+        if self.readers.iter().any(|reader| reader.is_on(way)) {
+            self.dismiss(|reader| reader.is_on(way));
+            self.senders.release(way.gateway);
             self.has_news_of_readers = true;
         }
         self.send();
@@ -220,7 +233,7 @@ impl Log {
     }
 
     pub fn on_absent(&mut self, gateway: u16) {
-        self.readers.retain(|reader| !(reader.gateway == gateway && reader.is_away()));
+        self.dismiss(|reader| reader.gateway == gateway && reader.is_away());
         self.senders.release(gateway);
         self.send();
     }
@@ -229,6 +242,7 @@ impl Log {
         let offset = offset.min(self.head());
         for reader in self.readers.iter_mut().filter(|reader| reader.is_on(way)) {
             (reader.acked, reader.sent) = (reader.acked.max(offset), reader.sent.max(offset));
+            self.reach.raise(offset);
             self.senders.on_ack(reader.gateway, offset);
         }
         self.send();
@@ -325,6 +339,7 @@ impl Log {
             self.entries.advance(len);
             self.start.offset += len as u64;
         }
+        self.reach.raise(self.start.offset);
         self.held.set(self.entries.len());
     }
 
@@ -406,7 +421,7 @@ impl Log {
         let is_unread = self.readers.is_empty() && self.missing().next().is_none();
         self.visits_unread = self.visits_unread.saturating_add(is_unread.into());
         self.call_readers(scope);
-        self.readers.retain(|reader| reader.visits_away <= GRACE_VISITS);
+        self.dismiss(|reader| reader.visits_away > GRACE_VISITS);
         self.send();
         self.give_credit(endpoint);
         self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));

@@ -70,6 +70,7 @@ pub(super) struct Groups {
     own_ways: Box<[Arc<Way>]>,
     /// Starts at random, so that no two processes are likely to use one number.
     unique: AtomicU64,
+    first_unique: u64,
     /// A shutdown has dropped a message.
     has_dropped: AtomicBool,
 }
@@ -151,6 +152,7 @@ impl Groups {
             own_ways: trays.iter().map(|tray| Way::new(gateway, None, tray.clone())).collect(),
             trays,
             unique: AtomicU64::new(random),
+            first_unique: random,
             has_dropped: AtomicBool::new(false),
         }
     }

@@ -73,6 +73,10 @@ impl Ring {
         self.keepers.binary_search(&gateway).is_ok()
     }
 
+    pub fn runs_last_release(&self, gateway: u16) -> bool {
+        self.homes.binary_search(&gateway).is_ok() && !self.keeps(gateway)
+    }
+
     /// For a gateway that is in, and a term that has begun: whether that may not have ended.
     pub fn is_live(&self, peer: Peer) -> bool {
         let members = self.view.as_ref().map_or(&[][..], |view| view.members());

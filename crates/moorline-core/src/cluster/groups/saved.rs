@@ -137,7 +137,7 @@ impl Cluster {
             };
             if owed.is_some() || seat.handle != Handle::Gone {
                 may_move &= !seat.has_unsent();
-                may_move &= seat.source.is_none();
+                may_move &= !replica.could_overtake(index);
                 may_move &= !replica.has_second_copy(index);
                 may_move &= owed.is_none() || !replica.is_bound_to_queue(index);
                 let (ticket, at) = (seat.sender, replica.save_place(seat, owed.as_deref(), &mut held.saved));
@@ -220,8 +220,14 @@ impl Cluster {
     pub(crate) fn settle_places(&self, connection: &Connection) {
         self.for_seats_of(connection.key, |replica, cx, index, _| {
             replica.seat(index).is_left_behind |= !connection.has_application();
+            if !connection.has_application() {
+                replica.leave_to_source(cx, index);
+            }
             if replica.seat(index).handle == Handle::Unclaimed {
                 replica.abandon(cx, index, connection.config.dropped_code);
+            }
+            if !connection.has_application() {
+                replica.follow_queue(cx);
             }
         });
     }

@@ -181,13 +181,7 @@ impl Seat {
 
     /// A publisher with no stream asks instead.
     pub fn tell_of_loss(&mut self, group: &Group) {
-        if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) {
-            self.mute(group);
-        }
-    }
-
-    pub fn mute(&self, group: &Group) {
-        if self.handle != Handle::Gone {
+        if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) && self.handle != Handle::Gone {
             self.tell(group, |stream| Seating::Muted.of(stream));
         }
     }

@@ -28,6 +28,8 @@ pub(crate) enum Seating {
     Lost,
     /// A message of its own was lost, which its peer learns from a stop.
     Muted,
+    /// The same for one that may yet arrive, unless the stop would discard anything.
+    InDoubt,
 }
 
 impl Seating {
@@ -47,7 +49,8 @@ impl Seating {
             Self::Behind(_) => {}
             Self::Seated(_, subscription) => _ = subscription.supply(connection, cx),
             Self::Ended { fin, .. } => connection.streams.leave_group(stream, fin),
-            Self::Muted => {
+            Self::InDoubt if !connection.streams.unread(stream).0.is_empty() => {}
+            Self::Muted | Self::InDoubt => {
                 if connection.streams.stop_reader(stream, connection.config.group_lost_code) {
                     connection.notify(cx, Event::ReadFailed(stream, ReadError::GroupLost));
                 }

@@ -11,7 +11,12 @@ type Place = (u64, u64);
 
 #[derive(Default)]
 struct Seen {
+    /// Where a gateway has read each.
     places: BTreeMap<MessageId, BTreeSet<Place>>,
+    /// Those places, and those that only a log's keepers know.
+    kept: BTreeSet<(MessageId, Place)>,
+    /// Those that were read, or that a log which goes on has called repeats.
+    ordered: BTreeSet<MessageId>,
     /// Each with the epoch of a log, and a process that has sent it there and has not had it back.
     unanswered: BTreeSet<(MessageId, u64, u64)>,
 }
@@ -26,15 +31,19 @@ impl Orders {
     }
 
     /// Scripted tests also publish bytes that are no party's, and too short for the length that they begin with.
-    pub fn note(&self, process: u64, epoch: u64, offset: Option<u64>, message: &[u8]) {
+    pub fn note(&self, process: u64, epoch: u64, offset: Option<u64>, has_come: bool, message: &[u8]) {
         if let Some((id, _, true)) = first_in(message).filter(|&(_, len, _)| len == message.len()) {
-            let Seen { places, unanswered } = &mut *self.open();
-            let Some(offset) = offset else {
-                unanswered.insert((id, epoch, process));
-                return;
-            };
-            places.entry(id).or_default().insert((epoch, offset));
-            unanswered.remove(&(id, epoch, process));
+            let Seen { places, kept, ordered, unanswered } = &mut *self.open();
+            kept.extend(offset.map(|offset| (id, (epoch, offset))));
+            ordered.extend(has_come.then_some(id));
+            match (offset, has_come) {
+                (None, false) => _ = unanswered.insert((id, epoch, process)),
+                (Some(offset), true) => {
+                    places.entry(id).or_default().insert((epoch, offset));
+                    unanswered.remove(&(id, epoch, process));
+                }
+                _ => {}
+            }
         }
     }
 }
@@ -47,13 +56,18 @@ impl Record {
 
     /// No message has two places, no place has two messages, and each confirmed message has its place.
     pub(super) fn judge_places(&self) -> Verdict {
-        let (orders, mut taken) = (&self.orders.open().places, BTreeMap::new());
-        for (id, places) in orders.iter() {
+        let Seen { places, kept, ordered, .. } = &*self.orders.open();
+        for (id, places) in places {
             demand!(places.len() == 1, "two places", "{id:?} was given at {places:?}");
-            let other = taken.insert(places.first(), id);
-            demand!(other.is_none(), "two orders", "{id:?} and {other:?} were both given at {places:?}");
         }
-        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !orders.contains_key(id)).map(|(id, _)| id);
+        let (mut taken, mut offsets) = (BTreeMap::new(), BTreeMap::new());
+        for (id, place) in kept {
+            let earlier = offsets.insert((id, place.0), place.1);
+            demand!(earlier.is_none(), "two places", "{id:?} was given at {earlier:?} and {place:?}");
+            let other = taken.insert(place, id);
+            demand!(other.is_none(), "two orders", "{id:?} and {other:?} were both given at {place:?}");
+        }
+        let lost = self.accepted().find(|(id, it)| it.is_confirmed && !ordered.contains(id)).map(|(id, _)| id);
         let lost = lost.map(|id| (id, self.parties[id.0].accepted.len(), self.parties[id.0].phone));
         demand!(lost.is_none(), "confirmed lost", "this message, of so many from that phone, is in no order: {lost:?}");
         Ok(())
@@ -70,9 +84,9 @@ impl Record {
     }
 
     fn judge_senders_but(&self, is_left_out: impl Fn(&Party) -> bool) -> Verdict {
-        let orders = &self.orders.open().places;
+        let ordered = &self.orders.open().ordered;
         let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
-        let lost = Vec::from_iter(owed.filter(|id| !orders.contains_key(id) && !is_left_out(&self.parties[id.0])));
+        let lost = Vec::from_iter(owed.filter(|id| !ordered.contains(id) && !is_left_out(&self.parties[id.0])));
         demand!(
             lost.is_empty(),
             "accepted lost",
@@ -99,7 +113,7 @@ impl Record {
     }
 
     fn judge_calls_from(&self, first: impl Fn(&Party) -> usize) -> Verdict {
-        let Seen { places: orders, unanswered } = &*self.orders.open();
+        let Seen { places: orders, unanswered, .. } = &*self.orders.open();
         let has_waited = |id: MessageId, epoch| {
             let mut earlier = unanswered.range(((id.0, 0), 0, 0)..=(id, u64::MAX, u64::MAX));
             self.parties[id.0].phone.is_some() && earlier.any(|&(_, lost, _)| lost != epoch)

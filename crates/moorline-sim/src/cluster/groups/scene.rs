@@ -132,9 +132,9 @@ impl Scene {
         });
         self.processes.insert(host, (process, GameServer::default()));
         let orders = self.record().orders.clone();
-        self.site
-            .cluster(host)
-            .watch_entries(Arc::new(move |epoch, offset, it| orders.note(process, epoch, offset, it)));
+        self.site.cluster(host).watch_entries(Arc::new(move |epoch, offset, has_come, it| {
+            orders.note(process, epoch, offset, has_come, it)
+        }));
     }
 
     pub(super) fn processes_of(&self, hosts: &[HostId]) -> Vec<u64> {

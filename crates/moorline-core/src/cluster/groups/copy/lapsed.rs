@@ -29,7 +29,7 @@ pub(super) struct Lapse {
     visits_in_vain: u32,
 }
 
-fn rank(stamp: Stamp, gateway: u16) -> impl Ord {
+pub(super) fn rank(stamp: Stamp, gateway: u16) -> impl Ord {
     (stamp, stamp.home == gateway, gateway)
 }
 

@@ -87,7 +87,7 @@ kinds! {
     7 Holding { incarnation: u64, lapsed: Option<Stamp> },
     /// The sender has no sure copy that lists the receiver's, and will have none.
     8 Gone {},
-    /// The sender's ticket has had no copy, and will have none.
+    /// The sender's ticket has had no copy that ranks above the receiver's, and will have none.
     9 Unused {},
 }
 

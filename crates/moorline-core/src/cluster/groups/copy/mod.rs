@@ -16,8 +16,10 @@ mod lapsed;
 mod leading;
 mod letter;
 mod recruiting;
+mod spent;
 
 pub(super) use letter::{Keeper, Letter, Roster, Tail, Word};
+pub(super) use spent::Spent;
 
 use super::Scope;
 use super::log::Log;

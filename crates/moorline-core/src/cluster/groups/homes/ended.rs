@@ -4,10 +4,10 @@ use crate::Endpoint;
 use crate::cluster::View;
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::canvass::Canvass;
-use crate::cluster::groups::copy::{Fate, LogCopy};
-use crate::cluster::groups::frame::Frame;
+use crate::cluster::groups::copy::{Fate, LogCopy, Spent};
+use crate::cluster::groups::frame::{Frame, Reading};
 use crate::cluster::groups::log::{Log, Request};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How long one keeps the entries that it gave, once this gateway is in. All are in by then, if a fault has healed.
 const ENTRY_VISITS: u8 = 50;
@@ -24,6 +24,7 @@ pub(in crate::cluster::groups) struct Ended {
     undecided: BTreeMap<(u64, u64), LogCopy>,
     /// By name and epoch.
     logs: BTreeMap<(u64, u64), EndedLog>,
+    pub spent: Spent,
 }
 
 impl Ended {
@@ -42,10 +43,11 @@ impl Ended {
         match fate {
             Fate::StandsAside => _ = self.undecided.insert((name, copy.ticket()), copy),
             Fate::Ends => {
-                let ended = EndedLog { log: copy.into_log(), visits: 0, canvass: Canvass::default() };
+                let mut ended = EndedLog { log: copy.into_log(), visits: 0, canvass: Canvass::default() };
+                ended.log.end();
                 self.logs.insert((name, epoch), ended);
             }
-            Fate::Stays | Fate::Spare | Fate::Lost => {}
+            Fate::Stays | Fate::Spare | Fate::Lost => self.spent.note_drop(&copy),
         }
     }
 
@@ -61,8 +63,12 @@ impl Ended {
         self.undecided.range((name, 0)..=(name, u64::MAX)).any(|(_, copy)| copy.log().epoch() == epoch)
     }
 
-    pub fn on_attach(&self, name: u64, request: &Request) {
-        self.logs.range((name, 0)..=(name, u64::MAX)).for_each(|(_, ended)| ended.log.say_last_word(request));
+    pub fn on_attach(&mut self, name: u64, request: &Request) {
+        self.logs.range_mut((name, 0)..=(name, u64::MAX)).for_each(|(_, ended)| ended.log.say_last_word(request));
+    }
+
+    pub fn on_read(&mut self, name: u64, epoch: u64, gateway: u16, reading: Reading) {
+        self.logs.entry((name, epoch)).and_modify(|ended| ended.log.reach.on_answer(gateway, reading));
     }
 
     pub fn on_no_doubt(&mut self, name: u64, epoch: u64, gateway: u16) {
@@ -78,7 +84,14 @@ impl Ended {
         }
         self.logs.retain(|&(name, epoch), EndedLog { log, visits, canvass }| {
             *visits = visits.saturating_add(scope.ring.view.is_some().into());
-            if *visits == ENTRY_VISITS {
+            for gateway in BTreeSet::from_iter(log.reach.awaited()) {
+                if !may_return(gateway) || scope.ring.runs_last_release(gateway) {
+                    log.reach.on_answer(gateway, Reading::default());
+                } else if scope.ring.has(gateway) {
+                    scope.way_to(gateway).into_iter().for_each(|way| way.send(&Frame::HowFar { name, epoch }));
+                }
+            }
+            if *visits >= ENTRY_VISITS {
                 log.drop_given();
             }
             !canvass.visit(scope, endpoint, || Frame::LastCall { name, epoch }) || *visits < ENTRY_VISITS

@@ -40,6 +40,7 @@ impl Homes {
         let is_fit = scope.ring.home(name) == Some(way.gateway) || scope.is_home(name);
         let own =
             Keeper::new(scope).filter(|_| is_fit && scope.ring.takes_copies() && !self.copies.contains_key(&name))?;
+        self.ended.spent.note_ticket(own);
         self.tickets.insert(name, (own, way.clone()));
         Some(own)
     }
@@ -57,6 +58,7 @@ impl Homes {
         match (own, word) {
             (Some(own), Word::Copy { roster, log }) => {
                 let keepers = [own, roster.find(from)?];
+                self.ended.spent.note_use(own.ticket);
                 let (mut copy, receipt) = LogCopy::recruited(endpoint, name, way, keepers, roster, log);
                 let is_sure = scope.ring.term() == Some(own.peer().term);
                 if !is_sure {
@@ -66,6 +68,9 @@ impl Homes {
                 is_sure.then_some(receipt)
             }
             (Some(_), Word::Holding { lapsed: Some(_), .. }) => Some(Word::Unused {}),
+            (None, Word::Holding { lapsed: Some(stamp), .. }) if self.ended.spent.yields(to, from, stamp) => {
+                Some(Word::Unused {})
+            }
             // Another process of this gateway may still have a sure copy, unless this one is in.
             (_, Word::Holding { incarnation, .. } | Word::Retire { incarnation, .. }) => {
                 (incarnation == scope.cluster.0.incarnation || scope.ring.view.is_some()).then_some(Word::Gone {})

@@ -1,5 +1,6 @@
 //! A log as its keepers pass it on: saved, loaded, added to by another home, and taken up by the next.
 
+use super::reach::{Reach, Stay};
 use super::senders::Senders;
 use super::{HISTORY_LEN_MIN, Log, Reader, Request, WINDOW};
 use crate::Endpoint;
@@ -27,6 +28,7 @@ impl Log {
             window: WINDOW,
             kept: start.offset,
             given: start.offset + entries.len() as u64,
+            reach: Reach::default(),
             visits: 0,
             visits_unread: 0,
             held: Held::new(endpoint),
@@ -44,6 +46,7 @@ impl Log {
         self.readers = readers.iter().map(|it| Reader::new(it.gateway, None, it.acked.clamp(start, head))).collect();
         self.senders.doubt_only(readers.iter().map(|it| it.gateway));
         (self.history, self.kept) = ([start; 3], start);
+        self.reach.raise(self.given);
     }
 
     /// It stays, and forgets no sender, until each of those gateways has attached or is absent.
@@ -105,11 +108,18 @@ impl Log {
         self.shrink_from(len);
     }
 
+    pub fn end(&mut self) {
+        self.dismiss(|_| true);
+    }
+
     /// Of a log that has ended. It gives the replica the rest, and so tells it which of its entries nobody has had.
-    pub fn say_last_word(&self, Request { way, from, .. }: &Request) {
+    pub fn say_last_word(&mut self, Request { way, from, attempt }: &Request) {
+        // What nobody has read may be in the next log by now.
+        self.given = self.given.min(self.reach.end().unwrap_or(u64::MAX));
         let is_here =
             |from: &Mark| from.epoch == self.epoch() && (self.start.offset..=self.given).contains(&from.offset);
         if let Some(from) = from.filter(is_here) {
+            self.reach.note(Stay { gateway: way.gateway, attempt: Some(*attempt), sent: self.given });
             let entries = self.entries_in(from.offset, self.given);
             way.send(&Frame::Entries { name: self.name, from, entries });
             way.send(&Frame::Ended { name: self.name, end: Mark { offset: self.given, ..from } });
@@ -117,17 +127,20 @@ impl Log {
     }
 
     /// The same for a replica that has gone on to another log.
-    pub fn answer_doubt(&self, senders: &[u64]) -> Frame<'static> {
+    pub fn answer_doubt(&self, senders: &[u64]) -> Option<Frame<'static>> {
+        let end = self.reach.end()?.min(self.given);
         let mut given = BTreeMap::from_iter(senders.iter().map(|&sender| (sender, self.senders.number_of(sender))));
-        for Entry { sender, number, .. } in Entry::all_in(self.entries_in(self.given, self.head())) {
+        for Entry { sender, number, .. } in Entry::all_in(self.entries_in(end, self.head())) {
             given.entry(sender).and_modify(|given| *given = number.saturating_sub(1).min(*given));
         }
         let senders = given.into_iter().map(|(sender, number)| Given { sender, number }).collect();
-        Frame::Gave { name: self.name, epoch: self.epoch(), forgotten: self.senders.forgotten(), senders }
+        Some(Frame::Gave { name: self.name, epoch: self.epoch(), forgotten: self.senders.forgotten(), senders })
     }
 
     pub fn drop_given(&mut self) {
-        self.drop_before(self.given);
-        self.shrink_from(usize::MAX);
+        if let Some(end) = self.reach.end().filter(|&end| end > self.start.offset) {
+            self.drop_before(end.min(self.given));
+            self.shrink_from(usize::MAX);
+        }
     }
 }

@@ -6,7 +6,8 @@
 use super::{Cx, Replica};
 use crate::cluster::groups::canvass::Canvass;
 use crate::cluster::groups::frame::{Entry, Frame, Given};
-use crate::cluster::groups::seat::{Seat, SeatIndex};
+use crate::cluster::groups::seat::{Handle, Seat, SeatIndex};
+use crate::endpoint::Seating;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The seats that wait to hear of one log.
@@ -39,9 +40,8 @@ impl Replica {
         seat.serials.drain(..).for_each(|serial| self.queue.remove(serial));
         seat.oldest().into_iter().for_each(|entry| _ = self.awaiting.remove(&(entry.sender, index)));
         self.aside.entry(seat.sent.from.epoch).or_default().seats.insert(index);
-        // A stop would discard what its handler has had no room for.
-        if !self.line.has(index) {
-            seat.mute(&self.group);
+        if seat.handle != Handle::Gone {
+            seat.tell(&self.group, |stream| Seating::InDoubt.of(stream));
         }
     }
 

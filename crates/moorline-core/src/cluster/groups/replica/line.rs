@@ -32,10 +32,6 @@ impl Line {
         self.waiters.is_empty()
     }
 
-    pub fn has(&self, index: SeatIndex) -> bool {
-        self.waiters.contains_key(&index)
-    }
-
     /// A publisher that was woken may never come, so its room is offered to the next.
     pub fn lapse_promises(&mut self) {
         self.promised = 0;

@@ -13,6 +13,7 @@ mod publishing;
 mod queue;
 mod reading;
 mod shard;
+mod trail;
 
 pub(super) use queue::Serial;
 pub(super) use shard::Replicas;
@@ -56,6 +57,7 @@ enum Tie {
 pub(super) struct Outcomes {
     /// To be woken once the shard is unlocked.
     wakers: Vec<Waker>,
+    trail: trail::Trail,
     pub members_lost: u64,
     pub messages_lost: u64,
 }

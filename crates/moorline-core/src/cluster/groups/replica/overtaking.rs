@@ -6,7 +6,7 @@
 use super::queue::Serial;
 use super::{Cx, Replica};
 use crate::cluster::groups::frame::Frame;
-use crate::cluster::groups::seat::SeatIndex;
+use crate::cluster::groups::seat::{Position, Seat, SeatIndex};
 use crate::cluster::groups::way::Way;
 use std::sync::Arc;
 
@@ -17,6 +17,23 @@ impl Replica {
             way.send(&Frame::Behind { name: self.group.name(), ticket: *ticket });
             self.movers.get_or_insert_default().behind.push(index);
         }
+    }
+
+    /// Its next gateway would not know whom to wait for, or this one would have no place to know it by.
+    pub fn could_overtake(&self, index: SeatIndex) -> bool {
+        let seat = &self.seats[index as usize];
+        seat.source.is_some() || seat.position == Position::New && self.queue.latest_for(seat.sender).is_some()
+    }
+
+    /// For a member that is refused. The source forgets its place on hearing that, and sends those entries itself.
+    pub fn leave_to_source(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        let is_copy = |seat: &Seat| seat.source.is_some() && seat.oldest().is_some_and(|it| it.sender != seat.sender);
+        while is_copy(self.seat(index)) {
+            self.drop_oldest(cx, index);
+            // Its last entry would have ended it.
+            self.seat(index).forget_feed();
+        }
+        self.finishing.push(index);
     }
 
     pub fn on_behind(&mut self, ticket: u64, way: &Arc<Way>) {

@@ -45,7 +45,7 @@ impl Replica {
     /// At each visit. Every report is answered. Returns whether it needs another visit.
     pub(super) fn report_pace(&mut self, ring: &Ring) -> bool {
         let (report, is_judging) = self.pace();
-        if is_judging && self.home().is_some_and(|home| ring.homes.contains(&home) && !ring.keeps(home)) {
+        if is_judging && self.home().is_some_and(|home| ring.runs_last_release(home)) {
             // The release before does not answer, and takes the head for the furthest member.
             self.group.note_others(1, 0);
         }

@@ -77,7 +77,7 @@ impl Replica {
         {
             let entries = self.seats[index as usize].take_to_send(head, len);
             #[cfg(feature = "test-hooks")]
-            cx.scope.cluster.show_sent(head.epoch, entries);
+            cx.scope.cluster.show_all(head.epoch, None, entries);
             way.send(&Frame::Publish { name: self.group.name(), entries });
         }
     }
@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// Some entries have left the queue, or it has been rewound.
-    pub(super) fn follow_queue(&mut self, cx: &mut Cx<'_>) {
+    pub fn follow_queue(&mut self, cx: &mut Cx<'_>) {
         self.pass_bounds(cx);
         self.held.set(self.unconfirmed());
         self.send_unsent(cx);
@@ -129,6 +129,10 @@ impl Replica {
     pub fn on_repeated(&mut self, cx: &mut Cx<'_>, sender: u64, number: u64) {
         for index in self.awaiting(sender, number) {
             if self.seat(index).sent.has_skipped {
+                #[cfg(feature = "test-hooks")]
+                if let Some((head, entry)) = self.head.zip(self.seats[index as usize].oldest()) {
+                    cx.scope.cluster.show(head.epoch, None, true, entry.message);
+                }
                 self.drop_oldest(cx, index);
                 self.free_if_unused(cx, index);
             }

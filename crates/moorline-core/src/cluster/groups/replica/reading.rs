@@ -26,6 +26,10 @@ impl Replica {
     }
 
     pub(super) fn on_entry(&mut self, cx: &mut Cx<'_>, at: Mark, next: Mark, entry: &Entry<'_>) {
+        #[cfg(feature = "test-hooks")]
+        if self.head.is_some_and(|head| at.offset <= head.offset) {
+            cx.scope.cluster.show(at.epoch, Some(at.offset), true, entry.message);
+        }
         let is_head = self.head == Some(at);
         let takes_it = |seat: &Seat| seat.position == if is_head { Position::Head } else { Position::At(at.offset) };
         let mut senders = SmallVec::new();

@@ -2,6 +2,7 @@
 
 use super::{Cx, Outcomes, Replica, Tie};
 use crate::Group;
+use crate::cluster::groups::frame::Reading;
 use crate::cluster::groups::{Ring, Scope};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::task::Waker;
@@ -31,6 +32,12 @@ impl Replicas {
 
     pub fn keep_places(&self) -> bool {
         self.due.iter().any(|name| self.all[name].keeps_places_for_targets())
+    }
+
+    /// `None` while a replica may read more of that log.
+    pub fn reading(&self, scope: Scope<'_>, name: u64, epoch: u64) -> Option<Reading> {
+        let head = self.all.get(&name).and_then(|replica| replica.head);
+        head.is_none_or(|head| head.epoch != epoch).then(|| self.outcomes.trail.of(scope, epoch))
     }
 
     pub fn open(&mut self, group: &Group) {
@@ -101,6 +108,7 @@ impl Replicas {
             }
             replica.relieve_sources();
             replica.detach();
+            replica.head.into_iter().for_each(|head| cx.outcomes.trail.note(scope, head));
             self.all.remove(name);
             false
         });
