@@ -15,10 +15,19 @@ struct Seen {
     places: BTreeMap<MessageId, BTreeSet<Place>>,
     /// Those places, and those that only a log's keepers know.
     kept: BTreeSet<(MessageId, Place)>,
-    /// Those that were read, or that a log which goes on has called repeats.
-    ordered: BTreeSet<MessageId>,
+    /// By epoch, the furthest offset that a gateway has read to, or attached at.
+    reached: BTreeMap<u64, u64>,
+    repeats: BTreeSet<MessageId>,
     /// Each with the epoch of a log, and a process that has sent it there and has not had it back.
     unanswered: BTreeSet<(MessageId, u64, u64)>,
+}
+
+impl Seen {
+    /// What only a log's keepers have had, behind all that any gateway came to, is in no order.
+    fn ordered(&self) -> BTreeSet<MessageId> {
+        let passed = self.kept.iter().filter(|(_, (epoch, offset))| self.reached.get(epoch) > Some(offset));
+        passed.map(|&(id, _)| id).chain(self.repeats.iter().copied()).collect()
+    }
 }
 
 /// Where each message has been sent and given. It has a lock of its own, since it is written amid the gateways' work.
@@ -32,17 +41,20 @@ impl Orders {
 
     /// Scripted tests also publish bytes that are no party's, and too short for the length that they begin with.
     pub fn note(&self, process: u64, epoch: u64, offset: Option<u64>, has_come: bool, message: &[u8]) {
+        if let Some(offset) = offset.filter(|_| has_come).map(|offset| offset + message.len() as u64) {
+            self.open().reached.entry(epoch).and_modify(|it| *it = offset.max(*it)).or_insert(offset);
+        }
         if let Some((id, _, true)) = first_in(message).filter(|&(_, len, _)| len == message.len()) {
-            let Seen { places, kept, ordered, unanswered } = &mut *self.open();
+            let Seen { places, kept, repeats, unanswered, .. } = &mut *self.open();
             kept.extend(offset.map(|offset| (id, (epoch, offset))));
-            ordered.extend(has_come.then_some(id));
             match (offset, has_come) {
                 (None, false) => _ = unanswered.insert((id, epoch, process)),
                 (Some(offset), true) => {
                     places.entry(id).or_default().insert((epoch, offset));
                     unanswered.remove(&(id, epoch, process));
                 }
-                _ => {}
+                (None, true) => _ = repeats.insert(id),
+                (Some(_), false) => {}
             }
         }
     }
@@ -56,7 +68,8 @@ impl Record {
 
     /// No message has two places, no place has two messages, and each confirmed message has its place.
     pub(super) fn judge_places(&self) -> Verdict {
-        let Seen { places, kept, ordered, .. } = &*self.orders.open();
+        let ordered = self.orders.open().ordered();
+        let Seen { places, kept, .. } = &*self.orders.open();
         for (id, places) in places {
             demand!(places.len() == 1, "two places", "{id:?} was given at {places:?}");
         }
@@ -84,7 +97,7 @@ impl Record {
     }
 
     fn judge_senders_but(&self, is_left_out: impl Fn(&Party) -> bool) -> Verdict {
-        let ordered = &self.orders.open().ordered;
+        let ordered = self.orders.open().ordered();
         let owed = self.accepted().filter(|(_, it)| !self.killed.contains(&it.process)).map(|(id, _)| id);
         let lost = Vec::from_iter(owed.filter(|id| !ordered.contains(id) && !is_left_out(&self.parties[id.0])));
         demand!(

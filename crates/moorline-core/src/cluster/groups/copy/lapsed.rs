@@ -80,7 +80,7 @@ impl LogCopy {
                 lapse.heard.insert(from, rank(stamp, sender.gateway) < rank(kept.roster.stamp, kept.own.gateway));
             }
             (Some(_), Word::Unused {}) => _ = lapse.heard.insert(from, true),
-            (Some(sender), Word::Gone {}) if lapse.heard.get(&from) != Some(&true) => {
+            (Some(sender), Word::Outlived {}) if lapse.heard.get(&from) != Some(&true) => {
                 self.fate = if way.reaches(&sender.peer()) { Fate::Spare } else { Fate::Lost };
             }
             (None, Word::Holding { .. } | Word::Ticket { .. }) => return Some(Word::Gone {}),

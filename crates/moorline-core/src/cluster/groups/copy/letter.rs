@@ -89,6 +89,8 @@ kinds! {
     8 Gone {},
     /// The sender's ticket has had no copy that ranks above the receiver's, and will have none.
     9 Unused {},
+    /// `Gone`, in answer to a lapsed copy. One that answers an earlier letter does not show that the log has gone on.
+    10 Outlived {},
 }
 
 fields! {

@@ -1,4 +1,4 @@
-//! Tickets that no longer have a copy, or never had one. A lapsed keeper takes `Gone` to mean that the log went on, and
+//! Tickets that no longer have a copy, or never had one. A lapsed keeper takes `Outlived` to mean that the log went on, and
 //! drops its own. So a spent ticket answers as if its copy had only lapsed.
 
 use super::lapsed::rank;
@@ -23,7 +23,7 @@ impl Spent {
         self.push(own, None);
     }
 
-    /// When a ticket gets its copy. A copy that resumes changes its ticket, and the old one must then say `Gone`.
+    /// When a ticket gets its copy. A copy that resumes changes its ticket, and the old one must then say `Outlived`.
     pub fn note_use(&mut self, ticket: u64) {
         let index = self.0.iter().rposition(|(own, _)| own.ticket == ticket);
         index.into_iter().for_each(|index| _ = self.0.remove(index));

@@ -18,6 +18,7 @@ impl Homes {
         letter: Letter<'_>,
     ) -> Option<Letter<'static>> {
         let (from, to) = (letter.to, letter.from);
+        let is_from_lapsed = matches!(letter.word, Word::Holding { lapsed: Some(_), .. });
         let copy = self.copies.get_mut(&name).filter(|copy| copy.ticket() == letter.to);
         let word = match (copy.or_else(|| self.ended.copy(name, letter.to)), &letter.word) {
             (_, Word::Invite {}) => {
@@ -31,6 +32,8 @@ impl Homes {
             }
             (None, _) => self.on_letter_to_no_copy(scope, endpoint, name, way, letter),
         };
+        let word =
+            word.map(|word| if is_from_lapsed && matches!(word, Word::Gone {}) { Word::Outlived {} } else { word });
         Some(Letter { from, to, word: word? })
     }
 
@@ -78,7 +81,7 @@ impl Homes {
             (_, Word::Copy { .. } | Word::Relist { .. } | Word::Append { .. } | Word::Ticket { .. }) => {
                 Some(Word::Gone {})
             }
-            (_, Word::Invite { .. } | Word::Kept { .. } | Word::Gone {} | Word::Unused {}) => None,
+            (_, Word::Invite { .. } | Word::Kept { .. } | Word::Gone {} | Word::Unused {} | Word::Outlived {}) => None,
         }
     }
 }
