@@ -26,7 +26,7 @@ the third option is the second.
 ## The rules
 
 - `replica/aside.rs` takes the seat out of the queue, and asks every gateway about the lost log. A replica does not know the keepers.
-- `homes/ended.rs` answers with each sender's last number that was given. Only the copy that [turns out to be the log](second-copy.md#when-all-keepers-have-been-out) does.
+- `homes/ended.rs` answers with each sender's last number that any gateway has read. Only the copy that [turns out to be the log](second-copy.md#when-all-keepers-have-been-out) does.
 - A lapsed copy was dropped after 2.5 s without its other keeper, so keepers that returned in turn lost both. It now only stands aside.
 - Both sides end their wait by a `Canvass`: each listed gateway has said that it has no copy, or no doubt. No timer does.
 
@@ -37,6 +37,9 @@ the third option is the second.
 | A seat that came back to the queue kept its count of sent bytes, and panicked | A scripted test |
 | The checker's exception missed a member whose sent messages had all been given, so that only its unsent ones waited | 5 of 600 seeds |
 | A successor [dropped a log](bugs/known-1-reader-unknown-to-a-successor.md) that a gateway beside the last home had published to | 1 of 400 splits |
+| **I took what both keepers had for given**, and thought that wrong only in a log's last instant. [Mute keepers](bugs/asides-1-mute-keepers.md) go on for a second. | A tester, on real processes |
+| Lapsed keepers [all dropped their copies](bugs/known-1-gone-is-not-went-on.md) | 2 of 400 splits |
+| The exception missed a member that had moved with its doubt | 1 of 400 seeds |
 
 ## Cost
 
@@ -47,6 +50,7 @@ sent went to the next log at once before, and now wait too.
 
 ## What is left
 
-- An entry that the old log gave in its last instant is not given again, even if every copy on its way was cut off.
-- The stop that tells a phone of its doubt discards what a task has yet to read of that stream.
+- An entry is not given again once any gateway has come to its place in the old log, or a new home has taken that over with it, even if no member heard it.
+  The same holds for all that was sent to a gateway which has since restarted, or has dropped 4,096 more replicas in that shard.
+- A late message [surprises](bugs/asides-4-rejoiner-hears-itself.md) a phone that has joined again.
 - A 0.2.0 gateway neither asks nor answers.

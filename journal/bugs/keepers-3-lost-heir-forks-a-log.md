@@ -17,3 +17,6 @@ dropped it for strikes too**. 3,000 seeds missed it: none aims its fault at a re
 **The script** `keepers/lost-heir-forks-a-log` passed one run of 25 rounds, and so did its control.
 
 **Cost.** One round trip after a strike. Not timed.
+
+**Seeds.** `moorline-sim --groups --succession` now aims there. Its first version struck within eight hops of the gateway's entry, and caught the planted bug in 1 of 400 seeds.
+It now waits for a third keeper, and caught it in 5 of 400, first at seed 77. One of the five was a member without its FIN.

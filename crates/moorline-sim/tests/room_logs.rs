@@ -582,3 +582,20 @@ fn a_member_whose_message_is_in_doubt_is_not_stopped_while_its_later_ones_are_un
 fn a_gateway_that_refuses_a_member_sends_nothing_past_its_neighbours() {
     assert_eq!(moorline_sim::run_groups(179_951_128_100_015).violation, None);
 }
+
+#[test]
+fn a_late_answer_to_an_earlier_letter_ends_no_lapsed_copy() {
+    assert_eq!([2044, 2164].map(|seed| run_split(seed).violation), [None, None]);
+}
+
+#[test]
+#[should_panic(expected = "call order")]
+fn a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one() {
+    let (mut scene, room, _) = busy_room(5);
+    let keepers = scene.keepers(room);
+    pause(&mut scene, &keepers, true);
+    scene.run_for(4 * SECOND).unwrap();
+    pause(&mut scene, &keepers, false);
+    assert!(scene.settle().is_ok());
+    scene.record().judge_every_call().unwrap();
+}

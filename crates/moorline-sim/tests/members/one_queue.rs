@@ -260,3 +260,21 @@ fn a_member_that_moves_before_its_join_is_answered_does_not_pass_a_neighbour_eit
     stage.run(3 * SECOND);
     assert_eq!(listener.heard(), "12");
 }
+
+/// Its target stops waiting once the source is out, or the room would stand still there.
+#[test]
+#[should_panic(expected = "it has overtaken")]
+fn a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_after_the_move() {
+    let mut stage = Stage::new();
+    let (listener, mover) = (stage.member(0), stage.member(1));
+    stage.cut(1);
+    stage.group(1).publish(b"1").unwrap();
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(300 * MS);
+    assert!(mover.say(b"2"));
+    stage.isolate(1);
+    stage.run(3 * SECOND);
+    stage.heal();
+    stage.run(5 * SECOND);
+    assert_eq!(listener.heard(), "12", "it has overtaken");
+}

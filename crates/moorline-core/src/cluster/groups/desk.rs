@@ -43,7 +43,7 @@ type Watcher = Arc<dyn Fn(u64, Option<u64>, bool, &[u8]) + Send + Sync>;
 impl Cluster {
     /// Shows `watcher` each entry's epoch, its offset if that is known, whether a replica has had it, and its message. That
     /// is when this gateway sends it, when all the keepers of a log here have it, and when it comes or is called a repeat.
-    /// An attach shows as an empty one.
+    /// An attach shows as an empty one, and what a member that moves here has sent as sent.
     pub fn watch_entries(&self, watcher: Watcher) {
         _ = self.groups().trays[0].watcher.set(watcher);
     }

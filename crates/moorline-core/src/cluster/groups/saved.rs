@@ -183,6 +183,8 @@ impl Cluster {
         while !from.is_empty() {
             let Place { name, stream, ticket, home, at, owed, unconfirmed, sent, has_handle, has_overrun, .. } =
                 Place::take(from).filter(Place::is_sound)?;
+            #[cfg(feature = "test-hooks")]
+            self.show_all(sent.from.epoch, None, &unconfirmed[..sent.len as usize]);
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
             let handle = if has_handle { Handle::Unclaimed } else { Handle::Gone };
             self.with_shard_of(name, |replicas, _, scope| {

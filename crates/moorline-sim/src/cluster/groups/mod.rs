@@ -412,7 +412,7 @@ impl Run {
         }
         if self.weather != Weather::Harsh {
             self.scene.record().judge_senders()?;
-            self.scene.record().judge_calls_of_movers()?;
+            self.scene.record().judge_every_call()?;
         }
         self.judge_leftovers()
     }

@@ -117,23 +117,25 @@ impl Record {
     /// A member's message that a lost log has not answered waits for its keepers, and so do that member's next ones.
     /// Other senders may pass those.
     pub fn judge_calls(&self) -> Verdict {
-        self.judge_calls_from(|party| party.accepted_before_move)
+        self.judge_order_of_calls(false)
     }
 
-    /// While no gateway is lost or cut off, that holds for members that move too.
-    pub(super) fn judge_calls_of_movers(&self) -> Verdict {
-        self.judge_calls_from(|_| 0)
+    /// While no gateway is lost or cut off, that holds with no exception.
+    pub fn judge_every_call(&self) -> Verdict {
+        self.judge_order_of_calls(true)
     }
 
-    fn judge_calls_from(&self, first: impl Fn(&Party) -> usize) -> Verdict {
+    fn judge_order_of_calls(&self, is_strict: bool) -> Verdict {
         let Seen { places: orders, unanswered, .. } = &*self.orders.open();
         let has_waited = |id: MessageId, epoch| {
             let mut earlier = unanswered.range(((id.0, 0), 0, 0)..=(id, u64::MAX, u64::MAX));
-            self.parties[id.0].phone.is_some() && earlier.any(|&(_, lost, _)| lost != epoch)
+            !is_strict && self.parties[id.0].phone.is_some() && earlier.any(|&(_, lost, _)| lost != epoch)
         };
         let placed = self.accepted().filter_map(|(id, it)| Some((it.at, (id, it.process, *orders.get(&id)?.first()?))));
         let mut furthest = BTreeMap::new();
-        let has_stayed = |&((sender, number), ..): &(MessageId, _, _)| number >= first(&self.parties[sender]);
+        let has_stayed = |&((sender, number), ..): &(MessageId, _, _)| {
+            is_strict || number >= self.parties[sender].accepted_before_move
+        };
         for (id, process, (epoch, offset)) in BTreeMap::from_iter(placed).into_values().filter(has_stayed) {
             let earlier =
                 furthest.entry((process, epoch, has_waited(id, epoch).then_some(id.0))).or_insert((offset, id));
