@@ -402,18 +402,23 @@ fn back_up(scene: &mut Scene, from: HostId, to: HostId) {
 
 #[test]
 fn a_member_waits_for_a_home_whose_answer_is_on_its_way() {
-    join_behind_a_slow_link(16 * SECOND);
+    join_behind_a_slow_link(1, 8 * SECOND);
+}
+
+#[test]
+fn a_member_behind_a_slow_link_is_not_reset_whenever_it_joins() {
+    join_behind_a_slow_link(10, 16 * SECOND);
 }
 
 /// A greeting may be behind the room's messages, for which the link's window needs three more round trips.
 #[test]
 #[should_panic(expected = "a greeting is late")]
 fn a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips() {
-    join_behind_a_slow_link(8 * SECOND);
+    join_behind_a_slow_link(10, 8 * SECOND);
 }
 
-fn join_behind_a_slow_link(limit: moorline_core::Micros) {
-    for phase in 0..10 {
+fn join_behind_a_slow_link(phases: u64, limit: moorline_core::Micros) {
+    for phase in 0..phases {
         let (mut scene, _, gateways, phones) = room();
         scene.run_for(phase * 130 * MS).unwrap();
         back_up(&mut scene, gateways[0], gateways[3]);

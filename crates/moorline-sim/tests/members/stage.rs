@@ -186,11 +186,7 @@ impl Stage {
         let gateways = [0, 1, 2].map(|number| site.add(number));
         for host in gateways {
             site.set_list(host, &gateways);
-            site.restart(host, |setup| {
-                setup.server.as_mut().unwrap().1 = cast.clone();
-                setup.cluster.as_mut().unwrap().shared_addresses = vec![FLEET.ip()];
-                setup.config.memory_budget = Self::BUDGET as u64;
-            });
+            Self::start(&mut site, host, &cast);
         }
         if is_so {
             site.cluster(gateways[0]).pose_as_last_release();
@@ -199,6 +195,18 @@ impl Stage {
         site.run_for(SECOND).unwrap();
         let room = (0..).find(|&room| site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
         Self { site, gateways, room, cast }
+    }
+
+    fn start(site: &mut Site, host: HostId, cast: &Arc<Cast>) {
+        site.restart(host, |setup| {
+            setup.server.as_mut().unwrap().1 = cast.clone();
+            setup.cluster.as_mut().unwrap().shared_addresses = vec![FLEET.ip()];
+            setup.config.memory_budget = Self::BUDGET as u64;
+        });
+    }
+
+    pub fn restart(&mut self, gateway: usize) {
+        Self::start(&mut self.site, self.gateways[gateway], &self.cast);
     }
 
     #[track_caller]
