@@ -9,8 +9,9 @@ and then behind the logs that were handed over. Members' waits count while their
 
 **Fix.** A gateway reviews whom it cannot reach before that first status, and withdraws a cut on every way as soon as it has healed.
 
-**No test.** Three scripted restarts in the simulator all passed without the fix, so none was kept. The cause was read, not reproduced.
+**Test.** `a_member_of_a_gateway_that_has_just_restarted_waits_behind_it` gets code 3 without the fix. Several earlier tries passed without it:
+the member must join a new room of the restarted gateway, and the link must back up before the next probe and before that gateway's first inquiry.
 
-**The script** `history/restart-on-slow-links` passed in one run: no code 3 in 1,931 joins and 11 restarts.
+**The script** `history/restart-on-slow-links` passed in one run: no code 3 in 1,931 joins and 11 restarts. A second had none in 1,841 and 10, and its control none in 1,946.
 
 **Cost.** None is expected. Not timed.

@@ -12,6 +12,8 @@ for a dial of an unknown version. The next beat's stamp was stale, so the judge 
 
 **A wrong guess.** The stale stamp seemed to be the whole cause, and curing it alone passed the test. The trace showed stamps of 1.5 s where 1.2 were expected.
 
-**Tests.** `a_room_whose_keeper_sends_but_cannot_receive_works_again_within_two_seconds` failed before. The one after it loses every other beat.
+**Tests.** `a_room_whose_keeper_sends_but_cannot_receive_works_again_within_two_seconds` failed before. The one after it loses every other beat, and fails without the second cure.
+
+**Its script** gave 1.2 to 1.3 s in five cuts, as its control did.
 
 **Cost.** None is expected. Not timed. A judge of 0.2.0 has both faults.

@@ -8,4 +8,6 @@
 
 **Fix.** [The leaver gives the other judge its proxy](../a-cluster-of-two.md). That page has the cost.
 
-**Tests.** `a_deploy_of_two_ends_no_term_and_loses_no_member`. The others of `membership/pairs.rs` look for two clusters.
+**Tests.** `a_deploy_of_two_ends_no_term_and_loses_no_member` fails if no proxy is taken. Others of `membership/pairs.rs` look for two clusters, and find them without the census's refusal.
+
+**Its script** gave no reset and no lost phone, and nor did its control.

@@ -13,5 +13,7 @@ Two other cures were not built. A flag with the gateway's `/readyz` address is w
 
 **Test.** `a_ferry_is_not_ready_while_its_gateway_leaves_or_is_gone`.
 
+**Its script** had no refused dial, and the gateway left after 1 s, as in its control.
+
 **Cost.** One datagram each way for a check, which waits up to 300 ms for a silent gateway. Checks count in the gateway's `version_negotiations_sent_total`.
 Anybody can ask whether a gateway leaves. One of 0.2.0 does not say so. Not timed.

@@ -66,7 +66,7 @@ pub(super) struct Summary {
     pub is_ready: bool,
     /// Its process has had no other list.
     pub has_first_list: bool,
-    /// It leaves, so the other judge of a [pair](super::pair) may be in without it.
+    /// It has shut down, so the other judge of a [pair](super::pair) may be in without it.
     pub gives_proxy: bool,
     pub holds_proxy: bool,
     /// It cannot rule out that the other judge of its pair is in without it.

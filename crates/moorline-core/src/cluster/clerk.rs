@@ -14,6 +14,8 @@ use std::sync::Arc;
 
 /// How often a gateway says whom it waits for.
 const REMIND_EVERY: Micros = 5 * SECOND;
+/// A process that exits waits for no answer, and the other judge of its pair goes out if no copy arrives.
+const PROXY_COPIES: usize = 6;
 
 pub(super) struct Clerk {
     cluster: Cluster,
@@ -68,9 +70,6 @@ impl Clerk {
             self.standing.set_list(cx.siblings.clone());
             self.next_reminder = now + REMIND_EVERY;
         }
-        if self.cluster.0.evacuation.get().is_some() {
-            self.standing.leave();
-        }
         self.own_judge(now);
         for (message, lane) in messages {
             match message {
@@ -104,7 +103,11 @@ impl Clerk {
                 self.standing.on_answer(now, answer);
                 has_judged_itself = true;
             } else {
-                send(cx, judge, address, lane, &encode(beat.is_padded, Message::Beat(beat)), out);
+                let copies = if beat.summary.gives_proxy && beat.summary.may_be_bypassed { PROXY_COPIES } else { 1 };
+                let message = encode(beat.is_padded, Message::Beat(beat));
+                for lane in [lane, lane.other()].into_iter().cycle().take(copies) {
+                    send(cx, judge, address, lane, &message, out);
+                }
             }
         }
         if has_judged_itself {

@@ -1,4 +1,4 @@
-//! A bench of two judges has no majority while one restarts. So a judge that leaves gives the other its *proxy*, with
+//! A bench of two judges has no majority while one restarts. So a judge that shuts down gives the other its *proxy*, with
 //! which that one is in by its own lease. journal/a-cluster-of-two.md has the argument.
 //!
 //! Everybody else still needs both leases, so only two holders at once could be two clusters. A process that has given
@@ -75,13 +75,7 @@ impl Pair {
         }
     }
 
-    /// A holder that leaves stays in to its end.
-    pub fn leave(&mut self) {
-        if self.proxy == Proxy::None {
-            self.retire();
-        }
-    }
-
+    /// No sooner, or a leaver whose partner dies could not go on alone to confirm its messages.
     pub fn retire(&mut self) {
         self.proxy = Proxy::Given;
     }

@@ -314,10 +314,6 @@ impl Standing {
         waits.into_iter().flatten().filter(|wait| !wait.gateways.is_empty()).collect()
     }
 
-    pub fn leave(&mut self) {
-        self.pair.leave();
-    }
-
     pub fn retire(&mut self) {
         self.pair.retire();
         if self.phase != Phase::Retired {

@@ -38,32 +38,31 @@ fn its_home_counts_the_part_that_has_arrived() {
     assert!(stage.endpoint(0).total(Metric::HeldBytes) > LEN / 8, "it is outside the budget");
 }
 
-/// The home was cut off from the old process. If it told the new one so, the correction would wait behind the message.
+/// A sibling was cut off from the old process. If it told the new one so, the correction would wait behind the message.
 #[test]
 fn a_member_of_a_gateway_that_has_just_restarted_waits_behind_it() {
     for phase in 0..5 {
         let mut stage = Stage::new();
-        let (home, restarted) = (stage.gateways[0], stage.gateways[2]);
-        let view = stage.site.view(home).unwrap();
-        let other = (0..).find(|&room| view.home(room) == 2).unwrap();
+        let (view, restarted) = (stage.site.view(stage.gateways[0]).unwrap(), stage.gateways[2]);
+        let new_room = (0..).find(|&room| view.home(room) == 2).unwrap();
         stage.member(2);
         stage.run(phase * 200 * MS);
         stage.endpoint(2).shut_down();
         stage.run(5 * MS);
         stage.restart(2);
-        let is_linked = |site: &Site| site.view(restarted).is_some() && site.cluster(restarted).link(0).is_ok();
-        assert!(stage.site.run_until(3 * SECOND, is_linked).unwrap());
+        assert!(stage.site.run_until(3 * SECOND, |site| site.view(restarted).is_some()).unwrap());
+        stage.member(2);
+        stage.site.wires.borrow_mut().faults.insert((stage.gateways[0], restarted), Some(400 * MS));
+        stage.group(0).publish(&vec![0; LEN as usize]).unwrap();
+        let has_begun = |site: &Site| site.world[restarted].count(Metric::BytesReceived) > 100_000;
+        assert!(stage.site.run_until(10 * SECOND, has_begun).unwrap());
+        let [talker, listener] = [(); 2].map(|()| stage.connect(2));
+        [&talker, &listener].into_iter().for_each(|it| it.join(stage.endpoint(2).cluster_group(new_room)));
         stage.run(10 * MS);
-        stage.endpoint(0).cluster_group(other).publish(&vec![0; LEN as usize]).unwrap();
-        stage.site.wires.borrow_mut().backlog = 20 * MS;
-        stage.run(300 * MS);
-        stage.site.wires.borrow_mut().backlog = 200 * MS;
-        let member = stage.member(2);
-        assert!(member.say(b"hello"));
+        assert!(talker.say(b"hello"));
         stage.run(4 * SECOND);
-        assert_eq!((member.heard().as_str(), member.ending()), ("", None), "in phase {phase}");
-        stage.site.wires.borrow_mut().backlog = 0;
-        assert!(stage.site.run_until(30 * SECOND, |site| site.cluster(restarted).has_confirmed_all()).unwrap());
-        assert_eq!(member.ending(), None);
+        assert_eq!((listener.heard().as_str(), listener.ending()), ("", None), "in phase {phase}");
+        stage.heal();
+        assert!(stage.site.run_until(30 * SECOND, |_| listener.heard() == "hello").unwrap());
     }
 }

@@ -13,7 +13,8 @@ fn begin_leaving(site: &mut Site, host: HostId) {
 fn leave(site: &mut Site, host: HostId) {
     begin_leaving(site, host);
     within(site, 10 * SECOND, |site| !site.world[host].endpoint.is_evacuating());
-    // As if its farewell were lost.
+    site.world[host].endpoint.shut_down();
+    run(site, 2 * MS);
     site.kill(host);
 }
 
@@ -68,18 +69,33 @@ fn two_that_leave_and_are_then_split_are_not_two_clusters() {
 }
 
 #[test]
-fn a_leaver_cannot_take_the_holder_of_its_proxy_off_the_list_behind_a_split() {
-    let (mut site, [leaver, holder]) = cluster();
+fn a_leaver_that_takes_its_silent_partner_off_the_list_goes_on_alone() {
+    let (mut site, [leaver, other]) = cluster();
     begin_leaving(&mut site, leaver);
     run(&mut site, 600 * MS);
-    site.wires.borrow_mut().cut(&[leaver], &[holder]);
+    site.wires.borrow_mut().cut(&[leaver], &[other]);
     site.set_list(leaver, &[leaver]);
     run(&mut site, 5 * SECOND);
-    assert!(site.are_the_cluster(&[holder]));
+    assert!(site.are_the_cluster(&[leaver]));
+    assert_eq!(run_cluster(700_244).violation, None);
 }
 
 #[test]
-fn nor_can_a_successor_that_has_learnt_the_judges_from_a_third() {
+fn a_proxy_arrives_although_a_fifth_of_all_datagrams_are_lost() {
+    let (mut site, both @ [leaver, other]) = cluster();
+    for _ in 0..20 {
+        site.wires.borrow_mut().loss = 0.2;
+        site.world[leaver].endpoint.shut_down();
+        run(&mut site, 2 * MS);
+        site.wires.borrow_mut().loss = 0.0;
+        site.restart(leaver, |_| {});
+        run(&mut site, 3 * SECOND);
+        assert!(site.are_the_cluster(&both) && site.terms_ended(other) == 0);
+    }
+}
+
+#[test]
+fn a_successor_that_has_learnt_the_judges_from_a_third_cannot_drop_the_holder_of_a_proxy() {
     let (mut site, [leaver, holder]) = cluster();
     let third = site.add(2);
     site.set_list(third, &[leaver, holder, third]);
