@@ -29,6 +29,7 @@ hear from it that it holds no proxy. A successor can learn the bench from a thir
 ## What it costs
 
 - If one of two has restarted, and the other dies before they have been in together, its removal needs a restart where a reload did.
+  One of 1,000 `--cluster` seeds met that, and is kept as an expected failure. The log says what to do. A deploy that always loses the rooms is worse.
 - A fresh start that leaves a running holder off the list, behind a split, is now two clusters, as it is with any running majority. The manual already forbids it.
 - A gateway that is being added holds no proxy, and is out while either judge restarts. Larger benches have no proxies: four with one dead still cannot be deployed.
 - A leaver that is killed, or cut off as it exits, gives no proxy.

@@ -110,6 +110,13 @@ fn a_successor_that_has_learnt_the_judges_from_a_third_cannot_drop_the_holder_of
     assert!(site.are_the_cluster(&[holder]));
 }
 
+/// The survivor hears the same as that successor does, so it needs a restart.
+#[test]
+#[should_panic(expected = "cluster heals")]
+fn a_restarted_judge_of_two_drops_its_dead_partner_by_a_reload() {
+    assert_eq!(run_cluster(179_951_336_700_121).violation, None);
+}
+
 #[test]
 fn random_stops_and_starts_amid_splits_and_delays_give_one_cluster() {
     (0..100).into_par_iter().for_each(|seed| {
