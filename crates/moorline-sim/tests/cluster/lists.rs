@@ -391,3 +391,26 @@ fn a_fresh_start_that_unlisted_gateways_hear_leaves_no_two_majorities_in_a_later
     run(&mut site, 5 * SECOND);
     assert!(site.are_the_cluster(&all[..2]));
 }
+
+#[test]
+fn a_judge_that_is_out_for_a_moment_makes_no_judge_of_a_newcomer_that_only_its_list_has() {
+    for is_restart in [false, true] {
+        let (mut site, old) = site_of(1, 3);
+        let all = start_newcomers(&mut site, &old, 3..4);
+        site.set_list(old[0], &all);
+        run(&mut site, 3 * SECOND);
+        // It hears beats before any judge has answered it.
+        site.wires.borrow_mut().faults.extend(old[1..].iter().map(|&it| ((old[0], it), Some(200 * MS))));
+        if is_restart {
+            site.restart(old[0], |_| {});
+        } else {
+            site.world[old[0]].paused = true;
+            run(&mut site, 2 * SECOND);
+            site.world[old[0]].paused = false;
+        }
+        run(&mut site, 5 * SECOND);
+        all[2..].iter().for_each(|&host| site.kill(host));
+        run(&mut site, 5 * SECOND);
+        assert!(site.are_the_cluster(&all[..2]), "restart: {is_restart}");
+    }
+}

@@ -1,20 +1,20 @@
 //! Whether connections that have moved to other gateways may still use this gateway's IDs.
 //!
-//! A server with shared addresses asks its cluster. It leaves a file for one that has none, and so cannot. That has for how
-//! many seconds IDs are lent, and then the Unix time at which the first such server started.
+//! A server with shared addresses asks its cluster. It leaves a file for one that has none, and so cannot. The file's name says for
+//! how many seconds IDs are lent, and then the Unix time at which the first such server started.
 
 use std::time::Duration;
 
-/// Returns the file's new text, and for how long this server must send no reset. `lends_for` is `None` if it has no shared
+/// Returns the new end of that name, and for how long this server must send no reset. `lends_for` is `None` if it has no shared
 /// address.
 pub(super) fn follow(text: &str, lends_for: Option<Duration>, unix_s: u64) -> (String, Duration) {
     if let Some(span) = lends_for {
-        return (format!("{}\n", span.as_secs() + 1), Duration::ZERO);
+        return ((span.as_secs() + 1).to_string(), Duration::ZERO);
     }
-    let mut numbers = text.split_whitespace().map_while(|word| word.parse::<u64>().ok());
+    let mut numbers = text.split('_').map_while(|word| word.parse::<u64>().ok());
     let (span, since) = (numbers.next().unwrap_or(0), numbers.next().unwrap_or(unix_s).min(unix_s));
     let left = span.saturating_sub(unix_s - since);
-    (if left > 0 { format!("{span} {since}\n") } else { String::new() }, Duration::from_secs(left))
+    (if left > 0 { format!("{span}_{since}") } else { String::new() }, Duration::from_secs(left))
 }
 
 #[test]

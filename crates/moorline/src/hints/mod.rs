@@ -15,10 +15,11 @@ mod recorder;
 mod store;
 
 use crate::disk::PATIENCE;
+use crate::sys;
 use erased::Erased;
 use moorline_core::driver::Replay;
 use moorline_core::keys::Keyring;
-use moorline_core::{ConfigError, RestartHints};
+use moorline_core::{ConfigError, Instant, RestartHints};
 use recorder::{Ending, Recorder, Task};
 use std::io;
 use std::net::SocketAddr;
@@ -33,10 +34,21 @@ pub(crate) struct Hints {
     recorder: Arc<Recorder>,
     file_name: String,
     erased: Erased,
-    /// For how long this server must send no reset.
-    pub ids_are_lent_for: Duration,
     /// While a server is taking over, the file is its predecessor's, and the disk thread waits for this.
     committed: Option<Sender<()>>,
+}
+
+/// What a server learns of the one before it.
+#[derive(Default)]
+pub(crate) struct Legacy {
+    /// Each worker's share of its hints.
+    pub replays: Vec<Replay>,
+    /// Until then no reset may be sent.
+    pub ids_are_lent_until: Instant,
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 fn store(directory: &Path, address: SocketAddr, network: Option<String>, gateway: Option<u16>) -> io::Result<Store> {
@@ -46,7 +58,7 @@ fn store(directory: &Path, address: SocketAddr, network: Option<String>, gateway
 }
 
 impl Hints {
-    /// Also returns each worker's share of the predecessor's hints. Call it only with the address's lock held.
+    /// Call it only with the address's lock held.
     /// `network` is the stack in which no other server can then have the address.
     ///
     /// No state of the disk is an error: it is logged and counted, and tried again.
@@ -57,23 +69,26 @@ impl Hints {
         gateway: Option<u16>,
         workers: usize,
         lends_ids_for: Option<Duration>,
-    ) -> io::Result<(Self, Vec<Replay>)> {
+    ) -> io::Result<(Self, Legacy)> {
         let (mut store, (found, inheritance)) = (store(directory, address, network, gateway)?, channel());
         let file_name = store.own_name().to_owned();
+        // Phones reach the next server whichever of the machine's addresses it listens on.
+        let lent_ids = format!("lent-ids_{}_{}_", address.port(), gateway.unwrap_or(0));
         let recorder = Arc::new(Recorder::start(directory.into(), move |task| match task {
             Task::AwaitTurn => Ok(()),
             Task::Check => store.check(),
             Task::Inherit => {
                 let hints = store.inherit();
-                let unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                let (note, lent_for) = lent_ids::follow(&store.read_lent_ids(), lends_ids_for, unix_s);
+                let marks = store.read_marks(&lent_ids).into_iter().chain([String::new()]);
+                let followed = marks.map(|mark| lent_ids::follow(&mark, lends_ids_for, unix_time().as_secs()));
+                let (mark, lent_for) = followed.max_by_key(|&(_, lent_for)| lent_for).unwrap_or_default();
                 found
                     .send(
                         hints.as_ref().map(|hints| (hints.clone(), store.read_erased(), lent_for)).unwrap_or_default(),
                     )
                     .ok();
                 // At once, so that a directory without room is named at the start.
-                hints.and_then(|_| store.write_lent_ids(&note)).and_then(|()| store.own_file()).map(drop)
+                hints.and_then(|_| store.write_mark(&lent_ids, &mark)).and_then(|()| store.own_file()).map(drop)
             }
             Task::Write { bytes, offset } => store.write_at(bytes, offset),
             Task::WriteErased(text) => store.write_erased(text),
@@ -85,16 +100,7 @@ impl Hints {
         })?);
         let Ok((hints, erased, ids_are_lent_for)) = inheritance.recv_timeout(PATIENCE) else {
             recorder.report_no_answer();
-            return Ok((
-                Self {
-                    recorder,
-                    file_name,
-                    erased: Erased::default(),
-                    ids_are_lent_for: Duration::ZERO,
-                    committed: None,
-                },
-                Vec::new(),
-            ));
+            return Ok((Self { recorder, file_name, erased: Erased::default(), committed: None }, Legacy::default()));
         };
         let replaying = Arc::new(recorder.clone());
         let share = |worker| {
@@ -104,17 +110,23 @@ impl Hints {
                 Arc::into_inner(replaying).inspect(|recorder| recorder.delete_inherited());
             })
         };
-        let replays = (0..workers).map(share).collect();
-        Ok((
-            Self { recorder, file_name, erased: Erased::new(erased, &hints), ids_are_lent_for, committed: None },
-            replays,
-        ))
+        let legacy =
+            Legacy { replays: (0..workers).map(share).collect(), ids_are_lent_until: sys::now() + ids_are_lent_for };
+        Ok((Self { recorder, file_name, erased: Erased::new(erased, &hints), committed: None }, legacy))
     }
 
     /// The secrets to start with: those `listed`, less the retired ones that the last server had erased.
     pub fn secrets_to_hold(&self, listed: &Keyring) -> Result<Keyring, ConfigError> {
-        self.recorder.note_listed(listed);
+        self.recorder.note_listed(listed, &self.erased);
         self.erased.leave_out(listed)
+    }
+
+    /// When the graces end that the last server had begun, by config ID.
+    pub fn graces(&self, held: &Keyring, grace: Duration) -> Vec<(u8, Instant)> {
+        self.erased
+            .graces_spent(held)
+            .map(|(config_id, spent)| (config_id, sys::now() + grace.saturating_sub(spent)))
+            .collect()
     }
 
     pub fn recorder(&self) -> Arc<dyn RestartHints> {
@@ -140,13 +152,7 @@ impl Hints {
                 Task::DeleteOwn => store.delete_own(),
             })
         })?;
-        Ok(Self {
-            recorder: Arc::new(recorder),
-            file_name,
-            erased: Erased::default(),
-            ids_are_lent_for: Duration::ZERO,
-            committed: Some(committed),
-        })
+        Ok(Self { recorder: Arc::new(recorder), file_name, erased: Erased::default(), committed: Some(committed) })
     }
 
     pub fn commit(&mut self) {

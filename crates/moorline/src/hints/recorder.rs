@@ -1,6 +1,6 @@
 //! Writing this process's hints, one record for each slot.
 
-use super::erased::Seen;
+use super::erased::{Erased, Seen};
 use super::record::{Hint, RECORD_LEN};
 use crate::disk::{DiskThread, Failure, PATIENCE};
 use crate::sync::lock;
@@ -108,8 +108,8 @@ impl Recorder {
     }
 
     /// Those of these secrets that the server does not hold count as erased.
-    pub fn note_listed(&self, listed: &Keyring) {
-        lock(&self.requests).seen.add(listed);
+    pub fn note_listed(&self, listed: &Keyring, last: &Erased) {
+        lock(&self.requests).seen = Seen::new(listed, last);
     }
 
     pub fn delete_inherited(&self) {

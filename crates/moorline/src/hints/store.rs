@@ -13,7 +13,6 @@ use std::time::{Duration, SystemTime};
 const SLOTS: usize = 1 << 24;
 const EXTENSION: &str = ".hints";
 const ERASED: &str = "erased-secrets";
-const LENT_IDS: &str = "lent-ids";
 /// Another address's unlocked file is deleted after this long, since its server is not coming back.
 pub(super) const ABANDONED_AFTER: Duration = Duration::from_secs(86_400);
 
@@ -37,6 +36,8 @@ pub(super) struct Store {
     stamp: Option<Stamp>,
     /// What the small files beside it should say.
     notes: BTreeMap<&'static str, String>,
+    /// An empty file, for which even a full disk has room, and whose name is the note.
+    mark: Option<PathBuf>,
 }
 
 impl Store {
@@ -53,6 +54,7 @@ impl Store {
             own: None,
             stamp: None,
             notes: BTreeMap::new(),
+            mark: None,
         }
     }
 
@@ -126,12 +128,24 @@ impl Store {
         self.write_note(ERASED, text)
     }
 
-    pub fn read_lent_ids(&self) -> String {
-        self.read_note(LENT_IDS)
+    /// What follows `stem` in the names of marks.
+    pub fn read_marks(&self, stem: &str) -> Vec<String> {
+        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        entries.filter_map(|entry| Some(entry.file_name().to_str()?.strip_prefix(stem)?.to_owned())).collect()
     }
 
-    pub fn write_lent_ids(&mut self, text: &str) -> io::Result<()> {
-        self.write_note(LENT_IDS, text)
+    /// Replaces those. With no text there is no mark.
+    pub fn write_mark(&mut self, stem: &str, text: &str) -> io::Result<()> {
+        self.mark = (!text.is_empty()).then(|| self.directory.join([stem, text].concat()));
+        self.check_mark()?;
+        let mut others = self.read_marks(stem).into_iter().filter(|other| other != text);
+        others.try_for_each(|other| fs::remove_file(self.directory.join([stem, &other].concat())))
+    }
+
+    fn check_mark(&self) -> io::Result<()> {
+        let Some(missing) = self.mark.as_ref().filter(|path| !path.exists()) else { return Ok(()) };
+        sys::make_private_dir(&self.directory)?;
+        sys::private_file().write(true).create(true).truncate(false).open(missing).map(drop)
     }
 
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -143,7 +157,8 @@ impl Store {
     }
 
     pub fn check(&mut self) -> io::Result<()> {
-        self.check_hints()?;
+        let marked = self.check_mark();
+        self.check_hints().and(marked)?;
         let mut lost = self.notes.clone();
         lost.retain(|note, text| !text.is_empty() && self.read_note(note) != *text);
         lost.into_iter().try_for_each(|(note, text)| self.write_note(note, &text))

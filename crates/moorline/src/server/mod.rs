@@ -35,6 +35,8 @@ pub struct Server {
     pub(crate) tcp_listeners: TcpListeners,
     #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "only a take-over reads it"))]
     pub(crate) hints: Option<Box<Hints>>,
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "take-over needs Linux"))]
+    pub(crate) ids_are_lent_until: moorline_core::Instant,
     pub(crate) succession: Arc<Succession>,
     _parting: Parting,
 }

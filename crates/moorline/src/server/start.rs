@@ -3,14 +3,14 @@
 use super::{Datapath, Server, ServerBuilder};
 use crate::bind::BindError;
 use crate::driver::{Driver, Signals};
-use crate::hints::Hints;
+use crate::hints::{Hints, Legacy};
 use crate::succession::Parting;
 use crate::sys;
 use crate::take_over::{self, Bequest, Estate};
 use crate::tcp_listeners::TcpListeners;
 use crate::tls_pool::ThreadPool;
 use crate::worker_pool::WorkerPool;
-use moorline_core::driver::{EndpointSetup, Partition, Replay, SendStealing, Worker};
+use moorline_core::driver::{EndpointSetup, Partition, SendStealing, Worker};
 use moorline_core::keys::{Identity, Keyring, Secret};
 use moorline_core::{ConfigError, Endpoint, Service};
 use moorline_io::{Io, Local, SocketOptions};
@@ -18,6 +18,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 impl ServerBuilder {
     pub(crate) fn start(mut self, local: Local, service: impl Service) -> Result<Server, BindError> {
@@ -83,9 +84,9 @@ impl ServerBuilder {
         let (workers, idle_timeout) = (self.settings.workers, self.settings.config.transport.idle_timeout);
         let lends_for = (!self.shared_addresses.is_empty()).then(|| Partition::ids_are_lent_for(idle_timeout));
         let hints = self.hints_dir().map(|it| Hints::open(&it, address, network, self.gateway_id, workers, lends_for));
-        let (hints, replays) = hints.transpose().map_err(failed)?.unzip();
+        let (hints, legacy) = hints.transpose().map_err(failed)?.unzip();
 
-        let parts = Parts { address, datapaths, hints, replays: replays.unwrap_or_default(), service: service.clone() };
+        let parts = Parts { address, datapaths, hints, legacy: legacy.unwrap_or_default(), service: service.clone() };
         let (mut server, drivers) = self.assemble(parts, |_| Ok(()))?;
         steer(&server.endpoint().steering());
         server.tcp_listeners = tcp_listeners;
@@ -99,7 +100,7 @@ impl ServerBuilder {
     /// Makes the endpoint, as `adjust` leaves its setup, and its workers.
     pub(crate) fn assemble(
         &self,
-        Parts { address, datapaths, hints, replays, service }: Parts,
+        Parts { address, datapaths, hints, legacy: Legacy { replays, ids_are_lent_until }, service }: Parts,
         adjust: impl FnOnce(&mut EndpointSetup) -> Result<(), BindError>,
     ) -> Result<(Server, Vec<Driver>), BindError> {
         let options = self.socket_options(address)?;
@@ -141,12 +142,15 @@ impl ServerBuilder {
         adjust(&mut setup)?;
         let taps = setup.taps.clone();
         let (endpoint, mut partitions) = Endpoint::new(setup)?;
-        if let Some(span) = hints.as_ref().map(|it| it.ids_are_lent_for).filter(|span| !span.is_zero()) {
+        if let Some(hints) = &hints {
+            endpoint.inherit_graces(&hints.graces(&endpoint.keyring(), self.settings.config.retired_secret_grace));
+        }
+        let span = Duration::from_micros(ids_are_lent_until - sys::now());
+        if !span.is_zero() {
             tracing::warn!(
-                "no reset is sent for {span:?}: connections that the last server moved away may use its IDs"
+                "no reset is sent for {span:.0?}: connections that the last server moved away may use its IDs"
             );
-            let until = sys::now() + span;
-            partitions.iter_mut().for_each(|partition| partition.hold_resets_until(until));
+            partitions.iter_mut().for_each(|partition| partition.hold_resets_until(ids_are_lent_until));
         }
         steer.into_iter().for_each(|steer| steer(&endpoint.steering()));
         if let Some(siblings) = &self.siblings {
@@ -162,7 +166,19 @@ impl ServerBuilder {
         let (drivers, pool) = (drivers.collect(), WorkerPool::new(endpoint, signals.clone(), taps));
         let (tcp_listeners, hints) = (TcpListeners::default(), hints.map(Box::new));
         let (succession, _parting) = (self.succession.clone(), Parting(self.succession.clone()));
-        Ok((Server { bequest: None, pool, local_addr: address, tcp_listeners, hints, succession, _parting }, drivers))
+        Ok((
+            Server {
+                bequest: None,
+                pool,
+                local_addr: address,
+                tcp_listeners,
+                hints,
+                ids_are_lent_until,
+                succession,
+                _parting,
+            },
+            drivers,
+        ))
     }
 
     /// Where restart hints are kept, if they are.
@@ -177,7 +193,7 @@ pub(crate) struct Parts {
     pub address: SocketAddr,
     pub datapaths: Vec<Box<dyn Io>>,
     pub hints: Option<Hints>,
-    pub replays: Vec<Replay>,
+    pub legacy: Legacy,
     pub service: Arc<dyn Service>,
 }
 

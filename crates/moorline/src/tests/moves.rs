@@ -122,8 +122,10 @@ fn shared_addresses_need_a_cluster() {
     assert!(error.to_string().contains("shared addresses need a cluster"), "{error}");
 }
 
-#[test]
-fn a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that_has_moved() {
+/// `come_back` starts the next server, from its builder, its address and its state directory.
+fn move_and_leave_the_cluster(
+    come_back: impl FnOnce(&dyn Fn() -> ServerBuilder, SocketAddr, &std::path::Path) -> Server,
+) {
     let (state, wanted) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU16::new(0)));
     let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
     let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, list[&0].port()));
@@ -142,9 +144,46 @@ fn a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that
     signal.change(|plan| plan.black_hole = true);
     source.evacuate(100, Duration::from_secs(60));
     drop(source);
-    let next = first().siblings(list.clone()).serve(address, echo).unwrap();
+    let next = come_back(&|| first().siblings(list.clone()), address, state.path());
     signal.change(|plan| plan.black_hole = false);
-    phone.expect_echo(10);
-    assert_eq!(next.endpoint().total(Metric::ResetsSent), 0);
+    let echo = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| phone.expect_echo(10)));
     port.store(0, Relaxed);
+    assert_eq!(next.endpoint().total(Metric::ResetsSent), 0, "it has reset a live connection");
+    echo.unwrap();
+}
+
+#[test]
+fn a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that_has_moved() {
+    move_and_leave_the_cluster(|next, address, _| next().serve(address, echo).unwrap());
+}
+
+#[test]
+fn nor_does_one_that_listens_on_another_address() {
+    move_and_leave_the_cluster(|next, address, _| {
+        next().serve((Ipv4Addr::LOCALHOST, address.port()).into(), echo).unwrap()
+    });
+}
+
+#[test]
+fn nor_does_one_whose_disk_had_no_room_for_a_byte() {
+    move_and_leave_the_cluster(|next, address, state| {
+        state.read_dir().unwrap().for_each(|entry| std::fs::write(entry.unwrap().path(), "").unwrap());
+        next().serve(address, echo).unwrap()
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn nor_do_its_successors() {
+    move_and_leave_the_cluster(|next, address, _| {
+        let [.., last] = [(); 3].map(|()| next().take_over(true).hand_over(|_| {}).serve(address, echo).unwrap());
+        last
+    });
+}
+
+/// It has the same as a gateway that was never in a cluster and has crashed, which must reset at once (P2).
+#[test]
+#[should_panic(expected = "it has reset a live connection")]
+fn nor_does_one_that_has_lost_its_state_directory() {
+    move_and_leave_the_cluster(|next, address, _| next().restart_hints(false).serve(address, echo).unwrap());
 }

@@ -60,7 +60,21 @@ fn an_erased_secret_stays_forgotten_after_every_restart() {
     assert!(holds_old(&builder(state.path(), Stage::Retired, HOUR).gateway_id(2).serve(address, echo).unwrap()));
     assert!(holds_old(&builder(state.path(), Stage::Accepted, HOUR).serve(address, echo).unwrap()));
     assert!(restart_holds_old(state.path(), address));
+    drop(builder(state.path(), Stage::Accepted, HOUR).serve(address, echo).unwrap());
     assert_eq!(files(state.path()).count(), 0);
+}
+
+#[test]
+fn restarts_do_not_prolong_a_grace() {
+    let (state, grace) = (tempfile::tempdir().unwrap(), Duration::from_secs(3));
+    let address = patience::free_address();
+    let is_erased_soon = |_| {
+        let server = builder(state.path(), Stage::Retired, grace).serve(address, echo).unwrap();
+        std::thread::sleep(grace / 10);
+        !holds_old(&server)
+    };
+    let began = std::time::Instant::now();
+    assert!((0..30).any(is_erased_soon) && began.elapsed() >= grace * 9 / 10);
 }
 
 #[test]
@@ -115,7 +129,8 @@ fn a_record_of_erasure_that_is_deleted_or_replaced_is_put_back() {
     let state = tempfile::tempdir().unwrap();
     let _server = after_erasure(state.path(), 65, |it| it);
     let text = || record_of_erasure(state.path()).and_then(|path| fs::read(path).ok()).unwrap_or_default();
-    eventually(|| !text().is_empty());
+    // Until the erasure is written, the line also has a time.
+    eventually(|| text().len() == "01234567\n".len());
     let (path, written) = (record_of_erasure(state.path()).unwrap(), text());
     fs::remove_file(&path).unwrap();
     eventually(|| text() == written);
