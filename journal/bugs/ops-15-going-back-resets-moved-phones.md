@@ -12,7 +12,7 @@ The first fix only held the resets, on the guess that the phones' new gateways w
 
 The other cure is that the leaver stays until its IDs are retired. It was not built: one vanished phone would make nearly every evacuation take its whole 25 s, a phone may be silent for 30, and it does nothing after a kill.
 
-**Still open:** a next process that is 0.2.0 or older, has no restart hints or state directory, or takes over from one that is waiting.
+**Still open:** a next process that is 0.2.0 or older, or [has no state directory](shifts-2-hold-on-resets-is-lost.md).
 
 **Test.** `a_server_that_comes_back_without_its_cluster_does_not_reset_a_connection_that_has_moved`, which failed before, and `a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shared_address`, which failed with the first fix.
 

@@ -67,10 +67,14 @@ impl Census {
         self.overheard = foreign.map(|it| it.generation).fold(self.overheard, u64::max);
     }
 
-    /// Takes a beat that is no replay. A judge that `is_out` does not wait for the end of a change by one gateway.
+    /// Takes a beat that is no replay. A judge that `is_out`, and whose list has too few of the judges in force to let it in,
+    /// does not wait for the end of a change by one gateway.
     pub fn on_beat(&mut self, now: Instant, beat: &Beat, in_force: &InForce, is_out: bool) {
         let Beat { entry, stamp, summary: said, .. } = beat;
-        let covers = |list| list == self.digest || is_out && self.hears_the_difference(list, beat);
+        let is_lost =
+            |it: &Bench| 2 * it.judges.iter().filter(|it| self.listed.contains(it)).count() <= it.judges.len();
+        let is_stranded = is_out && in_force.benches().iter().any(is_lost);
+        let covers = |list| list == self.digest || is_stranded && self.hears_the_difference(list, beat);
         let process = (entry.peer.gateway, entry.peer.term.incarnation);
         let agrees = match (said.list, in_force.newest_with(&self.judges)) {
             (None, _) => said.judges == self.judges && said.is_ready,

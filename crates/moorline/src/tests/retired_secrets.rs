@@ -61,6 +61,7 @@ fn an_erased_secret_stays_forgotten_after_every_restart() {
     assert!(holds_old(&builder(state.path(), Stage::Accepted, HOUR).serve(address, echo).unwrap()));
     assert!(restart_holds_old(state.path(), address));
     drop(builder(state.path(), Stage::Accepted, HOUR).serve(address, echo).unwrap());
+    drop(builder(state.path(), Stage::Accepted, HOUR).gateway_id(2).serve(address, echo).unwrap());
     assert_eq!(files(state.path()).count(), 0);
 }
 
