@@ -104,6 +104,9 @@ impl Tunnel {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         SockRef::from(&stream).set_tcp_notsent_lowat(moorline_core::ferry::TCP_UNSENT_MAX).ok();
+        // A phone that only listens cannot know that it misses something, so it dials no other tunnel.
+        #[cfg(target_os = "linux")]
+        moorline_io::limit_tcp_backoff(&SockRef::from(&stream), self.shared.config.idle_timeout);
         let stream = self.shake_hands(Metered::new(stream, self.rate.clone())).await?;
         let config = WebSocketConfig::default()
             .read_buffer_size(2048)

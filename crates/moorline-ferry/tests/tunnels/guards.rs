@@ -51,6 +51,30 @@ async fn assert_ends(tunnel: &mut Tunnel) {
     assert!(!matches!(tunnel.next().await, Some(Ok(Message::Binary(_)))));
 }
 
+/// TCP's own backoff tries after about 6.5 s, and then after 13 s.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_phone_that_only_listens_gets_its_message_soon_after_an_outage() {
+    if !std::path::Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists() {
+        return eprintln!("skipped: this needs Linux 6.15");
+    }
+    let play = async |outage| {
+        let (ferry, gateway) = start(|_| {}).await;
+        let mut tunnel = open(&ferry, PATH, None).await.unwrap();
+        tunnel.send(Message::binary(PACKET)).await.unwrap();
+        let (_, from) = receive(&gateway).await;
+        let socket = socket2::SockRef::from(tunnel.get_ref().get_ref().0).try_clone().unwrap();
+        let drop_all = socket2::SockFilter::new(0x06, 0, 0, 0);
+        socket.attach_filter(&[drop_all]).unwrap();
+        gateway.send_to(PACKET, from).await.unwrap();
+        assert!(tokio::time::timeout(Duration::from_secs(outage), tunnel.next()).await.is_err());
+        socket.detach_filter().unwrap();
+        let message = tokio::time::timeout(Duration::from_secs(2), tunnel.next()).await;
+        assert!(matches!(message, Ok(Some(Ok(Message::Binary(_))))), "{message:?} after an outage of {outage} s");
+    };
+    block_on(async { _ = tokio::join!(play(8), play(17)) });
+}
+
 #[test]
 fn only_listed_proxies_are_believed() {
     block_on(async {
