@@ -3,6 +3,7 @@
 mod absence;
 mod evidence;
 mod ferry;
+mod narrow;
 mod tunnels;
 
 use crate::harness::*;

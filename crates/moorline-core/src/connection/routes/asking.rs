@@ -5,7 +5,7 @@
 //! the server one of our IDs, and in an outage it gets no more. So a route must answer a probe before it is challenged,
 //! apart from one route in each silence.
 
-use super::{Found, Routes};
+use super::{Found, Routes, TUNNEL_WAIT};
 use crate::connection::{Connection, Context};
 use crate::{Ecn, Instant, Micros, Outbox, Route, wire};
 use rand::Rng;
@@ -68,6 +68,16 @@ impl Routes {
         self.addresses.iter().filter(|it| it.is_ipv4() == route.remote.is_ipv4()).count() > 1
     }
 
+    /// Whether the last ID is kept for a tunnel that may still be opening. Where one route drops full datagrams the others
+    /// by UDP often do, and they answer probes first.
+    fn awaits_tcp(&self, now: Instant) -> bool {
+        let tunnels = || self.others.iter().filter(|other| other.route.is_tcp());
+        self.width.failed_at.is_some()
+            && self.search.as_ref().is_some_and(|search| now < search.may_move_at + TUNNEL_WAIT)
+            && tunnels().next().is_some()
+            && tunnels().all(|other| other.id.is_none())
+    }
+
     pub(super) fn other_mut(&mut self, route: Route) -> Option<&mut Other> {
         self.others.iter_mut().find(|other| other.route == route)
     }
@@ -106,7 +116,7 @@ impl Connection {
             if at == routes.others.len() || routes.found.is_some() {
                 return;
             }
-            let is_next = connection.is_next(routes, &routes.others[at]);
+            let is_next = connection.is_next(cx.now, routes, &routes.others[at]);
             if let Some(number) = routes.search.as_mut().filter(|_| is_next).and_then(|it| it.follow_up(cx.now)) {
                 // Earlier challenges may have cost the server its last ID. New ones go with this.
                 if number % SERVERS_SPARES == 0 {
@@ -120,9 +130,10 @@ impl Connection {
     }
 
     /// The routes that answer alternate at a search's challenges, since the fastest may lead to another server.
-    fn is_next(&self, routes: &Routes, other: &Other) -> bool {
+    fn is_next(&self, now: Instant, routes: &Routes, other: &Other) -> bool {
         // Guesses leave the last ID for a route that is known to lead to this server.
-        let has_id = |it: &Other| it.id.is_some() || self.cold.ids.peer.unused() > routes.is_guess(it.route).into();
+        let leaves_last = |route: Route| routes.is_guess(route) || !route.is_tcp() && routes.awaits_tcp(now);
+        let has_id = |it: &Other| it.id.is_some() || self.cold.ids.peer.unused() > leaves_last(it.route).into();
         let may_go = |it: &Other| it.answers > 0 && has_id(it);
         may_go(other) && routes.others.iter().all(|it| !may_go(it) || it.challenged_at >= other.challenged_at)
     }

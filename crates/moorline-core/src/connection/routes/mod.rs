@@ -29,6 +29,8 @@ use width::Width;
 
 /// Each route's head start over the next (RFC 8305 5).
 const STAGGER: Micros = 250 * MILLISECOND;
+/// Time for a tunnel's three round trips and the answer's one.
+const TUNNEL_WAIT: Micros = 3 * STAGGER;
 
 /// The kinds of route that a client's worker offers.
 #[derive(Clone, Copy)]
@@ -276,6 +278,8 @@ impl Connection {
             routes.hearing.on_move(cx.now, left, rtt);
             (routes.width, routes.unlisted_since) = (Width::default(), None);
             routes.note_winner(cx, route);
+            // Its challenge has shown that it passes more than handshakes.
+            cx.host.lore().forget_loser(route);
             if routes.addresses.contains(&route.remote) {
                 routes.settle_address(route.remote);
             }

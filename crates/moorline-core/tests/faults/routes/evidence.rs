@@ -178,3 +178,17 @@ fn a_socket_or_a_listing_that_keeps_changing_in_an_outage_leaves_an_id_for_its_e
         }
     }
 }
+
+#[test]
+fn a_server_that_fell_silent_in_a_handshake_does_not_keep_dials_off_wifi_once_that_has_carried_a_connection() {
+    let mut world = two_networks();
+    world.lose(|it| is_up(it) && it.has_level(Level::Handshake) || !it.is_long());
+    let first = world.dial();
+    world.run_for(40 * SECOND);
+    assert!(first.log().established && first.error().is_some());
+    set_wifi(&mut world, |_| Fate::Pass);
+    let _returns = world.connect();
+    world.run_for(5 * SECOND);
+    let (client, _) = world.connect();
+    assert_eq!(world.turn(&client, |turn| turn.route().network()), Some(WIFI));
+}

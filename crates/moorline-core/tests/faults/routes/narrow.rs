@@ -1,0 +1,80 @@
+//! Routes that drop large datagrams answer every probe, so each takes an ID for its challenge.
+
+use super::ferry::{Ferry, trust_ferry};
+use super::*;
+
+/// Both networks reach the server by either IP version, unless a datagram `is_lost`. IPv6 shows as another port.
+fn set_dual_stack(world: &mut World, v6: SocketAddr, is_lost: impl Fn(&Datagram) -> bool + 'static) {
+    let (v4, mut by_v6) = (world[SERVER].address, Vec::new());
+    let twin = |it: SocketAddr| SocketAddr::new(it.ip(), it.port() ^ 0x2000);
+    by_v6.extend(world.wire.iter().filter(|it| it.to == v6).map(|it| twin(it.from)));
+    world.set_link(move |it| {
+        if !is_on(it, WIFI) && !is_on(it, CELLULAR) {
+            return Fate::Hold;
+        }
+        if it.to == v6 {
+            (it.from, it.to) = (twin(it.from), v4);
+            by_v6.push(it.from);
+        } else if by_v6.contains(&it.to) {
+            (it.from, it.to) = (v6, twin(it.to));
+        }
+        if is_lost(it) { Fate::Lose } else { Fate::Pass }
+    });
+}
+
+fn is_too_large(it: &Datagram) -> bool {
+    it.bytes.len() > 1100 && (is_on(it, CELLULAR) || !is_up(it))
+}
+
+fn is_new_id(frame: Frame<'_>) -> bool {
+    matches!(frame, Frame::NewConnectionId { .. })
+}
+
+#[test]
+fn a_phone_that_was_rebound_in_an_outage_leaves_four_narrow_routes_for_tcp() {
+    expect_move_to_tcp(is_too_large);
+}
+
+/// As with a gateway of 0.2.0, which sends them beside its repairs.
+#[test]
+fn it_does_so_although_no_new_id_reaches_it() {
+    expect_move_to_tcp(|it| is_too_large(it) || !is_up(it) && it.has(is_new_id));
+}
+
+fn expect_move_to_tcp(is_lost: fn(&Datagram) -> bool) {
+    for (one_way, outage) in [1, 10, 25].into_iter().flat_map(|it| [300, 1000, 3000].map(|ms| (it * MS, ms * MS))) {
+        let mut world = World::new();
+        world.one_way = one_way;
+        let mut world = world.with_pair(trust_ferry);
+        let (ferry, v6) = (Ferry::new(&mut world), "[2001:db8::1]:443".parse().unwrap());
+        ferry.state().gateway = Some(world[SERVER].address);
+        (world[CLIENT].has_ipv6, world[CLIENT].sees_local_address) = (true, false);
+        world[CLIENT].endpoint.set_networks(&[WIFI, CELLULAR]).unwrap();
+        set_dual_stack(&mut world, v6, |_| false);
+        let addresses = [world[SERVER].address, v6];
+        let (client, _) = dial(&mut world, &addresses);
+        world.turn(&client, |turn| turn.allow_metered(true));
+        ferry.run_for(&mut world, SECOND);
+        let server = world[SERVER].accepted().remove(0);
+        let (ticks, download) = (world.open(&client), world.open(&server));
+        let play = |world: &mut World, span: Micros| {
+            for _ in 0..span / (100 * MS) {
+                client.connection.post(ticks, vec![0; 50].into()).unwrap();
+                server.connection.post(download, vec![0; 2000].into()).unwrap();
+                ferry.run_for(world, 100 * MS);
+            }
+        };
+        play(&mut world, SECOND);
+
+        set_dual_stack(&mut world, v6, |_| true);
+        ferry.state().is_cut_off = true;
+        let now = world.now;
+        world[CLIENT].rebind(now);
+        play(&mut world, outage);
+        set_dual_stack(&mut world, v6, is_lost);
+        ferry.state().is_cut_off = false;
+        let read = client.read_len(download);
+        play(&mut world, 2 * SECOND + 6 * one_way);
+        assert!(client.read_len(download) > read + 4000, "{one_way} µs each way, and an outage of {outage} µs");
+    }
+}
