@@ -22,5 +22,7 @@ In one run of the three cases, with 150 phones of each stack, none that was serv
 | Many changes of networks or socket in one outage | [7 of 6,000 random runs](bugs/routes-that-stick.md). It was not looked at again. |
 | More finished streams are stopped than one packet can name | [The ACK could be split](withheld-acks.md#how-many-stops-go-ahead-of-an-ack). |
 
-**A lead for the ports.** In a trace at 600 ms, the server challenges a new port only every second round trip. After an answer that came too late it sends a window to the port that has closed, and
-follows only at the phone's next packet. If it followed the answer's own packet, it would have twice the tries.
+**The ports, traced.** We had guessed that the server does not follow a late answer's own packet. It does, and that padded packet pays for one full packet of ticks to the unproved port.
+The long waits are runs of answers that leave by a port just before it closes. The server then knows of no other until the phone's next probe, whose 39 bytes pay for no tick of 100.
+Over eight seeds the longest wait was 3.8 to 8.0 s at a round trip of 500 ms, 4.3 to 9.9 s at 600 ms, and 5.3 to 12.6 s at 666 ms.
+Untried: a phone whose answer is unacknowledged could pad its probes, so that each pays for data. They must stay small on a narrow path.

@@ -57,3 +57,20 @@ A client followed any `preferred_address`, loopback included (RFC 9000 21.5.6). 
 than the server's, in the order host, link, site, world. So a fleet with a public address cannot invite phones to private ones, which the
 RFC leaves to us: a phone that declines is still served by forwarding. A server that follows its client needs no such rule, since the
 kernel drops loopback sources that come from outside.
+
+## On a narrow route
+
+A route that drops full datagrams answers every probe, and so takes an ID ([dials-11](bugs/dials-11-new-ids-in-full-packets.md)). These are the longest waits of nine scripted outages.
+
+| Option | New IDs may arrive | None arrives |
+|---|---|---|
+| As it was | 6.4 s | Not run |
+| An ID's frame leaves without data once it has been lost twice | 2.1 s | Over 20 s |
+| **And the last ID waits 750 ms for a tunnel** | 2.1 s | 1.9 s |
+| Such frames always leave alone | Not built. Every handshake and move would take one more packet. | |
+
+## What no rule can mend
+
+A probe cannot tell a network that will last from one that is about to go, nor this server from another of the same name. Only a challenge can, and each address takes an ID (RFC 9000 9.5).
+So with four spares, four strangers that answer first hide the server. A network must be tried within P5's 2 s, so four visits of that length use the IDs up.
+Keeping the last from a network until it has outlasted its former visit would save a phone from visits of 1 s. It was not built: it would keep a phone off a network that works for a second at a time.
