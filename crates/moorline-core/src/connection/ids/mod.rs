@@ -11,9 +11,6 @@ use crate::keys::IdContents;
 use crate::snapshot::saved;
 use crate::wire::ConnectionId;
 
-/// A frame that has been lost this often leaves in a small packet. The route may drop full ones, and leaving it takes IDs.
-const LOSSES_IN_COMPANY: u8 = 2;
-
 /// Names one connection for good: a slot is reused, but with another random tag. Each of our IDs holds it, encrypted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Key {
@@ -57,11 +54,6 @@ impl ConnectionIds {
     pub fn is_at_rest(&self) -> bool {
         let Self { local, peer, in_use: _ } = self;
         !(local.has_unacknowledged() || local.wants_minting() || peer.has_unacknowledged() || peer.is_current_unused())
-    }
-
-    /// Whether a frame is to leave that no data may go with.
-    pub fn has_stuck_frames(&self) -> bool {
-        self.local.has_stuck_frames() || self.peer.has_stuck_frames()
     }
 
     pub fn has_frames(&self) -> bool {
