@@ -66,8 +66,11 @@ A route that drops full datagrams answers every probe, and so takes an ID ([dial
 |---|---|---|
 | As it was | 6.4 s | Not run |
 | An ID's frame leaves without data once it has been lost twice | 2.1 s | Over 20 s |
-| **And the last ID waits 750 ms for a tunnel** | 2.1 s | 1.9 s |
+| And the last ID waits 750 ms for a tunnel | 2.1 s | 1.9 s |
+| **Only that wait** | Within P5's bound | The same |
 | Such frames always leave alone | Not built. Every handshake and move would take one more packet. | |
+
+The lone frames were withdrawn. They lost the roaming phone of seed 7177, and `a_limit_that_new_ids_keep_off_a_narrow_path_ends_the_connection` failed. Neither was traced.
 
 ## What no rule can mend
 

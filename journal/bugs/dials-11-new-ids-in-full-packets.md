@@ -7,10 +7,11 @@
 **Cause.** The rebind and the challenges of three narrow UDP routes took the four spares, since those routes answer a probe before a tunnel opens.
 The server's replacements shared every packet with repairs, so the route dropped them.
 
-**Fix.** A NEW_CONNECTION_ID or RETIRE_CONNECTION_ID frame that has been lost twice leaves without data. And once a phone has found its route narrow, a tunnel has 750 ms to claim the last ID.
-The second needs nothing of the gateway. [The options](../scarce-ids.md#on-a-narrow-route).
+**Fix.** Once a phone has found its route narrow, a tunnel has 750 ms to claim the last ID. [The options](../scarce-ids.md#on-a-narrow-route).
 
-**Tests.** `a_phone_that_was_rebound_in_an_outage_leaves_four_narrow_routes_for_tcp` waited up to 6.4 s without either fix.
-`it_does_so_although_no_new_id_reaches_it` waited over 20 s without the second. Both now keep P5's bound.
+**Tests.** `a_phone_that_was_rebound_in_an_outage_leaves_four_narrow_routes_for_tcp` waited up to 6.4 s without the fix, and
+`it_does_so_although_no_new_id_reaches_it` over 20 s. Both now keep P5's bound.
 
-**Cost.** One small packet for each further loss of such a frame. If that is a probe, the repair follows its ACK. A phone with one ID left reaches a wide UDP route up to 750 ms later if TCP is blocked. Neither was timed.
+**What is left.** The replacements are still lost, and the finder's script still showed waits of 13 s for 2 of 12 phones against a gateway of 0.2.0.
+
+**Cost.** A phone with one ID left reaches a wide UDP route about 750 ms later if TCP is blocked. It was not timed.

@@ -10,8 +10,8 @@
 
 **Test.** `a_long_frame_in_a_dial_does_not_count_against_the_first_server`, which failed without the fix. The finder's script passed in one run, as did its control: 10 of 10 met their partner.
 
-**Siblings.** A server was called silent over the client's own absence. It now gets its threshold anew, once in each silence: `a_server_is_called_silent_after_a_suspend_only_if_it_does_not_answer_then`.
-A dial without a failover failed if it was suspended past `handshake_timeout`. One that was away for the second half of that time now begins anew, once, before it reads what lay in its socket:
-`a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout`. A dead server then costs it one more timeout.
+**Siblings.** A server was called silent over the client's own absence. It now gets its threshold anew, once in each silence: `a_server_is_called_silent_after_a_suspend_only_if_it_does_not_answer_then`. Still open: a dial without a failover fails if it is suspended past `handshake_timeout`.
+`redial_after_absence`, which is in the history, began such a dial anew once. It passed suspends of 12 and 100 s, with and without a Retry. It was withdrawn because seed 179951278200808 then failed with
+"issued ID 0 again, but changed". That was not traced. The checker may take the second handshake's server for the first's.
 
 **Cost.** A client that keeps stalling for over 250 ms leaves a dead server only at `handshake_timeout`. It was not timed.

@@ -34,9 +34,6 @@ impl Connection {
 
     /// An end that gives up before the whole timeout has passed must say so (RFC 9000 10.1).
     pub(super) fn on_idle_deadline(&mut self, cx: &mut Context) {
-        if self.redial_after_absence(cx) {
-            return;
-        }
         if cx.now < self.idle.part_of_timeout(self.idle_context(), 1) {
             self.abandon_peer(cx);
         } else {

@@ -6,7 +6,7 @@ use super::{Routes, STAGGER, TUNNEL_WAIT};
 use crate::connection::path::covers;
 use crate::connection::{Connection, Context};
 use crate::wire::Level;
-use crate::{ConnectionError, Instant, Micros, Network, Route, SECOND, micros};
+use crate::{ConnectionError, Instant, Micros, Network, Route, SECOND};
 
 /// A handshake that has been answered is given up after this long with nothing more, or after three round trips.
 const STALL: Micros = SECOND;
@@ -43,7 +43,6 @@ pub(super) struct Race {
     has_gap: bool,
     /// The most that the answer can have taken.
     rtt: Micros,
-    has_outlived_absence: bool,
 }
 
 impl Race {
@@ -166,23 +165,6 @@ impl Connection {
         } else {
             self.retransmission().abandon_in_flight(cx.now, Level::Initial);
         }
-    }
-
-    /// A dial's time is up. It begins anew, but only once, if this end was away for the second half of that time or more.
-    /// Returns whether it has.
-    pub(in crate::connection) fn redial_after_absence(&mut self, cx: &mut Context) -> bool {
-        let timeout = micros(self.config.handshake_timeout);
-        let Some(handshake) = self.cold.handshake.as_ref().filter(|_| !self.established) else { return false };
-        let end = handshake.deadline.min(self.idle_deadline());
-        let was_away = cx.resumed_at >= end && cx.was_late.start + (end - handshake.start) / 2 <= end;
-        let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
-        let Some(race) = race.filter(|race| was_away && !race.has_outlived_absence) else { return false };
-        (race.has_outlived_absence, race.is_decided, race.has_gap, race.tried_at) = (true, false, false, cx.now);
-        self.cold.handshake.iter_mut().for_each(|handshake| handshake.deadline = cx.now + timeout);
-        self.idle.on_received(cx.now);
-        // The server has forgotten the handshake, and a Retry's token has expired.
-        self.dial_again(cx);
-        true
     }
 
     /// The server's Initial or Retry has come by this route.

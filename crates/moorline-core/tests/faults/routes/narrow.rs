@@ -35,7 +35,7 @@ fn a_phone_that_was_rebound_in_an_outage_leaves_four_narrow_routes_for_tcp() {
     expect_move_to_tcp(is_too_large);
 }
 
-/// As with a gateway of 0.2.0, which sends them beside its repairs.
+/// A gateway sends them beside its repairs.
 #[test]
 fn it_does_so_although_no_new_id_reaches_it() {
     expect_move_to_tcp(|it| is_too_large(it) || !is_up(it) && it.has(is_new_id));
