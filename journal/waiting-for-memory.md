@@ -19,10 +19,9 @@ Only the last was built. The others lost on paper.
 
 ## Wrong guesses
 
-Each was caught by `streams/full_budget.rs` or an older test.
-
 - **That a byte of credit is a byte of memory.** Hundreds of buffers grow in step, from 8 to 16 KiB at once: 10.7 MB on a budget of 8.4. Credit now counts double, and a refusal counts the buffer's real growth.
 - **That loans could stay within the budget.** Two workers each lent a part of what a borrower needed, neither could finish, and both were taken for hoarders. One borrower of each worker may now pass the budget.
+- **That a connection with bytes ready to read needs no loan.** That was landed, and [hung tasks that read their streams in order](bugs/readers-in-order-hang-on-a-full-budget.md).
 - **That a narrow window could be renewed at its half.** A download of 1 MiB then waited for credit once. It is renewed at each quarter.
 
 Crowd seed 179951122300000 then showed an older fault. A reader counted as stopped if we sent it nothing new, even while it acknowledged 150 KB a second and only its share of our budget
@@ -50,5 +49,6 @@ A spent budget is slow. With 1% loss and 8 MiB, 40 peers whose half messages cou
 ## What is left
 
 - A connection within 16 KiB is never slowed, so very many can pass the budget, as before.
+- One connection whose unread streams alone fill the budget waits for good if its application waits for more, as under a `receive_limit`. That looks just like a pause.
 - A phone of 0.2.0 or of another stack does not know our notice. By our reading of 0.2.0, a minute of refusals ends it with NO_VIABLE_PATH. That takes credit from before memory was short.
 - A peer that has sent less than a window and no FIN to a paused application looks like one that never finishes, and can be ended for a connection that is read.

@@ -35,7 +35,7 @@ pub(crate) enum Need {
     Other,
     /// The connection holds half of the budget, and is assured of no more.
     TooMuch,
-    /// The application has yet to read what it could, so more would only help its other streams.
+    /// Its streams are complete, or wait for our turn, so more would free nothing.
     Beside,
 }
 

@@ -26,6 +26,8 @@ pub(crate) struct Kept {
     pub claim: u64,
     /// Some stream waits only for the application or its turn, since nothing that the peer could send would help.
     pub awaits_us: bool,
+    /// The application may read nothing until more comes, on whichever stream it reads first.
+    pub may_need_more: bool,
 }
 
 struct Loan {
@@ -96,8 +98,8 @@ impl Loans {
     pub fn set_waiting(&mut self, slot: u32, kept: Option<Kept>, now: Instant, level: &Level) {
         let Some(account) = self.accounts.get_mut(&slot) else { return };
         let need = |kept: Kept| match () {
-            _ if kept.awaits_us => Need::Beside,
-            _ if kept.all + kept.claim <= SMALL_NEED_MAX => Need::Small,
+            _ if !kept.may_need_more => Need::Beside,
+            _ if kept.all + kept.claim <= SMALL_NEED_MAX && !kept.awaits_us => Need::Small,
             _ if kept.all > (level.budget / 2).max(2 * SMALL_NEED_MAX) => Need::TooMuch,
             _ if self.loans.contains_key(&slot) => Need::ToFinish,
             _ => Need::Other,

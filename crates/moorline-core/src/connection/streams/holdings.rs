@@ -66,14 +66,21 @@ impl Streams {
     }
 
     pub fn kept_for_application(&self) -> Kept {
-        let mut kept = Kept::default();
-        for receive in self.table.streams().iter().map(|stream| &stream.receive).filter(|it| it.held() > 0) {
-            kept.all += receive.held();
-            kept.unread += receive.held_in_order();
-            // A window that has grown says nothing of its messages' lengths.
-            kept.claim += receive.awaited().min(receive.held().max(self.window.into()));
-            kept.awaits_us |= receive.awaited() == 0;
+        let (mut kept, mut has_unoffered) = (Kept::default(), false);
+        kept.may_need_more = self.compacted.len() > 0;
+        for receive in self.table.streams().iter().map(|stream| &stream.receive) {
+            kept.may_need_more |= receive.awaited() > 0;
+            if receive.held() > 0 {
+                kept.all += receive.held();
+                kept.unread += receive.held_in_order();
+                // A window that has grown says nothing of its messages' lengths.
+                kept.claim += receive.awaited().min(receive.held().max(self.window.into()));
+                kept.awaits_us |= receive.awaited() == 0 || receive.has_unreleased();
+                has_unoffered |= receive.assembler().is_some_and(|it| !it.is_all_offered());
+            }
         }
+        kept.awaits_us |= has_unoffered;
+        kept.may_need_more &= !has_unoffered;
         kept.claim = kept.claim.max(if kept.awaits_us { self.window.into() } else { 0 });
         kept
     }
