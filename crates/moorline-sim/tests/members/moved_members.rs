@@ -1,6 +1,6 @@
 //! What a member finds at its next gateway.
 
-use crate::stage::Stage;
+use crate::stage::{Player, Stage};
 use moorline_core::{Metric, ReadError};
 use moorline_sim::world::{MS, SECOND};
 
@@ -72,15 +72,19 @@ fn a_newcomer_hears_nothing_old_although_a_member_that_is_behind_has_just_moved_
     assert_eq!([mover.heard(), newcomer.heard()], ["oldnew", "new"]);
 }
 
-/// Returns what it has heard of so many bytes each second, and how its stream has ended.
-fn come_back_from_a_paused_target(len: usize) -> (usize, Option<Result<(), ReadError>>) {
-    let mut stage = Stage::new();
-    let (mover, listener) = (stage.member(1), stage.member(0));
+fn pause_target_of(stage: &mut Stage, mover: &Player) {
     stage.site.wires.borrow_mut().faults.insert((stage.gateways[1], stage.gateways[2]), Some(50 * MS));
     mover.cue(|turn, _| turn.move_to_gateway(2));
     let source = stage.gateways[1];
     assert!(stage.site.run_until(SECOND, |site| site.world[source].endpoint.owed().moves == 1).unwrap());
     stage.site.world[stage.gateways[2]].paused = true;
+}
+
+/// Returns what it has heard of so many bytes each second, and how its stream has ended.
+fn come_back_from_a_paused_target(len: usize) -> (usize, Option<Result<(), ReadError>>) {
+    let mut stage = Stage::new();
+    let (mover, listener) = (stage.member(1), stage.member(0));
+    pause_target_of(&mut stage, &mover);
     for _ in 0..8 {
         stage.group(0).publish(&vec![b'.'; len]).unwrap();
         stage.run(SECOND);
@@ -100,4 +104,22 @@ fn a_member_keeps_its_place_while_the_target_of_its_move_is_paused() {
 #[test]
 fn a_room_does_not_wait_for_a_member_whose_move_has_no_answer() {
     assert_eq!(come_back_from_a_paused_target(60_000).1, Some(Err(ReadError::Reset(3))));
+}
+
+#[test]
+fn nor_does_it_while_other_rooms_fill_the_link_to_that_members_source() {
+    let mut stage = Stage::new();
+    let (mover, listener) = (stage.member(1), stage.member(0));
+    pause_target_of(&mut stage, &mover);
+    stage.run(3 * SECOND);
+    let view = stage.site.view(stage.gateways[0]).unwrap();
+    let others = Vec::from_iter((stage.room + 1..).filter(|&room| view.home(room) == 0).take(16));
+    let _readers = Vec::from_iter(others.iter().map(|&room| stage.endpoint(1).cluster_group(room).publisher()));
+    stage.site.world[stage.gateways[0]].send_interval = 500;
+    for step in 0..300 {
+        others.iter().for_each(|&room| _ = stage.endpoint(0).cluster_group(room).publish(&[0; 60_000]));
+        _ = stage.group(0).publish(&vec![b'.'; if step < 40 { 1 } else { 10_000 }]);
+        stage.run(50 * MS);
+    }
+    assert!(listener.heard().len() > 400_000, "the room has stood still at {}", listener.heard().len());
 }

@@ -213,6 +213,8 @@ kinds! {
     /// That log has ended. The receiver answers once no replica of its reads it.
     44 HowFar { name: u64, epoch: u64 },
     45 Read { name: u64, epoch: u64, reading: Reading },
+    /// Other readers wait for the receiver's ack.
+    46 InTheWay { name: u64 },
 }
 
 fields! {

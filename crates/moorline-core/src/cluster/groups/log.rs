@@ -17,7 +17,7 @@ use senders::Senders;
 use std::sync::Arc;
 
 /// How far beyond the slowest replica's ack entries are sent. Later ones stay unconfirmed, which slows their publishers.
-pub(super) const WINDOW: u64 = 256 << 10;
+const WINDOW: u64 = 256 << 10;
 /// The same under memory pressure, and what a reader may have in flight on a congested way. Its ack then brings more.
 pub(super) const FLIGHT_MIN: u64 = 2 * ACK_EVERY;
 /// A replica's credit while the log is backed up and memory is short.
@@ -400,6 +400,12 @@ impl Log {
         }
     }
 
+    fn warn_slowest(&self) {
+        for reader in self.readers.iter().filter(|reader| reader.acked + self.window < self.kept) {
+            reader.way.iter().for_each(|(way, _)| way.send(&Frame::InTheWay { name: self.name }));
+        }
+    }
+
     /// A gateway's next process says that it is absent. One that is off the list has no next.
     fn call_missing(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
         for gateway in Vec::from_iter(self.missing()) {
@@ -424,6 +430,7 @@ impl Log {
         self.dismiss(|reader| reader.visits_away > GRACE_VISITS);
         self.send();
         self.give_credit(endpoint);
+        self.warn_slowest();
         self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
         if self.visits.is_multiple_of(VISITS_A_SECOND) {
             self.call_missing(scope, endpoint);

@@ -5,8 +5,7 @@
 mod tests;
 
 use super::{Replica, Serial, Tie};
-use crate::cluster::groups::frame::{CREDIT_MAX, Entry, Frame, Mark};
-use crate::cluster::groups::log::WINDOW;
+use crate::cluster::groups::frame::{Entry, Frame, Mark};
 use crate::cluster::groups::ring::Ring;
 use crate::cluster::groups::seat::SeatIndex;
 use crate::cluster::groups::way::Way;
@@ -54,14 +53,15 @@ impl Replica {
         for place in self.movers.iter_mut().flat_map(|movers| movers.gone.values_mut()) {
             place.is_cut_off |= !ring.is_open(&place.way);
         }
-        self.give_up_places(|place| place.is_cut_off && !may_come_back);
-        self.give_up_places_in_the_way();
+        // The release before does not say when a replica is in the way.
+        if !may_come_back || self.home().is_some_and(|home| ring.runs_last_release(home)) {
+            self.give_up_cut_off_places();
+        }
     }
 
     /// A target may stay away for good, so the group never waits for it.
-    pub(super) fn give_up_places_in_the_way(&mut self) {
-        let (head, is_short) = (self.head.map_or(0, |head| head.offset), self.queue.credit < CREDIT_MAX);
-        self.give_up_places(|place| place.is_cut_off && (is_short || place.offset + WINDOW <= head));
+    pub fn give_up_cut_off_places(&mut self) {
+        self.give_up_places(|place| place.is_cut_off);
     }
 
     /// Whether the member has come back to entries that it left here. Each further return would add a copy.

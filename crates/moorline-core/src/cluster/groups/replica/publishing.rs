@@ -52,7 +52,6 @@ impl Replica {
 
     pub fn on_credit(&mut self, cx: &mut Cx<'_>, len: u32) {
         self.queue.credit = len;
-        self.give_up_places_in_the_way();
         self.send_unsent(cx);
     }
 
