@@ -400,6 +400,7 @@ impl Desk {
             Frame::Read { name, epoch, reading } => {
                 at.home(name, |it, _| it.ended.on_read(name, epoch, way.gateway, reading))
             }
+            Frame::Pinned { name } => at.home(name, |homes, _| homes.log(name).iter().for_each(|it| it.on_pinned(way))),
             Frame::InTheWay { name } => at.replica(name, |it, _| it.give_up_cut_off_places()),
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),

@@ -213,8 +213,10 @@ kinds! {
     /// That log has ended. The receiver answers once no replica of its reads it.
     44 HowFar { name: u64, epoch: u64 },
     45 Read { name: u64, epoch: u64, reading: Reading },
-    /// Other readers wait for the receiver's ack.
-    46 InTheWay { name: u64 },
+    /// The sender's ack stays at the place of a member that may never come back.
+    46 Pinned { name: u64 },
+    /// Answers that, if other readers wait for it.
+    47 InTheWay { name: u64 },
 }
 
 fields! {

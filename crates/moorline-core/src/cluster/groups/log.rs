@@ -259,6 +259,12 @@ impl Log {
         way.send(&Frame::Others { name: self.name, members, lead });
     }
 
+    pub fn on_pinned(&self, way: &Arc<Way>) {
+        if self.readers.iter().any(|reader| reader.is_on(way) && reader.acked + self.window < self.kept) {
+            way.send(&Frame::InTheWay { name: self.name });
+        }
+    }
+
     fn give_credit(&mut self, endpoint: &Endpoint) {
         let len = if self.has_no_room(endpoint) { CREDIT_MIN } else { CREDIT_MAX };
         for reader in self.readers.iter_mut().filter(|reader| reader.credit != len) {
@@ -400,12 +406,6 @@ impl Log {
         }
     }
 
-    fn warn_slowest(&self) {
-        for reader in self.readers.iter().filter(|reader| reader.acked + self.window < self.kept) {
-            reader.way.iter().for_each(|(way, _)| way.send(&Frame::InTheWay { name: self.name }));
-        }
-    }
-
     /// A gateway's next process says that it is absent. One that is off the list has no next.
     fn call_missing(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
         for gateway in Vec::from_iter(self.missing()) {
@@ -430,7 +430,6 @@ impl Log {
         self.dismiss(|reader| reader.visits_away > GRACE_VISITS);
         self.send();
         self.give_credit(endpoint);
-        self.warn_slowest();
         self.readers.iter_mut().filter(|it| it.is_unheard).for_each(|it| it.send_to(self.name, own));
         if self.visits.is_multiple_of(VISITS_A_SECOND) {
             self.call_missing(scope, endpoint);

@@ -57,6 +57,9 @@ impl Replica {
         if !may_come_back || self.home().is_some_and(|home| ring.runs_last_release(home)) {
             self.give_up_cut_off_places();
         }
+        if self.movers.iter().flat_map(|movers| movers.gone.values()).any(|place| place.is_cut_off) {
+            self.way().into_iter().for_each(|way| way.send(&Frame::Pinned { name: self.group.name() }));
+        }
     }
 
     /// A target may stay away for good, so the group never waits for it.
