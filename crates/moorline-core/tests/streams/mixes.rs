@@ -73,3 +73,32 @@ fn a_poller_of_large_pieces_moves_beside_abandoned_sends() {
     let got = play((PATHS[3], CROWDS[9], (Ticks(65_536, 100), -1)))[0];
     assert!(got.longest_wait_ms < 3000, "it starves: {got:?}");
 }
+
+/// They all poll at the same instant, beside a download.
+#[track_caller]
+fn expect_pollers_to_move((window, one_way, kbit): Path) {
+    for (count, period) in [(60, 900), (300, 16), (300, 250), (300, 900)] {
+        let got = race_for(15, window, one_way, kbit, &equals(&[(count, Ticks(4000, period)), (1, Post)]));
+        let longest = got.iter().map(|it| it.longest_wait_ms).max().unwrap();
+        assert!(longest < 3000, "one of {count} that poll every {period} ms waited {longest} ms");
+    }
+}
+
+#[test]
+fn hundreds_of_pollers_move_on_a_full_path() {
+    PATHS[..3].iter().copied().for_each(expect_pollers_to_move);
+}
+
+#[test]
+fn hundreds_of_pollers_move_under_a_small_window() {
+    expect_pollers_to_move(PATHS[3]);
+}
+
+#[test]
+fn the_room_that_is_kept_for_hundreds_of_pollers_stops_no_other_stream() {
+    for (window, one_way, kbit) in PATHS {
+        let ways = equals(&[(1, Posts(200, 16)), (1, BULK), (900, Ticks(4000, 900))]);
+        let got = race_for(8, window, one_way, kbit, &ways);
+        assert!(got[..2].iter().all(|it| it.longest_wait_ms < 3000 && !it.is_reset), "{:?}", &got[..2]);
+    }
+}

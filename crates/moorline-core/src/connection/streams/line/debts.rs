@@ -19,7 +19,20 @@ impl Line {
     /// Debts add up to at most a quantum. A stream that wants no room is owed none.
     pub fn owe(&mut self, id: StreamId, len: u64) {
         let most = self.quantum.max(len);
-        self.change(id, |place| place.owed = most.min(place.owed + len));
+        let crumb = self.crumb();
+        self.change(id, |place| place.owed = crumb.filter(|_| place.is_late).unwrap_or(most).min(place.owed + len));
+    }
+
+    /// The pool that would have a byte for each late stream.
+    pub fn pool_wanted(&self) -> u64 {
+        self.index.late * (1 + FRAME_HEADER_LEN)
+    }
+
+    /// All that a late stream can be owed, if the pool lacks a piece for each. A poller that found it empty would wait for
+    /// a whole period more (P5).
+    fn crumb(&self) -> Option<u64> {
+        Some((self.pool / self.index.late.max(1)).saturating_sub(FRAME_HEADER_LEN).max(1))
+            .filter(|&len| len < PIECE_MIN)
     }
 
     /// Returns whether the stream was owed anything. If so it counts as served, and waits anew.
@@ -44,10 +57,10 @@ impl Line {
         let place = &self.places[&id];
         let debts = self.index.debts[usize::from(place.is_late)];
         let left = self.pool.saturating_sub(debts + FRAME_HEADER_LEN);
-        if left < PIECE_MIN && debts > 0 {
+        if left < self.crumb().unwrap_or(PIECE_MIN) && debts > 0 {
             return None;
         }
-        let piece = left.min(self.pool / self.count(place.priority).late.max(1)).max(PIECE_MIN);
+        let piece = self.crumb().unwrap_or(left.min(self.pool / self.count(place.priority).late.max(1)).max(PIECE_MIN));
         self.cheated.pop_front();
         self.change(id, |place| (place.owed, place.is_cheated) = (place.owed.max(piece), false));
         Some(id)

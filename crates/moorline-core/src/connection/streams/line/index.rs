@@ -18,6 +18,7 @@ pub(super) struct Index {
     /// Only those priorities that want room.
     pub by_priority: BTreeMap<i32, Count>,
     pub wanting: u64,
+    pub late: u64,
     pub held: u64,
     /// To prompt streams, and to late ones.
     pub debts: [u64; 2],
@@ -49,6 +50,7 @@ impl Index {
         count.wanting = count.wanting.wrapping_add_signed(step);
         count.late = count.late.wrapping_add_signed(step * i64::from(is_late));
         self.wanting = self.wanting.wrapping_add_signed(step);
+        self.late = self.late.wrapping_add_signed(step * i64::from(is_late));
         if count.wanting == 0 {
             self.by_priority.remove(&priority);
         }
