@@ -29,7 +29,7 @@ pub(super) struct FanOut {
     /// For each class, the groups that have members to sweep, in turn.
     sweeping: [VecDeque<Sweep>; Class::ALL.len()],
     /// For each class, whether its last slice went to them. Sweeps and connections alternate.
-    pub had_last_slice: [bool; Class::ALL.len()],
+    had_last_slice: [bool; Class::ALL.len()],
     /// For each class, the turns that connections had in their last slice.
     pub others_turns: [usize; Class::ALL.len()],
     /// Empty between visits, and kept for its capacity.
