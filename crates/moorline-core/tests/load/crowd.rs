@@ -168,6 +168,15 @@ pub fn gateway(slowdown: u64) -> World {
     gateway_with_writers(slowdown, Writers::default())
 }
 
+/// The same at several starting times, from which the draw of the phones' messages follows.
+pub fn gateways(slowdown: u64, starts: u64) -> impl Iterator<Item = World> {
+    (0..starts).map(move |start| {
+        let mut world = gateway(slowdown);
+        world.run_for(start * 137 * MS);
+        world
+    })
+}
+
 pub fn gateway_with_writers(slowdown: u64, writers: Writers) -> World {
     start_gateway(slowdown, writers, |_| {})
 }

@@ -55,7 +55,10 @@ fn with_a_quarter_of_the_cpu_that_it_needs_every_stream_moves() {
 
 #[test]
 fn a_worker_at_six_times_its_capacity_still_hears_quiet_clients_and_those_that_move() {
-    let mut world = gateway(10);
+    gateways(10, 8).for_each(expect_to_be_heard_beside_hogs);
+}
+
+fn expect_to_be_heard_beside_hogs(mut world: World) {
     let (quiet, hogs) = (dial_crowd(&mut world, 20, 2.0), dial_crowd(&mut world, 400, 0.0));
     hogs.record().per_second = 150.0;
     world.run_for(3 * SECOND);

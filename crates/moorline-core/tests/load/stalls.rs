@@ -106,56 +106,71 @@ fn streams_keep_moving_behind_a_handler_that_takes_150_microseconds_a_message() 
     expect_no_stall(&talkers);
 }
 
-#[test]
-fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
-    for (phones, per_second) in [(1200, 5.5), (1500, 4.0)] {
-        let mut world = gateway(10);
+/// Each phone is as ten.
+#[track_caller]
+fn expect_no_stall_under_a_quota(phones: usize, per_second: f64, starts: u64) {
+    for mut world in gateways(10, starts) {
         let talkers = dial_crowd(&mut world, phones, per_second);
         world.run_for(4 * SECOND);
         for (is_paused, span) in [(true, 84 * MS), (false, 16 * MS)].repeat(200) {
             world[SERVER].paused = is_paused;
             world.run_for(span);
+            expect_no_stall(&talkers);
         }
-        expect_no_stall(&talkers);
     }
+}
+
+#[test]
+fn streams_keep_moving_while_a_quota_leaves_a_quarter_of_the_cpu_that_they_need() {
+    expect_no_stall_under_a_quota(1200, 5.5, 1);
+    expect_no_stall_under_a_quota(1500, 4.0, 8);
+}
+
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken() {
+    expect_no_stall_under_a_quota(3000, 2.0, 1);
 }
 
 /// The worker is slowed so that each phone is as 125.
 #[track_caller]
-fn expect_no_stall_when_all_move(phones: usize) {
-    let mut world = gateway(125);
-    let talkers = dial_crowd(&mut world, phones, 0.3);
-    world.run_for(10 * SECOND);
-    talkers.record().longest_stall = 0;
-    world.rebind_client();
-    world.run_for(20 * SECOND);
-    expect_no_stall(&talkers);
+fn expect_no_stall_when_all_move(phones: usize, starts: u64) {
+    for mut world in gateways(125, starts) {
+        let talkers = dial_crowd(&mut world, phones, 0.3);
+        world.run_for(10 * SECOND);
+        talkers.record().longest_stall = 0;
+        world.rebind_client();
+        world.run_for(20 * SECOND);
+        expect_no_stall(&talkers);
+    }
 }
 
 #[test]
 fn a_message_behind_the_probes_of_a_mass_move_waits_for_one_round_only() {
-    expect_no_stall_when_all_move(500);
+    expect_no_stall_when_all_move(500, 1);
 }
 
 #[test]
 fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
-    expect_no_stall_when_all_move(1000);
+    expect_no_stall_when_all_move(1000, 8);
 }
 
 /// Each phone is as `slowdown`, and its hall's lines alone are several times what the worker can send.
 #[track_caller]
 fn expect_no_stall_in_halls(slowdown: u64, phones: usize, size: u64, per_second: f64) {
-    let mut world = gateway(slowdown);
-    let members = dial_crowd(&mut world, phones, 1.0);
-    members.record().request = Request::Hall(size);
-    members.record().per_second = per_second;
-    for _ in 0..15 {
-        world.run_for(SECOND);
-        members.record().delays.clear();
+    for mut world in gateways(slowdown, 8) {
+        let members = dial_crowd(&mut world, phones, 1.0);
+        members.record().request = Request::Hall(size);
+        members.record().per_second = per_second;
+        for _ in 0..15 {
+            world.run_for(SECOND);
+            members.record().delays.clear();
+        }
+        // Two rounds. With a third they would come within a tenth of P5's bound, or pass it.
+        let Record { longest_stall, longest_lull, .. } = *members.record();
+        assert!(longest_stall <= 2500 * MS, "an echo stalled for {longest_stall} µs");
+        assert!(longest_lull <= 2500 * MS, "a stream stalled for {longest_lull} µs between lines");
     }
-    expect_no_stall(&members);
-    let longest = members.record().longest_lull;
-    assert!(longest <= WAIT_MAX, "a stream stalled for {longest} µs between lines");
 }
 
 #[test]

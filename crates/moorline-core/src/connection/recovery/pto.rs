@@ -2,7 +2,7 @@
 
 use super::{HandshakeStatus, MAX_ACK_DELAY, Recovery, SentFrame, SentFrames, SentPacket, SentPackets};
 use crate::cpu::usual::specialised;
-use crate::wire::Level;
+use crate::wire::{DATAGRAM_SIZE_MIN, Level};
 use crate::{Instant, MILLISECOND, Micros};
 
 /// While packets are unanswered, no longer passes without a probe. With a round trip to find a loss and one to repair
@@ -109,6 +109,11 @@ impl Recovery {
             ecn.on_silence();
         }
         self.pto_count.min(2)
+    }
+
+    /// Whether one probe can repeat all that is in flight, and the connection has never lost a packet.
+    pub fn is_one_probe_enough(&self) -> bool {
+        self.in_flight <= DATAGRAM_SIZE_MIN as u64 && self.packets_lost == 0
     }
 
     /// Whether a PTO has passed with no acknowledgement since.
