@@ -170,8 +170,16 @@ pub fn gateway(slowdown: u64) -> World {
 
 /// The same at several starting times, from which the draw of the phones' messages follows.
 pub fn gateways(slowdown: u64, starts: u64) -> impl Iterator<Item = World> {
+    gateways_with_setup(slowdown, starts, |_| {})
+}
+
+pub fn gateways_with_setup(
+    slowdown: u64,
+    starts: u64,
+    change: impl Fn(&mut EndpointSetup),
+) -> impl Iterator<Item = World> {
     (0..starts).map(move |start| {
-        let mut world = gateway(slowdown);
+        let mut world = gateway_with_setup(slowdown, &change);
         world.run_for(start * 137 * MS);
         world
     })
