@@ -9,6 +9,7 @@ mod phone;
 mod record;
 mod rules;
 mod scene;
+mod slow_hook;
 
 use crate::Report;
 use crate::check::Verdict;
@@ -83,8 +84,8 @@ impl Crowd {
         (setup.keyring, setup.identity) = (Keyring::single(SECRET), Identity::Numbered(0));
         setup.config.transport.confirm_answers_lazily = true;
         if scene.neighbours == Some(Neighbours::SlowHandshakes) {
-            (tls, setup.tls_pool) =
-                (tls.resolver(resolver(&CREDENTIALS)), Some(world.threads().serial_tls_pool(HOOK_TIME)));
+            let (hook, pool) = slow_hook::slow_hook(resolver(&CREDENTIALS), world.threads().serial_tls_pool(HOOK_TIME));
+            (tls, setup.tls_pool) = (tls.resolver(hook), Some(pool));
         }
         if let Some(budget) = scene.memory_budget() {
             // CUBIC fills a queue, however deep.
