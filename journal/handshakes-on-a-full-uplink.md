@@ -14,7 +14,7 @@ Each handshake has a congestion window of its own, so a flood of them never slow
 | **A ration that begins only on evidence** | Kept. It is in the core, so the simulator plays it on every datapath's behalf. |
 
 The evidence has two parts. Established connections, on all workers together, have had a loss or a probe timeout for every eight acknowledged packets, in some quarter of the last second.
-And over 16 of this worker's handshakes have stayed unfinished for a second. The ration is then what the handshakes that finished have used, and 4 Mbit/s more for the endpoint. Without evidence it grows by an eighth in each 250 ms.
+And over 16 of this worker's handshakes have stayed unfinished for a second, and [waste more than its part of 4 Mbit/s](bugs/budgets-2-idle-gateway-refused-dials.md). The ration is then what the handshakes that finished have used, and 4 Mbit/s more for the endpoint. Without evidence it grows by an eighth in each 250 ms.
 As it runs low, newcomers get a Retry and then a refusal. Last, the repeats of handshakes that have begun are dropped.
 
 ## Figures

@@ -89,3 +89,18 @@ fn phones_that_have_vanished_hold_up_no_rush() {
     flood(&mut world, newcomers, 2 * SECOND);
     assert_eq!([Metric::HandshakesRefused, Metric::RetriesSent].map(|it| world[SERVER].count(it)), [0, 0]);
 }
+
+#[test]
+fn a_few_abandoned_handshakes_and_a_vanished_phone_hold_up_no_rush() {
+    for one_way in [MS, 150 * MS] {
+        let (mut world, strangers) = gateway_and_strangers(1);
+        let (_player, newcomers) = (dial_crowd(&mut world, 1, 10.0), world.add_client(|_| {}));
+        let gone = [CLIENT, strangers].map(|host| world[host].address.ip());
+        world.lose(move |it| gone.contains(&it.to.ip()));
+        flood(&mut world, strangers, 60 * MS);
+        world.run_for(1200 * MS);
+        world.one_way = one_way;
+        flood(&mut world, newcomers, SECOND);
+        assert_eq!([Metric::HandshakesRefused, Metric::RetriesSent].map(|it| world[SERVER].count(it)), [0, 0]);
+    }
+}

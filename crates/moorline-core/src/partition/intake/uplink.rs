@@ -23,6 +23,8 @@ pub(super) struct Uplink {
     period: Period,
     /// The handshakes that began in each period of the last second.
     begun: [u64; PERIODS],
+    /// The bytes that went to those that did not finish, likewise.
+    wasted: [f32; PERIODS],
     /// Connections that get nothing through probe ever more seldom, so one period may show no harm.
     harmed_until: Instant,
 }
@@ -83,12 +85,17 @@ impl Uplink {
         if (tally.missed - last.tally.missed) * LOSS_HARMS_ONE_IN > tally.acked - last.tally.acked {
             self.harmed_until = now + SECOND;
         }
-        if now < self.harmed_until && unfinished > self.begun.iter().sum::<u64>() + UNFINISHED_FEW {
-            let sent_per_s = last.bytes as f32 * SECOND as f32 / (now - last.start) as f32;
-            let useful = sent_per_s * finished as f32 / last.begun.max(finished).max(1) as f32;
+        let (allowed, count) = (WASTED_BYTES_PER_S / partitions as f32, last.begun.max(finished).max(1) as f32);
+        let sent_per_s = last.bytes as f32 * SECOND as f32 / (now - last.start) as f32;
+        let useful = sent_per_s * finished as f32 / count;
+        self.wasted.rotate_right(1);
+        self.wasted[0] = last.bytes as f32 * (1.0 - finished as f32 / count);
+        // One phone that has vanished looks like harm too. So those that wait for a round trip must not pass for a flood.
+        let overdue = unfinished.saturating_sub(self.begun.iter().sum());
+        let are_many = overdue > UNFINISHED_FEW && overdue as f32 * last.bytes as f32 / count > allowed;
+        if now < self.harmed_until && are_many && self.wasted.iter().sum::<f32>() > allowed {
             let left = self.ration.as_ref().map_or(BURST_MIN, |ration| ration.left_at(now).max(-BURST_MIN));
-            let bytes_per_s = useful + WASTED_BYTES_PER_S / partitions as f32;
-            self.ration = Some(Ration { bytes_per_s, left, filled_at: now });
+            self.ration = Some(Ration { bytes_per_s: useful + allowed, left, filled_at: now });
         } else if let Some(ration) = &mut self.ration {
             ration.bytes_per_s *= GROWTH.powi(((now - last.start) / PERIOD).min(100) as i32);
             // No worker signs so fast.
