@@ -66,4 +66,4 @@ There are now 36 planted lies, not 25. All are judged beside a lasting fault on 
 | W32 | No seed | **Restored:** it is printed, and `--seed` repeats the victims and pauses. A page that lags still fails a run. |
 | W33 | `moorline demo`'s wider checker | **Open.** |
 | W34 | Failing records were lost | **Restored** for the audit and the outside check. |
-| W35 | Unpinned tools | CI asks rustup for 1.95.0 if the default is another, which was not tried. Chromium is Debian's, and stays **open**. |
+| W35 | Unpinned tools | **Open.** A pin of Rust was written and dropped: where no other toolchain can be fetched, it would refuse every commit. Chromium is Debian's. |
