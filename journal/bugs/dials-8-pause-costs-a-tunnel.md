@@ -6,7 +6,7 @@
 
 **Cause.** The old tunnel was hung up as soon as any ferry accepted a new one. That is no evidence that the new one reaches the gateway.
 
-**Fix.** The tunnel that last brought an answer stays until another has. While only that one is heard, datagrams go by both, and an ACK then takes the phone back to it.
+**Fix.** The tunnel that last brought an answer stays until another has. Until the new one is heard, datagrams go by both, and an ACK by the old one takes the phone back to it.
 Any other datagram is not enough, since a tunnel can work only downwards. My first form sent no copies, and failed after a pause of 4 s.
 
 **Test.** `a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it` failed with the fix turned off. The finder's script and its control passed one run each: none of 20 phones waited.

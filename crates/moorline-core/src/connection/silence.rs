@@ -124,7 +124,10 @@ impl Connection {
     pub fn has_overslept(&self, cx: &Context) -> bool {
         // What lay in the socket meanwhile has been heard only now.
         let left_at = if cx.has_just_resumed() { cx.was_late.start } else { self.last_heard() };
-        cx.resumed_at + self.closing_period() - left_at.min(self.last_heard()) >= self.idle.timeout(self.idle_context())
+        let (heard_at, timeout) = (left_at.min(self.last_heard()), self.idle.timeout(self.idle_context()));
+        // If it left with a packet unanswered, what it had last heard may have lain there through an earlier absence.
+        let was_unheard = self.unacknowledged_since().min(cx.now) + timeout / 2 <= cx.now;
+        cx.resumed_at - heard_at >= timeout / 2 && (was_unheard || cx.now + self.closing_period() - heard_at >= timeout)
     }
 
     /// Follows each packet's frames.

@@ -64,7 +64,7 @@ impl Crossing {
         if datagram.len() > super::DATAGRAM_SIZE_MAX {
             return;
         }
-        if let Some(proved) = self.only_one_heard().filter(|&it| tunnels.unsent(it) < UNSENT_MAX) {
+        if let Some(proved) = self.proved.filter(|&it| !self.is_heard[0] && tunnels.unsent(it) < UNSENT_MAX) {
             tunnels.send(proved, datagram.into());
         }
         match self.open {
@@ -113,14 +113,9 @@ impl Crossing {
     /// balancer may have taken the newer one elsewhere, and that one is returned.
     pub fn go_back(&mut self, owed_since: Option<Instant>) -> Option<TunnelId> {
         let is_answered = std::mem::replace(&mut self.owed_since, owed_since).is_some_and(|it| Some(it) != owed_since);
-        let proved = self.only_one_heard().filter(|_| is_answered)?;
+        let proved = self.proved.filter(|_| is_answered && self.is_heard == [false, true])?;
         self.is_heard = [true; 2];
         self.open.replace(proved)
-    }
-
-    /// The proved tunnel, if it has been left for one that has brought nothing, and is heard itself.
-    fn only_one_heard(&self) -> Option<TunnelId> {
-        self.proved.filter(|_| self.is_heard == [false, true])
     }
 
     /// All but a proved one that has been left.

@@ -70,6 +70,25 @@ fn a_failover_that_has_slept_through_its_idle_timeout_goes_back_to_the_same_serv
 }
 
 #[test]
+fn so_does_one_whose_network_was_not_back_when_it_woke() {
+    for (first, awake, second) in [(29, 3 * SECOND, 0), (20, 200 * MS, 18)] {
+        let mut world = World::pair(|_| {});
+        let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        dial_first_of_two(&mut world, dial);
+        world.run_for(200 * MS);
+        let server = world[SERVER].accepted().remove(0);
+        world.lose(move |_| second == 0);
+        world.upload(&server, 100);
+        suspend(&mut world, first * SECOND);
+        world.lose(|_| true);
+        world.run_for(awake);
+        suspend(&mut world, second * SECOND);
+        world.heal();
+        assert!(is_at_first(&mut world), "{first} s and {second} s");
+    }
+}
+
+#[test]
 fn a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure() {
     for span in [8, 18, 25] {
         let mut world = World::pair(|_| {});

@@ -173,16 +173,16 @@ impl Tunnels for Ferry {
 
 #[test]
 fn a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it() {
-    for pause in [1500 * MS, 4 * SECOND, 15 * SECOND] {
+    for (pause, loses) in [1500 * MS, 4 * SECOND, 15 * SECOND].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::pair(trust_ferry);
         let ferry = Ferry::new(&mut world);
         let (client, server) = ferry.connect(&mut world);
         let dials = ferry.state().dials;
-        (ferry.state().astray_after, world[SERVER].paused) = (Some(dials), true);
+        (ferry.state().astray_after, world[SERVER].paused) = (Some(if loses { 0 } else { dials }), !loses);
         world.upload(&client, 100);
         ferry.run_for(&mut world, pause);
-        world[SERVER].paused = false;
-        assert!(ferry.works_within(&mut world, SECOND, &client, &server), "after {pause} µs");
+        (ferry.state().astray_after, world[SERVER].paused) = (Some(dials), false);
+        assert!(ferry.works_within(&mut world, SECOND, &client, &server), "after {pause} µs, {loses}");
         ferry.run_for(&mut world, 2 * SECOND);
         assert_eq!(ferry.state().tunnels.len(), 1);
     }
