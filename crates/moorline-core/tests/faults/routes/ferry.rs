@@ -179,9 +179,10 @@ fn a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it() {
         let (client, server) = ferry.connect(&mut world);
         let dials = ferry.state().dials;
         (ferry.state().astray_after, world[SERVER].paused) = (Some(if loses { 0 } else { dials }), !loses);
-        world.upload(&client, 100);
+        let stream = world.upload(&client, 100);
         ferry.run_for(&mut world, pause);
         (ferry.state().astray_after, world[SERVER].paused) = (Some(dials), false);
+        assert!(ferry.run_until(&mut world, 2 * SECOND, || server.read_len(stream) == 100), "{pause} µs, {loses}");
         assert!(ferry.works_within(&mut world, SECOND, &client, &server), "after {pause} µs, {loses}");
         ferry.run_for(&mut world, 2 * SECOND);
         assert_eq!(ferry.state().tunnels.len(), 1);
