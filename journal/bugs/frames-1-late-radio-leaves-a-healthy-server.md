@@ -1,6 +1,6 @@
 # frames-1: a phone whose radio woke late left a healthy gateway
 
-**Found by** a model that tested the fixes of clients and closes. [dials-2](dials-2-short-suspend-parts-a-match.md)'s fix caused it.
+**Found by** a model that tested the fixes of clients and closes. [dials-2](dials-2-short-suspend-parts-a-match.md)'s fix caused the form with two suspends.
 
 **How it showed.** After a suspend of 29 s and 1.5 s with no network, 3 of 3 phones took their own expiry for the gateway's failure. So did those that slept for 20 and 18 s, with a moment without network between.
 
