@@ -12,3 +12,6 @@ One timeout still counts, since a lone quiet phone gives no more. So a real floo
 **Test.** `a_few_abandoned_handshakes_and_a_vanished_phone_hold_up_no_rush`. It failed before.
 
 **Cost.** A flood is rationed some 125 handshakes later.
+
+**What is open.** An outage strands handshakes and phones together, which looks like a flood. One of 2 s now costs no refusal at 500 dials a second, but 13,213 at 1,500.
+`an_outage_in_a_rush_has_nobody_refused` is expected to fail. An untried cure is to lift the ration once most new handshakes finish.

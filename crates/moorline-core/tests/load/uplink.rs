@@ -104,3 +104,16 @@ fn a_few_abandoned_handshakes_and_a_vanished_phone_hold_up_no_rush() {
         assert_eq!([Metric::HandshakesRefused, Metric::RetriesSent].map(|it| world[SERVER].count(it)), [0, 0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the uplink has room")]
+fn an_outage_in_a_rush_has_nobody_refused() {
+    let (mut world, newcomers) = gateway_and_strangers(1);
+    let (_players, gateway) = (dial_crowd(&mut world, 20, 10.0), world[SERVER].address);
+    world.lose(move |it| it.from == gateway);
+    flood(&mut world, newcomers, 2 * SECOND);
+    world.heal();
+    let before = world[SERVER].count(Metric::RefusedForUplink);
+    flood(&mut world, newcomers, 2 * SECOND);
+    assert_eq!(world[SERVER].count(Metric::RefusedForUplink), before, "the uplink has room");
+}
