@@ -49,8 +49,9 @@ A spent budget is slow. With 1% loss and 8 MiB, 40 peers whose half messages cou
 ## What is left
 
 - A connection within 16 KiB is never slowed, so very many can pass the budget, as before.
-- One connection whose unread streams alone fill the budget waits for good if its application waits for more, as under a `receive_limit`. That looks just like a pause.
-- A phone of 0.2.0 or of another stack does not know our notice. By our reading of 0.2.0, a minute of refusals ends it with NO_VIABLE_PATH. That takes credit from before memory was short.
+- A connection that holds half of the budget and waits 5 s for more is ended. It may only have paused, but a silent stall is worse.
+- Other stacks and 0.2.0 do not know our notice (budgets-4). A model that tested this lost 10 of 60 quinn phones to the idle timeout in a pause of 40 s on 2 MiB, and 50 of 60 phones built before the notice.
+  Letting one packet in now and then would cure that, and unbound the memory. It was not tried.
 - A peer that has sent less than a window and no FIN to a paused application looks like one that never finishes, and can be ended for a connection that is read.
 - Tens of thousands of small half messages still keep newcomers out (known-31). They are the same bytes as quiet peers of a paused application, so making room would end established streams for newcomers.
   Only their addresses could tell them apart. That was not built.

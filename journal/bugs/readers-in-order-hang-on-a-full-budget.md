@@ -1,6 +1,6 @@
 # Tasks that read their streams in order hung on a full budget
 
-**Found by** the model that had just written [the cure of known-44](../waiting-for-memory.md), by reading it again. It was never released.
+**Found by** the model that had just written [the cure of known-44](../waiting-for-memory.md), by reading it again, and by one that tested budgets (budgets-1). It was never released.
 
 **How it showed.** 16 peers sent 12 streams each to tasks that read one stream to its end before the next. On a budget of 2 MiB they stood still, with no error.
 

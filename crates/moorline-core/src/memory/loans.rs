@@ -126,10 +126,8 @@ impl Loans {
         let (mut served, mut unused) = (Vec::new(), self.unused());
         let debts_up_to = |most| self.loans.values().filter(|it| it.held <= most).map(Loan::debt).sum::<u64>();
         let (mut small_debts, mut debts) = (debts_up_to(SMALL_NEED_MAX), debts_up_to(u64::MAX));
-        // Otherwise some borrower can repay with no more memory.
-        let mut is_deadlock =
-            self.loans.keys().all(|slot| self.accounts[slot].place.is_some_and(|it| it.0 != Need::Beside));
-        while let Some(&(need, claim, slot)) = self.line.first() {
+        let mut forced = self.way_out_of_deadlock();
+        while let Some((need, claim, slot)) = forced.or(self.line.first().copied()) {
             let Account { key, held, .. } = self.accounts[&slot];
             // What connections hold within the floor can alone spend the budget, and their messages must finish too.
             let assured = (level.budget / 32 / level.partitions).saturating_sub(match need {
@@ -139,20 +137,37 @@ impl Loans {
             });
             let room = (level.room(need) / SLACK).saturating_sub(unused + lent_elsewhere).max(assured);
             let amount = match need {
-                _ if claim <= room => claim,
+                _ if forced.take().is_some() || claim <= room => claim,
                 Need::Small if small_debts == 0 => claim,
-                Need::ToFinish | Need::Other if is_deadlock => claim,
-                _ if unused == 0 && room >= PACKET / 2 && (is_deadlock || need != Need::Other) => room,
+                _ if unused == 0 && room >= PACKET / 2 && need != Need::Other => room,
                 _ => break,
             };
             self.set_waiting(slot, None, now, level);
             let loan = self.loans.entry(slot).or_insert(Loan { base: held, held, until: 0, used_at: now });
             (loan.until, loan.used_at) = (held + amount, now);
-            (unused, debts, is_deadlock) = (unused + amount, debts + amount, false);
+            (unused, debts) = (unused + amount, debts + amount);
             small_debts += if need == Need::Small { amount } else { 0 };
             served.push(key);
         }
         served
+    }
+
+    /// Unless some debtor can repay with no more memory, one connection is served, whatever its place and the room: the
+    /// largest debtor, or else the first in line. Only one that holds too much is not, and that one ends.
+    fn way_out_of_deadlock(&self) -> Option<Place> {
+        let debtors = || self.loans.iter().filter(|(_, loan)| loan.debt() > 0).map(|(slot, _)| &self.accounts[slot]);
+        if debtors().any(|it| it.place.is_none_or(|place| place.0 == Need::Beside)) {
+            return None;
+        }
+        let may_borrow = |place: &Place| place.0 < Need::TooMuch;
+        let largest = debtors().filter_map(|it| Some((it.held, it.place.filter(may_borrow)?))).max();
+        largest.map(|(_, place)| place).or(self.line.first().copied().filter(may_borrow))
+    }
+
+    /// Those that have waited since then, and hold too much to be sure of a turn.
+    pub fn hopeless_since(&self, then: Instant) -> Vec<Key> {
+        let places = self.line.range((Need::TooMuch, 0, 0)..(Need::Beside, 0, 0));
+        places.map(|place| &self.accounts[&place.2]).filter(|it| it.waits_since <= then).map(|it| it.key).collect()
     }
 
     /// What has been lent, and is yet to come.
@@ -182,5 +197,36 @@ impl Loans {
 
     pub fn is_in_use(&self) -> bool {
         !self.line.is_empty() || !self.loans.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    /// Each connection has one message, whose length shows only as it comes. The budget is spent throughout.
+    #[test]
+    fn every_message_finishes_whatever_the_order_of_the_line() {
+        let level = Level { budget: 1 << 20, held: 1 << 20, connections: 40, partitions: 1, holders: 40 };
+        for seed in 0..200 {
+            let (mut rng, mut loans) = (StdRng::seed_from_u64(seed), Loans::default());
+            let mut messages: Vec<_> = (0..40).map(|slot| (slot, FLOOR, rng.random_range(20_000..200_000))).collect();
+            for now in (0..2000).map(|step| Instant(step * SECOND / 10)) {
+                messages.retain_mut(|(slot, held, len)| {
+                    let key = Key { slot: *slot, tag: 1 };
+                    let kept = |all| Kept { all, unread: all, claim: all, awaits_us: false, may_need_more: true };
+                    *held = loans.review(key, kept(*held), 0, now, &level).unwrap().max(*held);
+                    let left = if held < len { *held } else { 0 };
+                    loans.review(key, kept(left), 0, now, &level);
+                    loans.set_waiting(*slot, Some(kept(left)), now, &level);
+                    left > 0
+                });
+                assert!(messages.iter().map(|it| it.1).sum::<u64>() <= level.budget, "seed {seed}");
+                loans.sweep(now, |_| true);
+                loans.lend(0, now, &level);
+            }
+            assert!(messages.is_empty(), "seed {seed}: {} wait for good", messages.len());
+        }
     }
 }

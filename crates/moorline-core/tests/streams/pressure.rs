@@ -213,3 +213,14 @@ fn senders_wait_before_any_unread_byte_goes_for_memory() {
         assert_eq!((client.error(), world[SERVER].count(Metric::StreamOverflows)), (None, 0));
     }
 }
+
+/// Its application may be waiting for the last stream, and nothing else would tell it.
+#[test]
+fn a_connection_that_holds_half_of_the_budget_and_waits_for_more_ends_and_keeps_its_bytes() {
+    let (mut world, client, server, streams) = upload_unread(7, false);
+    world.run_for(2 * SECOND);
+    server.log().paused = false;
+    world.expect(5 * SECOND, |_| client.error().is_some());
+    assert_eq!(client.peer_failure(), Some(Code::INTERNAL_ERROR));
+    assert!(streams[..6].iter().all(|&stream| server.read(stream).data == pattern(30_000)));
+}

@@ -20,6 +20,8 @@ pub(crate) enum Held {
     BehindOldGap { for_ms: u32 },
     /// Posts that wait, which slower admission does not shrink.
     Backlog,
+    /// All that has come from the peer.
+    Received,
 }
 
 impl Stream {
@@ -44,6 +46,7 @@ impl Stream {
             Held::BehindOldGap { for_ms } => {
                 (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
             }
+            Held::Received => (0, receive.footprint()),
             Held::Backlog => (send.backlog(), 0),
         }
     }

@@ -39,6 +39,12 @@ impl Partition {
         if self.cx.resumed_at > long_ago || self.cx.loans.waiting_since(long_ago).next().is_none() {
             return;
         }
+        for key in self.cx.loans.hopeless_since(long_ago) {
+            self.connections.with(&mut self.cx, key.slot, |connection, cx| {
+                connection.evict(cx, Held::Received);
+                connection.tell_end(cx);
+            });
+        }
         let (mut hoarders, mut ours) = (Vec::new(), 0);
         for connection in holders.iter().filter_map(|&slot| self.connections.get(slot)) {
             let kept = connection.streams.kept_for_application();
