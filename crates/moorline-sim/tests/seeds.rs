@@ -145,8 +145,3 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
 fn a_member_that_is_far_behind_its_room_is_reset() {
     assert_eq!(run_room(179950450700044).violation, None);
 }
-
-#[test]
-fn a_reader_that_only_our_budget_keeps_from_new_bytes_is_not_reset() {
-    assert_eq!(run_crowd(179951122300000).violation, None);
-}

@@ -2,8 +2,6 @@
 //!
 //! Metrics repeat some of this, but any program can write to those, so no decision reads them.
 
-use crate::Endpoint;
-use crate::memory::budget::Level;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A figure that one partition writes and any thread reads.
@@ -30,8 +28,6 @@ pub(crate) struct Usage {
     overlap: Gauge,
     /// The part of `held` that has long been unread, beyond one stream window for each connection.
     pub hoarded: Gauge,
-    /// What it has lent its connections, and is yet to come.
-    pub lent: Gauge,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
     /// The instant at which its last stall ended.
@@ -52,17 +48,5 @@ impl Usage {
     pub fn set_overlap(&self, bytes: u64) {
         let held = u128::from(self.held.get().max(1));
         self.overlap.set(((u128::from(bytes).min(held) << 32) / held) as u64);
-    }
-}
-
-impl Endpoint {
-    pub(crate) fn memory_level(&self, holders: usize) -> Level {
-        Level {
-            budget: self.config().memory_budget,
-            held: self.held(),
-            connections: self.connections_in_partitions(),
-            partitions: self.partitions() as u64,
-            holders: holders as u64,
-        }
     }
 }

@@ -40,10 +40,6 @@ pub trait TapFactory: Send + Sync {
 pub trait Tap: Send {
     /// Called on the connection's thread.
     fn on_event(&mut self, now: Instant, event: TapEvent<'_>);
-
-    /// The packet that is [received](TapEvent::Received) next finds no memory. Its stream data and datagrams are dropped, and it
-    /// is not acknowledged.
-    fn on_refusal(&mut self) {}
 }
 
 /// What a [`Tap`] sees.

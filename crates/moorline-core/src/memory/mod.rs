@@ -2,8 +2,6 @@
 
 pub(crate) mod budget;
 mod charge;
-pub(crate) mod loans;
 pub(crate) mod spares;
-pub(crate) mod windows;
 
 pub use charge::Charge;

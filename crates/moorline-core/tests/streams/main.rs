@@ -8,7 +8,6 @@ mod allocations;
 mod busy_readers;
 mod drained_members;
 mod frames_apart;
-mod full_budget;
 mod group_endings;
 mod group_lag;
 mod group_room;

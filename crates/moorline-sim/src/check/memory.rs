@@ -2,7 +2,6 @@
 
 use super::{Checker, End, Verdict, demand};
 use crate::world::HostId;
-use moorline_core::wire::{Frame, Reader};
 use moorline_core::{Side, StreamId};
 
 /// A quarter of what a connection may hold and be spared, since buffers take more than their bytes.
@@ -10,17 +9,6 @@ const LITTLE: u64 = 4 << 10;
 const STREAM_OVERHEAD: u64 = 128;
 /// What a connection's queue takes before it refuses posts, while the queues hold half of the budget.
 const POSTED_UNDER_PRESSURE: u64 = 256 << 10;
-
-/// What counts of a packet that is refused for memory.
-pub(super) fn without_data(frames: &[u8]) -> Vec<u8> {
-    let (mut reader, mut kept) = (Reader::new(frames), Vec::new());
-    while let (from, Ok(frame)) = (reader.rest(), Frame::parse(&mut reader)) {
-        if !matches!(frame, Frame::Stream { .. } | Frame::Datagram(_)) {
-            kept.extend(&from[..from.len() - reader.rest().len()]);
-        }
-    }
-    kept
-}
 
 impl Checker {
     /// Follows a post of `length` bytes, whether it was taken or refused.

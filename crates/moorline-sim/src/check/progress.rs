@@ -88,8 +88,7 @@ impl Checker {
     pub(super) fn judge_movement(&mut self, sender: End, stream: StreamId) -> Verdict {
         self.watch_stream(sender, stream);
         let (party, peer) = (self.party(sender), self.party(sender.peer()));
-        let limits_unread = self.terms.of(sender.peer()).receive_limit.is_some() || self.may_evict(sender.peer());
-        let is_held_by_sibling = limits_unread && party.has_reader_lagged;
+        let is_held_by_sibling = self.terms.of(sender.peer()).receive_limit.is_some() && party.has_reader_lagged;
         let may_move = !is_held_by_sibling && party.is_open() && !peer.is_over() && peer.close_codes.is_empty();
         let Some((owed_since, arrived_then)) = party.flows[&stream].arrivals.waiting_since.filter(|_| may_move) else {
             self.flow(sender, stream).arrivals.is_watched = false;

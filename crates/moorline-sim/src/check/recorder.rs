@@ -3,7 +3,7 @@
 use super::packets::Wire;
 use super::{Call, Checker, End, Observation, Terms, Verdict, trace};
 use crate::world::{HostId, SECOND, Threads};
-use moorline_core::{Instant, Side, Tap, TapEvent, TapFactory, TapPacket};
+use moorline_core::{Instant, Side, Tap, TapEvent, TapFactory};
 use std::fmt::{Arguments, Write};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -109,28 +109,14 @@ impl TapFactory for Taps {
             checker.wires.len() - 1
         });
         self.0.remark(format_args!("  tap {tap} is a {side:?} on {:?}", self.1));
-        Some(Box::new(WireTap(self.0.clone(), tap, false)))
+        Some(Box::new(WireTap(self.0.clone(), tap)))
     }
 }
 
-/// With whether the next packet is refused.
-struct WireTap(Recorder, usize, bool);
+struct WireTap(Recorder, usize);
 
 impl Tap for WireTap {
-    fn on_refusal(&mut self) {
-        self.2 = true;
-    }
-
     fn on_event(&mut self, reading: Instant, event: TapEvent<'_>) {
-        if let (true, TapEvent::Received(packet)) = (std::mem::take(&mut self.2), &event) {
-            let (frames, tap) = (&super::memory::without_data(packet.frames), self.1);
-            self.0.note(Observation::Tapped {
-                tap,
-                reading,
-                event: &TapEvent::Received(TapPacket { frames, ..*packet }),
-            });
-            return self.0.note(Observation::RefusedForMemory { tap, number: packet.number });
-        }
         let reading = match event {
             // The code under test names this time, and could excuse its own probes by backdating a packet.
             TapEvent::Sent(_) => reading.clamp(self.0.threads.now(), self.0.threads.worked_until()),

@@ -9,7 +9,6 @@ pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Opti
     Some(match observation {
         Observation::Dialed { dial, hosts, intent } => format!("dial {dial}: {intent:?}, over {hosts:?}"),
         Observation::Call(end, call) => format!("{end}: {call:?}"),
-        Observation::RefusedForMemory { .. } => "  and refuses its data for memory".into(),
         Observation::Tapped { tap, event, .. } => {
             let who = checker.wires[*tap].end.map_or_else(|| format!("tap {tap}"), |end| end.to_string());
             format!("  {who} {}", describe_event(event))

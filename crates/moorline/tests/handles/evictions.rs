@@ -70,39 +70,3 @@ async fn bytes_that_were_readable_are_read_before_the_overflow_of_what_lay_behin
     assert_eq!(recv.recv().await, Ok(Some(vec![2; GAP - 1].into())));
     assert_eq!(recv.recv().await, Err(ReadError::Overflow));
 }
-
-/// The streams that wait their turn would fill the budget three times.
-#[tokio::test]
-async fn tasks_that_read_their_streams_one_after_another_get_them_all() {
-    const STREAMS: usize = 12;
-    const LEN: usize = 100_000;
-    let (identity, mut config) = (Identity::named("localhost"), EndpointConfig::default());
-    config.memory_budget = 2 << 20;
-    let listener = Server::builder(identity.server().build().unwrap()).workers(2).config(config).listen(ANY_PORT);
-    let client = Client::builder(identity.client().build().unwrap()).bind(ANY_PORT);
-    let (listener, client, mut ends) = (listener.unwrap(), client.unwrap(), Vec::new());
-    for _ in 0..16 {
-        let phone = patiently(client.connect(listener.local_addr(), "localhost")).await.unwrap();
-        ends.push((phone, patiently(listener.accept()).await.unwrap()));
-    }
-    for (phone, _) in ends.iter().cycle().take(ends.len() * STREAMS) {
-        let mut send = phone.open_uni().await.unwrap();
-        send.post(pattern(LEN).into()).unwrap();
-        send.finish().unwrap();
-    }
-    // A close would end a wait too, so the connections outlive the tasks.
-    let read = |(_, gateway): (_, moorline::Connection)| async move {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        for _ in 0..STREAMS {
-            let (mut recv, mut read) = (gateway.accept_uni().await.unwrap(), Vec::new());
-            while let Some(bytes) = recv.recv().await.unwrap() {
-                read.extend(bytes);
-            }
-            assert!(read == pattern(LEN));
-        }
-    };
-    let mut tasks: tokio::task::JoinSet<_> = ends.iter().cloned().map(read).collect();
-    while let Some(outcome) = patiently(tasks.join_next()).await {
-        outcome.unwrap();
-    }
-}

@@ -16,6 +16,7 @@ pub(in crate::connection) fn ours(side: Side, config: &TransportConfig, forwarde
     TransportParameters {
         max_idle_timeout_ms: micros(config.idle_timeout) / MILLISECOND,
         max_udp_payload_size: (usize::from(config.datagram_size_max) - envelope).max(DATAGRAM_SIZE_MIN) as u64,
+        initial_max_data: config.initial_max_data().into(),
         initial_max_stream_data_bidi_local: config.stream_window.into(),
         initial_max_stream_data_bidi_remote: config.stream_window.into(),
         initial_max_stream_data_uni: config.stream_window.into(),

@@ -19,7 +19,6 @@ impl<'a> Saved<'a, schema::Handshake<'a>> for Handshake {
             peer_has_validated_us,
             peer_id_limit,
             forgeries,
-            read_by_tls: _,
         } = self;
         schema::Handshake {
             initial: initial.save(cx),
@@ -52,7 +51,6 @@ impl<'a> Saved<'a, schema::Handshake<'a>> for Handshake {
             peer_has_validated_us: form.peer_has_validated_us,
             peer_id_limit: form.peer_id_limit,
             forgeries: form.forgeries,
-            read_by_tls: 0,
         })
     }
 }

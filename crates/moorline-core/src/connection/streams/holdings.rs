@@ -1,7 +1,6 @@
 //! The memory that streams hold, which end is to blame for it, and eviction.
 
 use super::{Stream, Streams};
-use crate::memory::loans::Kept;
 use crate::{Instant, MILLISECOND, Micros, SendError, StreamId};
 use std::ops::Range;
 
@@ -18,10 +17,8 @@ pub(crate) enum Held {
     WithoutCredit { for_ms: u32 },
     /// One gap has been open for this long.
     BehindOldGap { for_ms: u32 },
-    /// Posts that wait, which slower admission does not shrink.
-    Backlog,
-    /// All that has come from the peer.
-    Received,
+    /// Slower admission does not shrink it: backlogs, and all that was received.
+    BeyondAdmission,
 }
 
 impl Stream {
@@ -46,8 +43,7 @@ impl Stream {
             Held::BehindOldGap { for_ms } => {
                 (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
             }
-            Held::Received => (0, receive.footprint()),
-            Held::Backlog => (send.backlog(), 0),
+            Held::BeyondAdmission => (send.backlog(), receive.footprint()),
         }
     }
 }
@@ -68,30 +64,6 @@ impl Streams {
         self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
     }
 
-    pub fn kept_for_application(&self) -> Kept {
-        let (mut kept, mut has_unoffered) = (Kept::default(), false);
-        kept.may_need_more = self.compacted.len() > 0;
-        for receive in self.table.streams().iter().map(|stream| &stream.receive) {
-            kept.may_need_more |= receive.awaited() > 0;
-            if receive.held() > 0 {
-                kept.all += receive.held();
-                kept.unread += receive.held_in_order();
-                // A window that has grown says nothing of its messages' lengths.
-                kept.claim += receive.awaited().min(receive.held().max(self.window.into()));
-                kept.awaits_us |= receive.awaited() == 0 || receive.has_unreleased();
-                has_unoffered |= receive.assembler().is_some_and(|it| !it.is_all_offered());
-            }
-        }
-        kept.awaits_us |= has_unoffered;
-        kept.may_need_more &= !has_unoffered;
-        kept.claim = kept.claim.max(if kept.awaits_us { self.window.into() } else { 0 });
-        kept
-    }
-
-    pub fn growth_for(&self, id: StreamId, offset: u64, data: &[u8]) -> u64 {
-        self.get(id).map_or(data.len() as u64, |stream| stream.receive.growth_for(offset, data))
-    }
-
     /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.
     pub fn is_without_credit(&self, id: StreamId, span: Micros, now: Instant) -> bool {
         let for_ms = (span / MILLISECOND).try_into().unwrap_or(u32::MAX);
@@ -108,12 +80,6 @@ impl Streams {
     /// The bytes that the peer has taken so far, by its credit and its acknowledgements.
     pub fn sent(&self) -> u64 {
         self.sent
-    }
-
-    /// Each byte counts half when it is sent, and half when it is acknowledged. Our own budget can stop the first.
-    pub fn taken_by_peer(&self) -> u64 {
-        let in_flight = self.totals.unacknowledged.wrapping_sub(self.totals.unsent as u32);
-        self.sent.saturating_sub(u64::from(in_flight) / 2)
     }
 
     /// The bytes sent and read so far.

@@ -1,15 +1,15 @@
 //! Keeping to the endpoint's memory budget (Rule 3).
 //!
-//! First windows stop growing, senders are held to even shares, and peers wait for what the application has not read.
-//! Then peers that have stopped lose their largest streams, then incoming connections are refused, and last the largest
-//! backlogs of posts go. Peers that have stopped go before the refusals, or they could keep everybody out for good. Bytes
-//! that an application could read are never discarded: if they must go, their connection ends, and that offers them once more.
+//! First windows stop growing and senders are held to even shares. Then peers that have stopped lose their largest
+//! streams, then incoming connections are refused, and last the largest holders go. Peers that have stopped go before
+//! the refusals, or they could keep everybody out for good. Bytes that an application could read are never discarded: if
+//! they must go, their connection ends, and that offers them once more.
 
 use super::sharing;
-use super::slow_peers::{SlowPeers, UNREAD_PATIENCE, patience};
+use super::slow_peers::{SlowPeers, patience};
 use crate::connection::{Connection, Held};
 use crate::memory::budget::{FLOOR, Mark};
-use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
+use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU16;
 
@@ -106,8 +106,6 @@ impl Partition {
             self.cx.usage().set_overlap(0);
             self.cx.usage().hoarded.set(0);
             (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
-            self.cx.level = self.endpoint.memory_level(0);
-            self.lend_memory();
             return;
         }
         let mut watch = last.unwrap_or_default();
@@ -120,8 +118,6 @@ impl Partition {
             self.cx.usage().set_overlap(sharing::overlap(&sharers));
             watch.measured_at = charged;
         }
-        self.refuse_long_handshakes(&watch.holders);
-        self.cx.level = self.endpoint.memory_level(watch.holders.len());
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
         self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
         self.cx.reserve_kib = self.reserve_share(watch.on_reserve);
@@ -133,36 +129,13 @@ impl Partition {
         if watch.evicts_stopped {
             (0..checks).for_each(|_| self.watch_some_groups());
         }
-        if is_review {
-            self.cx.loans.sweep(self.cx.now, |key| self.connections.holds(key));
+        if is_review || self.excess_over(Mark::EvictAnyone) > 0 {
+            self.review_unread(&watch);
         }
-        self.lend_memory();
-        if is_review {
-            self.end_hoarders_in_the_way(&watch.holders, &watch.slow_peers);
-        }
-        if self.excess_over(Mark::EvictAnyone) > 0 && (is_review || self.holdings() != watch.held) {
-            self.evict_backlogs(&watch);
-        }
-        if is_review || has_jumped {
-            self.count_hoards(&watch);
-        }
+        self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
         let held = self.holdings();
         watch.is_still = std::mem::replace(&mut watch.held, held) == held;
         self.upkeep.budget.watch = Some(watch);
-    }
-
-    /// Anybody can begin them, so they go before anything of an established connection's.
-    fn refuse_long_handshakes(&mut self, holders: &[u32]) {
-        if self.cx.handshakes.is_empty() || self.excess_over(Mark::EvictStopped) == 0 {
-            return;
-        }
-        for &slot in holders {
-            let is_long = self.connections.get(slot).is_some_and(|it| it.is_being_accepted() && it.held() > FLOOR);
-            if is_long && self.excess_over(Mark::EvictStopped) > 0 {
-                self.connections
-                    .with(&mut self.cx, slot, |connection, cx| connection.fail(cx, Refused::Overloaded.into()));
-            }
-        }
     }
 
     /// Every partition that is awake goes through all of them, each from a place of its own.
@@ -180,7 +153,7 @@ impl Partition {
         let is_over = self.cx.usage().held.get() > self.share(Mark::EvictStopped).max(FLOOR);
         // An endpoint that holds no more than the floor has nothing to evict, however small its budget.
         let is_watching = self.upkeep.budget.watch.as_ref().is_some_and(|watch| watch.evicts_stopped);
-        if is_over || self.cx.loans.is_in_use() || (is_watching && self.endpoint.held() > FLOOR) {
+        if is_over || (is_watching && self.endpoint.held() > FLOOR) {
             let still = self.upkeep.budget.watch.as_ref().filter(|it| it.is_still && it.held == self.holdings());
             self.upkeep.budget.next_check.max(still.map_or(Instant::default(), |watch| watch.next_review))
         } else {
@@ -234,59 +207,38 @@ impl Partition {
         let calm = self.cx.now - watch.dropped_at;
         let stopped = |connection: &Connection, why| watch.slow_peers.has_stopped(connection, why).then_some(why);
         let since_stall = self.cx.now - self.cx.resumed_at;
-        self.evict_above(Mark::EvictStopped, u64::MAX, &watch.holders, |connection| {
+        self.evict_above(Mark::EvictStopped, &watch.holders, |connection| {
             let for_ms = (patience(connection) / MILLISECOND) as u32;
             // A stream's age says nothing while what would end its wait lies here, or was lost in a stall.
             let has_aged = since_stall >= patience(connection) && watch.slow_peers.was_heard(connection);
-            let could_send = calm >= patience(connection) && !watch.slow_peers.was_hindered(connection);
             [
                 has_aged.then_some(Held::WithoutCredit { for_ms }),
-                (has_aged && could_send).then_some(Held::BehindOldGap { for_ms }),
+                (has_aged && calm >= patience(connection)).then_some(Held::BehindOldGap { for_ms }),
                 stopped(connection, Held::ForReader),
                 stopped(connection, Held::BehindGaps),
             ]
         });
     }
 
-    /// A post cannot be made to wait. But backlogs may have a quarter of the budget whatever else holds, and hoarders go first.
-    fn evict_backlogs(&mut self, watch: &Watch) {
-        let holders = || watch.holders.iter().filter_map(|&slot| self.connections.get(slot));
-        let backlogs: u64 = holders().map(|it| it.streams.held_for(Held::Backlog, 0)).sum();
-        let most = backlogs.saturating_sub(self.cx.level.budget / 4 / self.cx.level.partitions);
-        if most > 0 {
-            let hoarders = holders().filter(|it| self.is_hoarder(it, &watch.slow_peers));
-            let hoarders: BTreeSet<_> = hoarders.map(|it| it.key.slot).collect();
-            let hoard = |it: &Connection| [hoarders.contains(&it.key.slot).then_some(Held::Unread)];
-            self.evict_above(Mark::EvictAnyone, most, &watch.holders, hoard);
-            self.evict_above(Mark::EvictAnyone, most, &watch.holders, |_| [Some(Held::Backlog)]);
-        }
-    }
-
-    /// Beyond a stream window, neither gaps nor what has long been unread keep newcomers out, until the budget is spent.
-    fn count_hoards(&self, watch: &Watch) {
+    fn review_unread(&mut self, watch: &Watch) {
+        let (endpoint, why) = (self.endpoint.clone(), Held::Unread);
+        // What a relay has left unread for want of room waits for us.
+        let has_stopped = |it: &Connection| watch.slow_peers.has_stopped(it, why) && !endpoint.is_held_by_group(it.key);
+        self.evict_above(Mark::EvictAnyone, &watch.holders, |it| [has_stopped(it).then_some(why)]);
+        let left = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).filter(|it| has_stopped(it));
         let window = self.cx.config.transport.stream_window.into();
-        let long_ago = Instant(self.cx.now.0.saturating_sub(UNREAD_PATIENCE));
-        let hoard = |it: &Connection| {
-            let is_idle =
-                watch.slow_peers.has_stopped(it, Held::Unread) || self.cx.loans.has_waited_since(it.key.slot, long_ago);
-            let is_idle = is_idle && !self.endpoint.is_held_by_group(it.key);
-            let unread = if is_idle { it.streams.held_for(Held::Unread, 0) } else { 0 };
-            (unread + it.streams.held_for(Held::BehindGaps, 0)).saturating_sub(window)
-        };
-        let holders = watch.holders.iter().filter_map(|&slot| self.connections.get(slot));
-        self.cx.usage().hoarded.set(if self.excess_over(Mark::EvictAnyone) > 0 { 0 } else { holders.map(hoard).sum() });
+        self.cx.usage().hoarded.set(left.map(|it| it.streams.held_for(why, 0).saturating_sub(window)).sum());
     }
 
     /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of
-    /// their `reasons`, for about `most` bytes.
+    /// their `reasons`.
     fn evict_above<const N: usize>(
         &mut self,
         mark: Mark,
-        most: u64,
         holders: &[u32],
         reasons: impl Fn(&Connection) -> [Option<Held>; N],
     ) {
-        let (excess, share) = (self.excess_over(mark).min(most), self.share(mark));
+        let (excess, share) = (self.excess_over(mark), self.share(mark));
         // Only a partition that holds more than its share gives any up, and enough to last a while.
         if excess == 0 || self.held_here() <= share {
             return;

@@ -16,7 +16,7 @@ const READER_PROGRESS_MIN: u64 = 1200;
 const PATIENCE_MIN: Micros = SECOND;
 const PATIENCE_MAX: Micros = 10 * SECOND;
 /// The application may only have paused, so unread bytes are given longer.
-pub(super) const UNREAD_PATIENCE: Micros = 5 * SECOND;
+const UNREAD_PATIENCE: Micros = 5 * SECOND;
 
 const JUDGED: [Held; 3] = [Held::ForReader, Held::BehindGaps, Held::Unread];
 
@@ -46,8 +46,6 @@ struct Watch {
 struct Peer {
     key: Key,
     inspection: Inspection,
-    /// The reviews since one found it waiting for memory.
-    unhindered: u8,
     watches: [Watch; JUDGED.len()],
 }
 
@@ -56,24 +54,16 @@ struct Peer {
 pub(super) struct SlowPeers(BTreeMap<u32, Peer>);
 
 impl SlowPeers {
-    /// Takes the connections above the floor, and those that are watched. Senders are excused while we drop packets,
-    /// or keep them waiting for memory.
+    /// Takes the connections above the floor, and those that are watched. While we drop packets, senders are excused.
     pub fn review<'a>(&mut self, connections: impl Iterator<Item = (&'a Connection, Inspection)>, is_dropping: bool) {
         let review = |(connection, inspection): (&Connection, Inspection)| {
             let last = self.peer(connection);
             // Its progress may lie in the datagrams that wait for its turn.
             let has_had_turn = inspection == Inspection::Heard || last.is_some_and(|it| it.inspection != inspection);
-            let unhindered = last.map_or(u8::MAX, |it| it.unhindered.saturating_add(1));
-            let unhindered = if connection.streams.awaits_memory() { 0 } else { unhindered };
-            let is_hindered = is_dropping || unhindered == 0;
             let watches = std::array::from_fn(|index| {
                 let why = JUDGED[index];
                 // What a peer sends says nothing of whether it reads.
-                let moved = if why == Held::ForReader {
-                    connection.streams.taken_by_peer()
-                } else {
-                    connection.streams.moved()
-                };
+                let moved = if why == Held::ForReader { connection.streams.sent() } else { connection.streams.moved() };
                 let fresh = Watch { moved, strikes: 0 };
                 let Some(last) = last.map(|peer| peer.watches[index]) else { return fresh };
                 let held = connection.streams.held_for(why, 0);
@@ -81,13 +71,13 @@ impl SlowPeers {
                 let enough = if why == Held::ForReader { READER_PROGRESS_MIN } else { held.max(FLOOR) };
                 let strikes = strikes_max(connection, why).min(last.strikes + u8::from(has_had_turn));
                 match held > FLOOR {
-                    _ if moved.saturating_sub(last.moved) >= enough || (is_hindered && why != Held::ForReader) => fresh,
+                    _ if moved.saturating_sub(last.moved) >= enough || (is_dropping && why != Held::ForReader) => fresh,
                     true => Watch { strikes, ..last },
                     false => Watch { strikes: last.strikes.saturating_sub(1), ..last },
                 }
             });
             let is_watched = connection.held() > FLOOR || watches.iter().any(|watch| watch.strikes > 0);
-            is_watched.then_some((connection.key.slot, Peer { key: connection.key, inspection, unhindered, watches }))
+            is_watched.then_some((connection.key.slot, Peer { key: connection.key, inspection, watches }))
         };
         self.0 = connections.filter_map(review).collect();
     }
@@ -99,11 +89,6 @@ impl SlowPeers {
     /// Whether nothing that its peer had sent was waiting here at the review.
     pub fn was_heard(&self, connection: &Connection) -> bool {
         self.peer(connection).is_some_and(|peer| peer.inspection == Inspection::Heard)
-    }
-
-    /// Whether it has lately waited for memory, so that what would fill a gap may have been refused.
-    pub fn was_hindered(&self, connection: &Connection) -> bool {
-        self.peer(connection).is_some_and(|peer| u64::from(peer.unhindered) * REVIEW_EVERY <= patience(connection))
     }
 
     pub fn has_stopped(&self, connection: &Connection, why: Held) -> bool {

@@ -2,7 +2,7 @@
 
 use super::{ACK_SLACK, REORDERING_MAX};
 use crate::check::deadlines::Deadline;
-use crate::check::{Checker, End, Fate, SLACK, Verdict, demand};
+use crate::check::{Checker, End, SLACK, Verdict, demand};
 use moorline_core::wire::Ack;
 use moorline_core::{Instant, StreamId};
 
@@ -90,17 +90,6 @@ impl Checker {
         let is_passed = wire.received.last().is_some_and(|&last| last > number + REORDERING_MAX);
         let is_excused = is_behind_another || is_passed || self.is_ack_excused(reader, since);
         demand!(is_excused, "P5 late ACK", "{reader} still withholds packet {number}, after its stop's ACK");
-        Ok(())
-    }
-
-    /// Only a gateway that is short of memory may do that. To the sender the packet is lost, and a copy of it is no repeat.
-    pub(in crate::check) fn on_refused_for_memory(&mut self, tap: usize, number: u64) -> Verdict {
-        let Some(reader) = self.wires[tap].end else { return Ok(()) };
-        demand!(self.may_evict(reader), "P5 late ACK", "{reader} has memory, and refuses packet {number}");
-        self.reach("a packet refused for memory");
-        self.wires[tap].received.remove(&number);
-        self.note_withheld(tap, reader, number);
-        self.disturb(reader, Fate::Harmed);
         Ok(())
     }
 
