@@ -367,3 +367,20 @@ fn small_half_messages_on_many_connections_cannot_keep_incoming_connections_out(
         world.run_for(7 * SECOND);
     }
 }
+
+#[test]
+fn long_unfinished_handshakes_count_against_the_budget_and_make_way_for_newcomers() {
+    const BUDGET: u64 = 400_000;
+    let (mut world, mut most) = (World::pair(|config| config.memory_budget = BUDGET), 0);
+    for _ in 0..40 {
+        let raw = world.add_raw_client(world[SERVER].address, |_| {});
+        world[raw].outbox.clear();
+        for offset in (1000..32_000).step_by(1000) {
+            world[raw].send_payload(Level::Initial, &RawPeer::encode(&[Frame::Crypto { offset, data: &[0; 1000] }]));
+            world.run_for(MS);
+        }
+        most = most.max(world[SERVER].count(Metric::HeldBytes));
+    }
+    assert!((BUDGET / 2..BUDGET / 4 * 3).contains(&most), "{most} bytes were counted");
+    world.connect();
+}

@@ -50,6 +50,24 @@ fn a_backlog_that_short_turns_have_left_ends_no_connection() {
     }
 }
 
+#[test]
+#[should_panic(expected = "streams were stopped")]
+fn a_surge_that_fills_the_budget_stops_no_stream_and_is_all_answered() {
+    for budget in [1 << 20, 2 << 20, 4 << 20] {
+        let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = budget);
+        let talkers = dial_crowd(&mut world, 400, 0.0);
+        talkers.record().per_second = 40.0;
+        world.run_for(40 * SECOND);
+        assert_eq!(
+            (talkers.record().ended, world[SERVER].count(Metric::StreamOverflows)),
+            (0, 0),
+            "streams were stopped on {budget}"
+        );
+        talkers.record().per_second = 0.0;
+        world.expect(120 * SECOND, |_| talkers.record().unanswered == 0);
+    }
+}
+
 fn expect_no_stall_on_a_tiny_budget(per_second: f64) {
     let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = 40_000);
     let talkers = dial_crowd(&mut world, 400, 0.0);

@@ -30,7 +30,6 @@ fn another_room_on_its_link_goes_on() {
 }
 
 #[test]
-#[should_panic(expected = "it is outside the budget")]
 fn its_home_counts_the_part_that_has_arrived() {
     let mut stage = Stage::new();
     begin_long_message(&mut stage, LEN / 4);

@@ -273,7 +273,7 @@ impl Desk {
         let now = clock.now();
         let mut ring = self.ring(now);
         for way in reading.drain(..).filter(|way| !way.is_down()) {
-            way.read(|frame| self.on_frame(cx.endpoint(), now, &mut ring, &way, frame));
+            way.read(cx.endpoint(), |frame| self.on_frame(cx.endpoint(), now, &mut ring, &way, frame));
         }
         self.reading = reading;
         (now, ring)

@@ -1,8 +1,9 @@
 //! The groups' frames on one link, or from a gateway to itself, as a stream of bytes each way.
 
-use super::PURPOSE;
 use super::desk::Tray;
 use super::frame::{Field, Frame};
+use super::{Held, PURPOSE};
+use crate::Endpoint;
 use crate::cluster::{Link, LinkError, Peer, lock};
 use crate::wire::Reader;
 use std::collections::VecDeque;
@@ -21,6 +22,8 @@ pub(super) struct Way {
     pub tray: Arc<Tray>,
     outgoing: Mutex<Outgoing>,
     incoming: Mutex<Vec<u8>>,
+    /// The part of a frame that has come.
+    held: Mutex<Option<Held>>,
     is_down: AtomicBool,
     /// In its sibling's last status.
     pub is_cut_off: AtomicBool,
@@ -72,8 +75,8 @@ fn consume(buffer: &mut Vec<u8>, len: usize) {
 
 impl Way {
     pub fn new(gateway: u16, link: Option<Link>, tray: Arc<Tray>) -> Arc<Self> {
-        let (outgoing, incoming, is_down, is_cut_off, has_told_of_cut) = Default::default();
-        Arc::new(Self { gateway, link, tray, outgoing, incoming, is_down, is_cut_off, has_told_of_cut })
+        let (outgoing, incoming, held, is_down, is_cut_off, has_told_of_cut) = Default::default();
+        Arc::new(Self { gateway, link, tray, outgoing, incoming, held, is_down, is_cut_off, has_told_of_cut })
     }
 
     pub fn is_down(&self) -> bool {
@@ -127,7 +130,7 @@ impl Way {
     }
 
     /// Takes the frames that are whole. Only the way's partition calls this and [`Self::receive`].
-    pub fn read(&self, mut on_frame: impl FnMut(Frame<'_>)) {
+    pub fn read(&self, endpoint: &Endpoint, mut on_frame: impl FnMut(Frame<'_>)) {
         let mut incoming = lock(&self.incoming);
         let (mut from, mut left) = (Reader::new(&incoming), incoming.len());
         while let Some(bytes) = Field::take(&mut from) {
@@ -136,6 +139,7 @@ impl Way {
         }
         let read = incoming.len() - left;
         consume(&mut incoming, read);
+        lock(&self.held).get_or_insert_with(|| Held::new(endpoint)).set(incoming.len());
     }
 }
 

@@ -19,6 +19,7 @@ impl<'a> Saved<'a, schema::Handshake<'a>> for Handshake {
             peer_has_validated_us,
             peer_id_limit,
             forgeries,
+            read_by_tls: _,
         } = self;
         schema::Handshake {
             initial: initial.save(cx),
@@ -51,6 +52,7 @@ impl<'a> Saved<'a, schema::Handshake<'a>> for Handshake {
             peer_has_validated_us: form.peer_has_validated_us,
             peer_id_limit: form.peer_id_limit,
             forgeries: form.forgeries,
+            read_by_tls: 0,
         })
     }
 }

@@ -77,9 +77,10 @@ impl Streams {
         if is_exhausted { self.peer_terms.window(kind) } else { 0 }
     }
 
-    /// The bytes that the peer has taken so far, by its credit and its acknowledgements.
-    pub fn sent(&self) -> u64 {
-        self.sent
+    /// Each byte counts half when it is sent, and half when it is acknowledged. Our own budget can stop the first.
+    pub fn taken_by_peer(&self) -> u64 {
+        let in_flight = self.totals.unacknowledged.wrapping_sub(self.totals.unsent as u32);
+        self.sent.saturating_sub(u64::from(in_flight) / 2)
     }
 
     /// The bytes sent and read so far.

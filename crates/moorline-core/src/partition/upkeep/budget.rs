@@ -9,7 +9,7 @@ use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
 use crate::connection::{Connection, Held};
 use crate::memory::budget::{FLOOR, Mark};
-use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition};
+use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::num::NonZeroU16;
 
@@ -118,6 +118,7 @@ impl Partition {
             self.cx.usage().set_overlap(sharing::overlap(&sharers));
             watch.measured_at = charged;
         }
+        self.refuse_long_handshakes(&watch.holders);
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
         self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
         self.cx.reserve_kib = self.reserve_share(watch.on_reserve);
@@ -136,6 +137,20 @@ impl Partition {
         let held = self.holdings();
         watch.is_still = std::mem::replace(&mut watch.held, held) == held;
         self.upkeep.budget.watch = Some(watch);
+    }
+
+    /// Anybody can begin them, so they go before anything of an established connection's.
+    fn refuse_long_handshakes(&mut self, holders: &[u32]) {
+        if self.cx.handshakes.is_empty() || self.excess_over(Mark::EvictStopped) == 0 {
+            return;
+        }
+        for &slot in holders {
+            let is_long = self.connections.get(slot).is_some_and(|it| it.is_being_accepted() && it.held() > FLOOR);
+            if is_long && self.excess_over(Mark::EvictStopped) > 0 {
+                self.connections
+                    .with(&mut self.cx, slot, |connection, cx| connection.fail(cx, Refused::Overloaded.into()));
+            }
+        }
     }
 
     /// Every partition that is awake goes through all of them, each from a place of its own.

@@ -63,7 +63,11 @@ impl SlowPeers {
             let watches = std::array::from_fn(|index| {
                 let why = JUDGED[index];
                 // What a peer sends says nothing of whether it reads.
-                let moved = if why == Held::ForReader { connection.streams.sent() } else { connection.streams.moved() };
+                let moved = if why == Held::ForReader {
+                    connection.streams.taken_by_peer()
+                } else {
+                    connection.streams.moved()
+                };
                 let fresh = Watch { moved, strikes: 0 };
                 let Some(last) = last.map(|peer| peer.watches[index]) else { return fresh };
                 let held = connection.streams.held_for(why, 0);
