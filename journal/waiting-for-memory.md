@@ -11,12 +11,17 @@ It cured the surge, and pauses of 90 s. But it put silent waits in place of an e
 
 | Find | What became of it |
 |---|---|
-| [Tasks that read their streams in order hung](bugs/readers-in-order-hang-on-a-full-budget.md) | Mended. |
+| [Tasks that read their streams in order hung](bugs/readers-in-order-hang-on-a-full-budget.md) (budgets-1) | Mended, except for a connection that holds half of the budget, which was then made to end. |
 | [The line for memory deadlocked](bugs/budgets-3-line-for-memory-stands-still.md) | Mended, and then it moved one connection at a time. On 1 MiB, 40 phones still waited all 18 s of the run in 3 of 3 variants. 200 phones on 6 MiB waited 0.8 s. The old code ends 14 of the 40, and the rest wait 0.15 s. |
-| Refused packets ended other stacks' connections | Not mended. |
+| Refused packets ended quinn's connections (budgets-4) | Not mended. Probably its probes back off past the idle timeout. |
+| 240 MiB were held on a budget of 16 (budgets-5) | Not mended. A move between workers forgot the loan, so the next connection got one too. The first row's mend caused it. |
+| Uploaders to a paused application were still ended (budgets-6) | Not traced. Its finder guesses that gaps which our refusals made were held against them. |
+
+A model that tested the budget from outside found all five. The design's last form is the commit "Serve somebody whenever the line for memory is deadlocked". The scripts are in
+"Keep the scripts that broke waiting for memory".
 
 40 phones with three half messages of up to 64 KB each need several times 1 MiB, so most must wait or end. A next try needs a bound on every wait, with an error behind it, and so must
-ask the application whether it has paused. Our own backlog needs no such question, and could be made to wait by itself. The rest of this entry describes the design as it was.
+ask the application whether it has paused. Our own backlog needs no such question, and could be made to wait by itself. We would use credit alone, with no refusals, and keep each debt in its connection. The rest of this entry describes the design as it was.
 
 ## The options
 
