@@ -93,6 +93,7 @@ impl Gateway {
         let holder = Holder { host: self.host, connection: turn.handle() };
         let known = record.phone(phone);
         let (displaced, accepted) = (known.holder.replace(holder), known.messages);
+        known.on_new_holder(self.host);
         let sent_by = known.sent_by.take().filter(|&source| source != self.host);
         if displaced.is_some() {
             known.doubt = Some(Violation { rule: "one holder", detail: format!("two gateways serve {phone:?}") });

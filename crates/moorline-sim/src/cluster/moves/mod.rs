@@ -1,9 +1,10 @@
 //! Connections that keep moving between gateways: a [`Scene`] for scripted tests, and seeds that put one through faults.
 //!
 //! Every seed is judged on each byte, on calls from other threads, on packet numbers and resets across all gateways,
-//! and on stalls. A mild one has only what must end no connection.
+//! and on stalls. A mild one has only what must end no connection, and a harsh one may end only those that it `excuses`.
 
 mod app;
+mod excuses;
 mod network;
 mod record;
 mod scene;
@@ -96,6 +97,9 @@ pub fn run_moves(seed: u64) -> Report {
     run.draw_limits(&mut StdRng::seed_from_u64(seed.rotate_left(32)));
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
+    for phone in run.scene.record().phones.values().filter(|phone| !is_mild && phone.was_accepted) {
+        *reached.entry(phone.harm.excuse.unwrap_or("judged: a harsh seed's untouched phone")).or_default() += 1;
+    }
     reached.insert("a move was lost", run.scene.count(Metric::ClusterMovesLost));
     reached.insert("closed while unsettled", run.scene.count(Metric::ClusterMovesUnsettled));
     Report { violation: verdict.and_then(Result::err).or(panic), reached, trace: run.trace }
@@ -331,7 +335,8 @@ impl Run {
 
     fn check_phones(&self, even_lost_ones: bool) -> Verdict {
         for (host, phone) in &self.scene.record().phones {
-            demand!(!self.is_mild || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
+            let may_end = !self.is_mild && (phone.harm.excuse.is_some() || !phone.was_accepted);
+            demand!(may_end || phone.end.is_none(), "needless end", "{host:?} ended with {:?}", phone.end);
             let source = phone.sent_by.filter(|_| even_lost_ones);
             demand!(
                 source.is_none(),

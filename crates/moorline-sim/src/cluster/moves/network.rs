@@ -51,6 +51,16 @@ impl Balancer {
         Some(issuer)
     }
 
+    pub(super) fn issuer(&self, id: &[u8]) -> Option<HostId> {
+        let number = self.keys.values().next()?.decode(id)?.gateway;
+        self.keys.contains_key(&number).then_some(HostId(number as u8))
+    }
+
+    pub(super) fn choice_for(&self, phone: SocketAddr) -> HostId {
+        let (host, subnet, _) = HostId::parse(phone.ip()).expect("it is a phone");
+        self.pool[(usize::from(host.0) + usize::from(subnet) + self.salt) % self.pool.len()]
+    }
+
     fn listen(&mut self, datagram: &Datagram) {
         if let Some((phone, id)) = datagram.bytes.last_chunk::<16>().and_then(|tail| self.tokens.get(tail)) {
             let mut record = self.journal.open();
@@ -66,9 +76,9 @@ impl Network for Balancer {
             (phone, FLEET) | (FLEET, phone) => phone,
             _ => return self.wires.carry(now, datagram, deliver),
         };
-        let Some((host, subnet, _)) = HostId::parse(phone.ip()) else { return };
+        let Some((host, ..)) = HostId::parse(phone.ip()) else { return };
         if datagram.to == FLEET {
-            datagram.via = Some(self.pool[(usize::from(host.0) + usize::from(subnet) + self.salt) % self.pool.len()]);
+            datagram.via = Some(self.choice_for(phone));
             if let Some(id) = datagram.bytes.get(1..=LOCAL_ID_LEN).filter(|_| !datagram.is_long()) {
                 self.watch(host, id);
                 let mut record = self.journal.open();

@@ -1,5 +1,6 @@
 //! What the phones and gateways of a scene are told to do, and what they have seen.
 
+use super::excuses::Harm;
 use crate::Violation;
 use crate::world::HostId;
 use moorline_core::wire::{Frame, Level, Reader};
@@ -77,9 +78,28 @@ pub struct PhoneRecord {
     pub(super) route: Option<Route>,
     /// The IDs whose reset tokens have been sent.
     pub(super) exposed: BTreeSet<Vec<u8>>,
+    /// A gateway has had a handler for it.
+    pub(super) was_accepted: bool,
+    /// The sequence numbers that gateways have issued, those from before its present holder, and those that they know to be retired.
+    issued: BTreeSet<u64>,
+    issued_earlier: BTreeSet<u64>,
+    known_retired: BTreeSet<u64>,
+    pub(super) harm: Harm,
 }
 
 impl PhoneRecord {
+    pub(super) fn on_new_holder(&mut self, host: HostId) {
+        self.harm.visited.push(host);
+        if std::mem::replace(&mut self.was_accepted, true) {
+            self.issued_earlier.extend(std::mem::take(&mut self.issued).into_iter().chain([0]));
+            self.harm.was_unsettled = true;
+        }
+    }
+
+    pub(super) fn is_unsettled(&self) -> bool {
+        !self.issued_earlier.is_subset(&self.known_retired)
+    }
+
     pub(super) fn has_retired(&self, id: &[u8]) -> bool {
         self.retired.contains(self.sequences.get(id).unwrap_or(&0))
     }
@@ -147,8 +167,28 @@ struct GatewayTap {
     unproven: Option<Vec<u64>>,
 }
 
+impl GatewayTap {
+    fn note_ids(&self, route: Route, frames: &[u8], is_sent: bool) {
+        let (mut record, mut reader) = (self.journal.open(), Reader::new(frames));
+        let Some(phone) = HostId::owning(route.remote.ip()).and_then(|it| record.phones.get_mut(&it)) else { return };
+        if !is_sent {
+            phone.harm.blocked[1] = 0;
+        }
+        while let Ok(frame) = Frame::parse(&mut reader) {
+            match frame {
+                Frame::NewConnectionId { sequence, .. } if is_sent => _ = phone.issued.insert(sequence),
+                Frame::RetireConnectionId(sequence) if !is_sent => _ = phone.known_retired.insert(sequence),
+                _ => {}
+            }
+        }
+    }
+}
+
 impl Tap for GatewayTap {
     fn on_event(&mut self, _: Instant, event: TapEvent<'_>) {
+        if let TapEvent::Sent(packet) | TapEvent::Received(packet) = &event {
+            self.note_ids(packet.route, packet.frames, matches!(event, TapEvent::Sent(_)));
+        }
         let (route, numbers) = match (event, &mut self.unproven) {
             (TapEvent::Sent(packet), Some(unproven)) if packet.level == Level::OneRtt => {
                 return unproven.push(packet.number);
@@ -178,6 +218,9 @@ impl Tap for PhoneTap {
         let Some(host) = packet.route.local.and_then(HostId::owning) else { return };
         let (mut record, mut reader) = (self.0.open(), Reader::new(packet.frames));
         let phone = record.phone(host);
+        if !is_sent {
+            phone.harm.blocked[0] = 0;
+        }
         while let Ok(frame) = Frame::parse(&mut reader) {
             match frame {
                 Frame::NewConnectionId { sequence, id, .. } if !is_sent => {

@@ -32,6 +32,8 @@ pub struct Scene {
     /// The `connections_max` of the processes that these machines start from now on.
     pub limits: BTreeMap<HostId, u32>,
     journal: Journal,
+    /// By machine, at the last look for harm.
+    pub(super) terms_ended: BTreeMap<HostId, u64>,
 }
 
 impl Scene {
@@ -42,7 +44,8 @@ impl Scene {
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Rc::new(RefCell::new(Balancer::new(&site, gateways.clone(), journal.clone())));
         site.world.set_network(balancer.clone());
-        let mut scene = Self { site, gateways, balancer, limits: BTreeMap::new(), journal };
+        let mut scene =
+            Self { site, gateways, balancer, limits: BTreeMap::new(), journal, terms_ended: BTreeMap::new() };
         for host in scene.gateways.clone() {
             scene.site.set_list(host, &scene.gateways);
             scene.site.world[host].clock_lag = (30 + u64::from(host.0) * 337 % 960) * SECOND;
@@ -59,6 +62,7 @@ impl Scene {
     /// Kills a machine's process and starts another. Its restart hints are the worst that a disk could have kept: they
     /// name every ID that a phone holds.
     pub fn restart(&mut self, host: HostId, adjust: impl FnOnce(&mut EndpointSetup)) {
+        self.excuse_phones_of(host);
         let journal = self.journal.clone();
         self.site.restart(host, |setup| {
             setup.taps = Some(Arc::new(journal.clone()));
@@ -118,7 +122,9 @@ impl Scene {
         let end = self.site.world.now() + span;
         while self.site.world.now() < end {
             self.meddle();
-            self.site.run_for(TICK.min(end - self.site.world.now()))?;
+            let span = TICK.min(end - self.site.world.now());
+            self.site.run_for(span)?;
+            self.note_harm(span);
             self.check()?;
         }
         Ok(())
