@@ -99,7 +99,8 @@ impl Census {
 
     pub fn on_answer(&mut self, now: Instant, judge: u16, said: &Summary, in_force: &InForce) {
         let knows = in_force.newest_with(&self.judges).is_some_and(|bench| said.in_force.benches().contains(bench));
-        if knows && !self.listed.contains(&judge) {
+        // One of two does not stand for half of its bench while the other may be in without it.
+        if knows && !said.may_be_bypassed && !self.listed.contains(&judge) {
             self.informed.entry(judge).or_insert(now);
         }
     }

@@ -414,3 +414,20 @@ fn a_judge_that_is_out_for_a_moment_makes_no_judge_of_a_newcomer_that_only_its_l
         assert!(site.are_the_cluster(&all[..2]), "restart: {is_restart}");
     }
 }
+
+#[test]
+fn a_list_that_drops_both_of_two_judges_is_refused_while_the_silent_one_may_hold_a_proxy() {
+    let (mut site, pair @ [restarted, holder]) = cluster();
+    let newcomer = start_newcomers(&mut site, &pair, 2..3)[2];
+    site.set_list(restarted, &[restarted, holder, newcomer]);
+    run(&mut site, 3 * SECOND);
+    site.world[restarted].endpoint.shut_down();
+    run(&mut site, 50 * MS);
+    site.wires.borrow_mut().cut(&[holder], &[restarted, newcomer]);
+    site.restart(restarted, |_| {});
+    site.set_list(newcomer, &[newcomer]);
+    run(&mut site, 8 * SECOND);
+    assert!(site.are_the_cluster(&[holder]));
+    site.wires.borrow_mut().faults.clear();
+    within(&mut site, 5 * SECOND, |site| site.view(newcomer).is_some() && awaited(site, newcomer)[0] == 0);
+}

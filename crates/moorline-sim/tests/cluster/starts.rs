@@ -48,6 +48,13 @@ fn a_first_start_loses_no_member_unless_the_cluster_takes_six_seconds_to_form() 
     });
 }
 
+/// Its gateway cannot tell a sibling that has yet to start from a cut, in which it owes code 3 within 7 s.
+#[test]
+#[should_panic(expected = "early members got code 3")]
+fn nor_does_one_that_takes_ten_seconds() {
+    assert_eq!(first_start(2, 8, 10 * SECOND), [0, 0], "early members got code 3");
+}
+
 #[test]
 fn a_slow_gateway_that_everybody_dials_at_once_gets_its_links_and_costs_no_member() {
     const COUNT: u16 = 50;

@@ -2,7 +2,7 @@
 
 use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
 use moorline_core::{ConnectionError, Endpoint, Instant};
-use moorline_sim::cluster::moves::IDLE_TIMEOUT;
+use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
 use moorline_sim::world::{MS, SECOND};
 use std::time::Duration;
 
@@ -25,6 +25,23 @@ fn nothing_is_given_back_that_a_target_serves_behind_a_cut() {
 #[test]
 fn a_connection_outlasts_a_pause_that_puts_its_target_out() {
     let (mut scene, [source, target, _], phone) = scene();
+    send_to(&mut scene, source, target);
+    scene.site.world[target].paused = true;
+    run(&mut scene, 3 * SECOND);
+    scene.site.world[target].paused = false;
+    run(&mut scene, 2 * SECOND);
+    assert_served(&mut scene, phone, source);
+}
+
+#[test]
+fn so_it_does_if_that_target_is_new_and_not_yet_on_its_sources_list() {
+    let mut scene = Scene::new(1, 4, 2);
+    let (old, source, target) = (scene.gateways[..3].to_vec(), scene.gateways[0], scene.gateways[3]);
+    old.iter().for_each(|&host| scene.site.set_list(host, &old));
+    scene.balancer.borrow_mut().pool = vec![source];
+    run(&mut scene, 4 * SECOND);
+    let phone = scene.dial();
+    run(&mut scene, SECOND);
     send_to(&mut scene, source, target);
     scene.site.world[target].paused = true;
     run(&mut scene, 3 * SECOND);

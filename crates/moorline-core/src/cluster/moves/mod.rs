@@ -213,6 +213,10 @@ impl Ledger {
         self.departures.awaited.len()
     }
 
+    pub fn awaited_targets(&self) -> BTreeSet<u16> {
+        self.departures.awaited.keys().map(|&(gateway, _)| gateway).collect()
+    }
+
     pub fn awaits_answers(&self) -> bool {
         // One that has had no place is asked again and again.
         let is_awaited = |it: &Channel| it.syncs.iter().any(|request| request.is_none() || it.declined_at.is_none());
@@ -287,13 +291,13 @@ impl Ledger {
     }
 
     /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has been
-    /// replaced, or is out and off the list. One that is only paused or cut off remembers its answer, and may be serving.
+    /// replaced, or is out and has left the list. One that is only paused or cut off remembers its answer, and may be serving.
     pub fn recall(
         &mut self,
         cluster: &Cluster,
         now: Instant,
         lifetime: Micros,
-        is_listed: impl Fn(u16) -> bool,
+        may_return: impl Fn(u16) -> bool,
     ) -> Vec<Departure> {
         let view = cluster.view(now);
         let is_hopeless = |&(gateway, number): &(u16, u64), departure: &mut Departure| {
@@ -303,7 +307,7 @@ impl Ledger {
             let Ok(link) = cluster.link(gateway) else {
                 let is_target = |it: &Peer| it.gateway == gateway && departure.link.reaches(it.term);
                 let is_gone = |view: &View| !view.members().iter().any(is_target);
-                return view.as_ref().is_some_and(|view| is_gone(view) && (view.has(gateway) || !is_listed(gateway)));
+                return view.as_ref().is_some_and(|view| is_gone(view) && (view.has(gateway) || !may_return(gateway)));
             };
             let is_replaced = !link.reaches(departure.target.term);
             if let Some(channel) = channel_of(&mut self.channels, &link).filter(|_| !is_replaced) {

@@ -133,8 +133,11 @@ impl Partition {
     fn review_moves(&mut self, cluster: &Cluster, moves: &Moves) {
         let now = self.cx.now;
         moves.ledger().review(cluster, now, self.name_lifetime());
-        let is_listed = |gateway| self.cx.siblings.contains_key(&gateway);
-        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime(), is_listed);
+        let mut targets = moves.ledger().awaited_targets();
+        // Not under the ledger's lock, since it takes others.
+        targets.retain(|&gateway| !cluster.may_return(&self.endpoint, gateway));
+        let may_return = |gateway| !targets.contains(&gateway);
+        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime(), may_return);
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         if self.endpoint.evacuation().is_some_and(|it| it.has_served_out()) {
             // By then no refusal could save the connection, and a dead target must not hold the exit for ever.

@@ -23,6 +23,7 @@ pub(super) struct Harm {
 impl Scene {
     /// That machine's process ends, or drains.
     pub(super) fn excuse_phones_of(&self, host: HostId) {
+        self.last_ending.set(self.site.world.now());
         let is_touched = |it: &&mut PhoneRecord| it.holder.is_none() || it.harm.visited.contains(&host);
         for phone in self.record().phones.values_mut().filter(|it| !it.harm.is_final).filter(is_touched) {
             let is_held = phone.holder.is_some();
@@ -62,6 +63,10 @@ impl Scene {
             harm.excuse = match () {
                 () if harm.excuse.is_some() => continue,
                 () if has_gone_out && was_unsettled => Some("excused: its gateway went out before it had settled"),
+                // A grant can outlive its gateway.
+                () if phone.given_back.is_some() && world.now() - self.last_ending.get() < IDLE_TIMEOUT => {
+                    Some("excused: its target had just ended")
+                }
                 () if harm.blocked.iter().any(|&it| it >= STARVED_AFTER) => {
                     Some("excused: its way was blocked for long")
                 }

@@ -11,7 +11,7 @@ use moorline_core::tls::ClientTls;
 use moorline_core::{Dial, Instant, Metric, Micros};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, MutexGuard};
@@ -34,6 +34,7 @@ pub struct Scene {
     journal: Journal,
     /// By machine, at the last look for harm.
     pub(super) terms_ended: BTreeMap<HostId, u64>,
+    pub(super) last_ending: Cell<Instant>,
 }
 
 impl Scene {
@@ -44,8 +45,15 @@ impl Scene {
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Rc::new(RefCell::new(Balancer::new(&site, gateways.clone(), journal.clone())));
         site.world.set_network(balancer.clone());
-        let mut scene =
-            Self { site, gateways, balancer, limits: BTreeMap::new(), journal, terms_ended: BTreeMap::new() };
+        let mut scene = Self {
+            site,
+            gateways,
+            balancer,
+            limits: BTreeMap::new(),
+            journal,
+            terms_ended: BTreeMap::new(),
+            last_ending: Cell::default(),
+        };
         for host in scene.gateways.clone() {
             scene.site.set_list(host, &scene.gateways);
             scene.site.world[host].clock_lag = (30 + u64::from(host.0) * 337 % 960) * SECOND;
