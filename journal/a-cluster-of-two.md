@@ -1,7 +1,7 @@
 # A cluster of two
 
 Two judges have no majority while one restarts, so [each deploy lost every room](bugs/ops-3-deploy-of-two.md). A silent judge may be [dead or cut off](dead-or-cut-off.md).
-But one that leaves can say so.
+But one that leaves can say so. This design was built, and [taken out again](#why-it-was-taken-out).
 
 ## Options
 
@@ -34,3 +34,9 @@ hear from it that it holds no proxy. A successor can learn the bench from a thir
 - A gateway that is being added holds no proxy, and is out while either judge restarts. Larger benches have no proxies: four with one dead still cannot be deployed.
 - A leaver that is killed, or cut off as it exits, gives no proxy.
 - Three spare bits of a beat. 0.2.0 neither gives nor takes a proxy, so the upgrade itself still loses the rooms. Not timed.
+
+## Why it was taken out
+
+Every rule for changing the list assumes that half of a bench is no cluster, and a holder is one. A tester found [one such rule](bugs/pairs-1-holder-beside-a-new-list.md), which one condition mends.
+The next has no such cure: one of two is stopped in good order, and started with a list of itself while the other is cut off. It hears what any first start hears, and the holder is in too.
+The manual forbids that start, but without proxies it gives one cluster. Two orders with no error are worse than a deploy's code 3.

@@ -6,8 +6,6 @@
 
 **Cause.** A judge that had left in good order counted as down. So the evacuation handed everything to a gateway that its own exit put out.
 
-**Fix.** [The leaver gives the other judge its proxy](../a-cluster-of-two.md). That page has the cost.
+**Tried.** [The leaver gave the other judge its proxy](../a-cluster-of-two.md). The script then gave no reset and no lost phone. But there could be two clusters, so it was taken out, and the bug is open.
 
-**Tests.** `a_deploy_of_two_ends_no_term_and_loses_no_member` fails if no proxy is taken. Others of `membership/pairs.rs` look for two clusters, and find them without the census's refusal.
-
-**Its script** gave no reset and no lost phone, and nor did its control.
+**Test.** `a_deploy_of_two_ends_no_term_and_loses_no_member` is expected to fail.

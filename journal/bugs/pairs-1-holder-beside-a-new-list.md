@@ -6,8 +6,8 @@
 
 **Cause.** The census asked only listed judges whether their partner may hold a proxy. One off the list counted as half of the bench all the same.
 
-**Fix.** Such a judge counts as silent until it knows that its partner holds none.
+**Fix.** Counting such a judge as silent cured this. But there was a sibling, so [the proxy was taken out](../a-cluster-of-two.md#why-it-was-taken-out).
 
-**Test.** `a_list_that_drops_both_of_two_judges_is_refused_while_the_silent_one_may_hold_a_proxy`, which gave two homes before.
+**Test.** `a_list_that_drops_both_of_two_judges_is_the_only_cluster_after_a_restart_in_a_split` and `one_of_two_that_restarts_with_a_list_of_itself_is_the_only_cluster_in_a_split`. Both scenes gave two homes before.
 
-**Cost.** That list waits for the holder, or for a restart of its judges.
+**Cost.** [ops-3](ops-3-deploy-of-two.md) is open again.

@@ -66,11 +66,6 @@ pub(super) struct Summary {
     pub is_ready: bool,
     /// Its process has had no other list.
     pub has_first_list: bool,
-    /// It has shut down, so the other judge of a [pair](super::pair) may be in without it.
-    pub gives_proxy: bool,
-    pub holds_proxy: bool,
-    /// It cannot rule out that the other judge of its pair is in without it.
-    pub may_be_bypassed: bool,
     /// The first few that its census has not heard.
     pub unheard: Judges,
 }
@@ -193,16 +188,13 @@ impl Message {
 
 /// It begins with all that 0.2.0 reads: whether these judges are the only ones and may let anybody in, how many of them
 /// everybody has, the judges, and those before them.
-fn put_summary(out: &mut Vec<u8>, said: &Summary) {
-    let Summary { judges, list, in_force, unheard, .. } = said;
+fn put_summary(out: &mut Vec<u8>, Summary { judges, list, in_force, is_ready, has_first_list, unheard }: &Summary) {
     out.put_slice(&if in_force.is_only(judges) { [3, judges.len() as u8] } else { [0, 0] });
     put_numbers(out, judges);
     put_numbers(out, in_force.benches().iter().find(|it| it.judges != *judges).map_or(&[], |it| &it.judges));
     let Some(list) = list else { return };
     out.put_u64(*list);
-    let flags = [said.is_ready, said.has_first_list, said.gives_proxy, said.holds_proxy, said.may_be_bypassed];
-    out.put_u8(flags.into_iter().rfold(0, |higher, flag| higher << 1 | u8::from(flag)));
-    out.put_u8(in_force.benches().len() as u8);
+    out.put_slice(&[u8::from(*is_ready) | u8::from(*has_first_list) << 1, in_force.benches().len() as u8]);
     for bench in in_force.benches() {
         out.put_u64(bench.generation);
         put_numbers(out, &bench.judges);
@@ -222,19 +214,7 @@ fn summary(from: &mut Reader<'_>, entries: &[Entry]) -> Option<Summary> {
     let (list, [flags, count]) = (Some(from.u64()?), from.array()?);
     let benches = (0..count).map(|_| Some(Bench { generation: from.u64()?, judges: numbers(from)? }));
     let (in_force, unheard) = (benches.collect::<Option<_>>()?, numbers(from)?);
-    let [is_ready, has_first_list, gives_proxy, holds_proxy, may_be_bypassed] =
-        std::array::from_fn(|bit| flags >> bit & 1 != 0);
-    Some(Summary {
-        judges,
-        list,
-        in_force,
-        is_ready,
-        has_first_list,
-        gives_proxy,
-        holds_proxy,
-        may_be_bypassed,
-        unheard,
-    })
+    Some(Summary { judges, list, in_force, is_ready: flags & 1 != 0, has_first_list: flags & 2 != 0, unheard })
 }
 
 fn put_numbers(out: &mut Vec<u8>, numbers: &[u16]) {

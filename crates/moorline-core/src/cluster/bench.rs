@@ -1,6 +1,5 @@
 //! Which judges are in force, and which of them are enough. journal/one-cluster.md has the argument.
 
-use super::pair::Pair;
 use crate::Instant;
 use smallvec::{SmallVec, smallvec};
 
@@ -88,14 +87,14 @@ impl InForce {
         self.0.iter().chain(&other.0).filter(|bench| bench.generation >= oldest).cloned().collect()
     }
 
-    /// The time that a majority of every bench's voters reaches.
-    pub fn quorum_until(&self, pair: &Pair, until: impl Fn(u16) -> Instant) -> Instant {
-        self.0.iter().map(|bench| majority_until(pair.voters(bench), &until)).min().unwrap_or_default()
+    /// The time that a majority of every bench reaches.
+    pub fn quorum_until(&self, until: impl Fn(u16) -> Instant) -> Instant {
+        self.0.iter().map(|bench| majority_until(&bench.judges, &until)).min().unwrap_or_default()
     }
 }
 
 /// The time that more than half of these judges reach.
-pub(super) fn majority_until(judges: &[u16], until: impl Fn(u16) -> Instant) -> Instant {
+pub(super) fn majority_until(judges: &Judges, until: impl Fn(u16) -> Instant) -> Instant {
     let mut times = SmallVec::<[_; JUDGES_MAX]>::from_iter(judges.iter().copied().map(until));
     times.sort_unstable_by(|one, other| other.cmp(one));
     times.get(judges.len() / 2).copied().unwrap_or_default()
@@ -120,8 +119,7 @@ mod tests {
     #[test]
     fn a_quorum_is_a_majority_of_every_bench_and_a_new_process_has_none() {
         for set in 0..64u64 {
-            let has_quorum =
-                |of| in_force(of).quorum_until(&Pair::default(), |judge| Instant(set >> judge & 1)) == Instant(1);
+            let has_quorum = |of| in_force(of).quorum_until(|judge| Instant(set >> judge & 1)) == Instant(1);
             assert_eq!(has_quorum(&[1, 3]), (set & 0b1110).count_ones() > 1 && (set & 0b11_1000).count_ones() > 1);
             assert!(!has_quorum(&[]));
         }

@@ -19,7 +19,6 @@ struct Witness {
     /// Its last beat was sent after this.
     until: Instant,
     has_first_list: bool,
-    may_be_bypassed: bool,
 }
 
 #[derive(Default)]
@@ -83,9 +82,8 @@ impl Census {
         };
         if agrees {
             let has_first_list = said.has_first_list && said.judges == self.judges;
-            let new = Witness { since: now, until: stamp.at, has_first_list, may_be_bypassed: true };
-            let witness = self.witnesses.entry(process).or_insert(new);
-            (witness.until, witness.may_be_bypassed) = (stamp.at, said.may_be_bypassed);
+            let new = Witness { since: now, until: stamp.at, has_first_list };
+            self.witnesses.entry(process).or_insert(new).until = stamp.at;
         } else {
             self.witnesses.remove(&process);
         }
@@ -99,8 +97,7 @@ impl Census {
 
     pub fn on_answer(&mut self, now: Instant, judge: u16, said: &Summary, in_force: &InForce) {
         let knows = in_force.newest_with(&self.judges).is_some_and(|bench| said.in_force.benches().contains(bench));
-        // One of two does not stand for half of its bench while the other may be in without it.
-        if knows && !said.may_be_bypassed && !self.listed.contains(&judge) {
+        if knows && !self.listed.contains(&judge) {
             self.informed.entry(judge).or_insert(now);
         }
     }
@@ -116,15 +113,12 @@ impl Census {
 
     /// A majority of an older bench that is off the list and silent. It may be cut off and still a cluster, so the list
     /// is refused. Starting its judges with it is the operator's word that they have stopped, as a first start is.
-    /// One of two counts as a majority if it may hold the other's proxy.
     pub fn silent_majority(&self, in_force: &InForce) -> Option<Judges> {
         let has_word = self.judges.iter().all(|&judge| self.witnesses_of(judge).any(|it| it.has_first_list));
         let is_silent = |judge: &u16| !self.listed.contains(judge) && !self.informed.contains_key(judge);
         in_force.benches().iter().filter(|_| !has_word).find_map(|bench| {
             let silent = Judges::from_iter(bench.judges.iter().copied().filter(is_silent));
-            let may_be_bypassed = |&judge: &u16| self.witnesses_of(judge).any(|it| it.may_be_bypassed);
-            let has_proxy = bench.judges.len() == 2 && bench.judges.iter().any(may_be_bypassed);
-            (2 * (silent.len() + usize::from(has_proxy)) > bench.judges.len()).then_some(silent)
+            (2 * silent.len() > bench.judges.len()).then_some(silent)
         })
     }
 

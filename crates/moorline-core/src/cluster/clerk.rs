@@ -14,8 +14,6 @@ use std::sync::Arc;
 
 /// How often a gateway says whom it waits for.
 const REMIND_EVERY: Micros = 5 * SECOND;
-/// A process that exits waits for no answer, and the other judge of its pair goes out if no copy arrives.
-const PROXY_COPIES: usize = 6;
 
 pub(super) struct Clerk {
     cluster: Cluster,
@@ -103,11 +101,7 @@ impl Clerk {
                 self.standing.on_answer(now, answer);
                 has_judged_itself = true;
             } else {
-                let copies = if beat.summary.gives_proxy && beat.summary.may_be_bypassed { PROXY_COPIES } else { 1 };
-                let message = encode(beat.is_padded, Message::Beat(beat));
-                for lane in [lane, lane.other()].into_iter().cycle().take(copies) {
-                    send(cx, judge, address, lane, &message, out);
-                }
+                send(cx, judge, address, lane, &encode(beat.is_padded, Message::Beat(beat)), out);
             }
         }
         if has_judged_itself {
@@ -160,7 +154,6 @@ impl Clerk {
     }
 
     fn answer(&mut self, now: Instant, beat: &Beat) -> Answer {
-        self.standing.note_sender(now, beat.entry.peer);
         if self.own_judge(now).is_fresh(now, beat) {
             self.standing.on_beat(now, beat);
         }

@@ -3,7 +3,6 @@
 use super::beat::{Answer, Beat, Entry, Stamp, Summary, Verdict};
 use super::bench::{InForce, JUDGES_MAX, Judges, majority_until};
 use super::census::Census;
-use super::pair::Pair;
 use super::wait::{Cause, Wait};
 use super::{LEASE, Peer, Term};
 use crate::driver::canonical;
@@ -114,7 +113,6 @@ pub(super) struct Standing {
     list: Arc<HashMap<u16, SocketAddr>>,
     in_force: InForce,
     census: Census,
-    pair: Pair,
     /// The first few that the census had not heard at the last regular beat.
     unheard: Judges,
     /// What its leases gave it before a bench was added. No bench is retired until that is over.
@@ -137,7 +135,6 @@ impl Standing {
             list: Arc::default(),
             in_force: InForce::default(),
             census: Census::default(),
-            pair: Pair::new(gateway),
             unheard: Judges::new(),
             granted_until: Instant::default(),
             seats: BTreeMap::new(),
@@ -182,7 +179,7 @@ impl Standing {
     }
 
     fn leased_until(&self) -> Instant {
-        self.in_force.quorum_until(&self.pair, self.latest(|hearing| hearing.leased_until))
+        self.in_force.quorum_until(self.latest(|hearing| hearing.leased_until))
     }
 
     /// For each judge, the latest such time of any of its processes.
@@ -194,7 +191,7 @@ impl Standing {
     pub fn review(&mut self, now: Instant) {
         // A twin that asked would get the place at each judge that restarts, and so be in every view without being in.
         let has_place = |it: &Hearing| if it.has_twin_of(self.own) { Instant::default() } else { it.heard_until };
-        let is_heard = now < self.in_force.quorum_until(&self.pair, self.latest(has_place));
+        let is_heard = now < self.in_force.quorum_until(self.latest(has_place));
         match self.phase {
             Phase::In if self.lease().is_some_and(|(_, until)| now >= until) => self.end_term(Phase::Out),
             Phase::Entering if !is_heard => self.end_term(Phase::Out),
@@ -217,16 +214,9 @@ impl Standing {
         }
     }
 
-    /// For each beat that is to be answered, replay or not.
-    pub fn note_sender(&mut self, now: Instant, sender: Peer) {
-        self.pair.note_process(now, sender.gateway, sender.term.incarnation);
-    }
-
     /// Takes a beat that is no replay.
     pub fn on_beat(&mut self, now: Instant, beat: &Beat) {
         self.learn(beat.entry.peer.gateway, &beat.summary.in_force);
-        self.pair.on_summary(beat.entry.peer.gateway, &beat.summary);
-        self.pair.on_beat(beat, &self.in_force);
         if self.takes_census() {
             self.census.on_beat(now, beat, &self.in_force, self.phase == Phase::Out);
         }
@@ -315,7 +305,6 @@ impl Standing {
     }
 
     pub fn retire(&mut self) {
-        self.pair.retire();
         if self.phase != Phase::Retired {
             self.end_term(Phase::Retired);
         }
@@ -339,8 +328,6 @@ impl Standing {
         // Before its lease, which must not count for the older benches alone.
         self.learn(answer.judge, &answer.summary.in_force);
         self.census.on_answer(now, answer.judge, &answer.summary, &self.in_force);
-        self.pair.note_process(now, answer.judge, answer.stamp.incarnation);
-        self.pair.on_summary(answer.judge, &answer.summary);
         let Some(seat) = self.seats.get_mut(&answer.judge) else { return };
         if answer.stamp.incarnation != seat.current.stamp.incarnation {
             if answer.sent_at <= seat.answered {
@@ -370,7 +357,6 @@ impl Standing {
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
         if answer.verdict == Verdict::Leased && answer.term == self.own.term {
             hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
-            self.pair.on_lease(answer.judge, answer.stamp.incarnation);
         }
     }
 
@@ -451,9 +437,6 @@ impl Standing {
             in_force: self.in_force.clone(),
             is_ready: self.phase != Phase::In || now < majority_until(judges, self.latest(|it| it.leased_until)),
             has_first_list: *has_first_list,
-            gives_proxy: self.pair.gives_proxy(),
-            holds_proxy: self.pair.holds_proxy(),
-            may_be_bypassed: self.pair.may_be_bypassed(&self.in_force),
             unheard: self.unheard.clone(),
         }
     }

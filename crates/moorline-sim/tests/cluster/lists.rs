@@ -416,18 +416,28 @@ fn a_judge_that_is_out_for_a_moment_makes_no_judge_of_a_newcomer_that_only_its_l
 }
 
 #[test]
-fn a_list_that_drops_both_of_two_judges_is_refused_while_the_silent_one_may_hold_a_proxy() {
-    let (mut site, pair @ [restarted, holder]) = cluster();
+fn a_list_that_drops_both_of_two_judges_is_the_only_cluster_after_a_restart_in_a_split() {
+    let (mut site, pair @ [restarted, silent]) = cluster();
     let newcomer = start_newcomers(&mut site, &pair, 2..3)[2];
-    site.set_list(restarted, &[restarted, holder, newcomer]);
+    site.set_list(restarted, &[restarted, silent, newcomer]);
     run(&mut site, 3 * SECOND);
     site.world[restarted].endpoint.shut_down();
     run(&mut site, 50 * MS);
-    site.wires.borrow_mut().cut(&[holder], &[restarted, newcomer]);
+    site.wires.borrow_mut().cut(&[silent], &[restarted, newcomer]);
     site.restart(restarted, |_| {});
     site.set_list(newcomer, &[newcomer]);
     run(&mut site, 8 * SECOND);
-    assert!(site.are_the_cluster(&[holder]));
-    site.wires.borrow_mut().faults.clear();
-    within(&mut site, 5 * SECOND, |site| site.view(newcomer).is_some() && awaited(site, newcomer)[0] == 0);
+    assert!(site.are_the_cluster(&[newcomer]));
+}
+
+#[test]
+fn one_of_two_that_restarts_with_a_list_of_itself_is_the_only_cluster_in_a_split() {
+    let (mut site, [kept, removed]) = cluster();
+    site.world[kept].endpoint.shut_down();
+    run(&mut site, 50 * MS);
+    site.wires.borrow_mut().cut(&[kept], &[removed]);
+    site.set_list(kept, &[kept]);
+    site.restart(kept, |_| {});
+    run(&mut site, 5 * SECOND);
+    assert!(site.are_the_cluster(&[kept]));
 }
