@@ -10,14 +10,6 @@ fn begin_leaving(site: &mut Site, host: HostId) {
     site.world[host].endpoint.evacuate(1000, Duration::from_secs(30), 0);
 }
 
-fn leave(site: &mut Site, host: HostId) {
-    begin_leaving(site, host);
-    within(site, 10 * SECOND, |site| !site.world[host].endpoint.is_evacuating());
-    site.world[host].endpoint.shut_down();
-    run(site, 2 * MS);
-    site.kill(host);
-}
-
 /// Open: journal/a-cluster-of-two.md.
 #[test]
 #[should_panic(expected = "the other has gone out")]
