@@ -19,4 +19,4 @@ Two simpler designs fail on paper. Refusing the first try and remembering the ve
 
 **Cost.** A chain is verified at each move, and a client whose certificate has expired since its handshake is drained. Not timed.
 A slow verifier delays that gateway's relayed packets too. The record has one more field, which 0.2.0 skips and does not write: its clients are drained once if their own verifier needs their issuers.
-The second includes the wait for the pool. A model that tested this had 0 of 300 phones drained in an evacuation with a verifier of 400 ms, 35 at 600 ms and 234 at 900 ms (pairs-2, open).
+The second [includes the wait for the pool](pairs-2-verifier-waits-for-a-thread.md).

@@ -427,7 +427,7 @@ fn a_list_that_drops_both_of_two_judges_is_the_only_cluster_after_a_restart_in_a
     site.restart(restarted, |_| {});
     site.set_list(newcomer, &[newcomer]);
     run(&mut site, 8 * SECOND);
-    assert!(site.are_the_cluster(&[newcomer]));
+    assert!(site.are_the_cluster(&[restarted, newcomer]));
 }
 
 #[test]

@@ -22,15 +22,17 @@ fn certify(name: &str, issuer: Option<&Issuer>) -> Issuer {
 }
 
 /// Whether one try moves a phone whose certificate needs its issuer's. Either way it must be served on.
-fn moves(is_trusted: bool, verifier_takes: Micros, ballast: usize) -> bool {
+fn moves(is_trusted: bool, verifier_takes: Micros, ballast: usize, is_pool_busy: bool) -> bool {
     let [root, other] = ["root", "other"].map(|name| certify(name, None));
     let issuer = certify("issuer", Some(&root));
     let leaf = certify("phone", Some(&issuer));
     let (mut scene, [source, target, _], _) = scene_with(0, |_, _| {});
+    let mut pools = Vec::new();
     for (host, trusted, delay) in
         [(source, &root, MS), (target, if is_trusted { &root } else { &other }, verifier_takes)]
     {
-        let (mut roots, pool) = (rustls::RootCertStore::empty(), scene.site.world.threads().tls_pool(delay));
+        let (mut roots, pool) = (rustls::RootCertStore::empty(), scene.site.world.threads().serial_tls_pool(delay));
+        pools.push(pool.clone());
         roots.add(trusted.der().clone()).unwrap();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), crypto_provider().into());
         let tls = Site::credentials().server().client_verifier(verifier.build().unwrap()).build().unwrap();
@@ -42,6 +44,7 @@ fn moves(is_trusted: bool, verifier_takes: Micros, ballast: usize) -> bool {
     scene.record().plan.ballast = ballast;
     run(&mut scene, SECOND);
     send_to(&mut scene, source, target);
+    is_pool_busy.then(|| pools[1].run(Box::new(|| {})));
     run(&mut scene, 1100 * MS);
     let holder = scene.holder(phone).expect("it is served");
     assert_served(&mut scene, phone, holder);
@@ -52,11 +55,19 @@ fn moves(is_trusted: bool, verifier_takes: Micros, ballast: usize) -> bool {
 #[test]
 fn a_client_certificate_must_pass_the_targets_own_verifier_however_long_its_record() {
     for ballast in [0, 150_000] {
-        assert_eq!([true, false].map(|is_trusted| moves(is_trusted, 400 * MS, ballast)), [true, false]);
+        assert_eq!([true, false].map(|is_trusted| moves(is_trusted, 400 * MS, ballast, false)), [true, false]);
     }
 }
 
 #[test]
 fn a_phone_goes_on_at_its_source_if_that_verifier_hangs() {
-    assert!(!moves(true, 100 * SECOND, 0));
+    assert!(!moves(true, 100 * SECOND, 0, false));
+}
+
+/// Open: journal/bugs/pairs-2-verifier-waits-for-a-thread.md.
+#[test]
+#[should_panic(expected = "its wait was counted")]
+fn a_verifier_has_its_second_although_it_waits_for_a_thread() {
+    assert!(moves(true, 600 * MS, 0, false));
+    assert!(moves(true, 600 * MS, 0, true), "its wait was counted");
 }
