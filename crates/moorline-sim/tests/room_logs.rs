@@ -599,3 +599,9 @@ fn a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one() {
     assert!(scene.settle().is_ok());
     scene.record().judge_every_call().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn heavy_loss_costs_no_phone_a_message() {
+    assert_eq!(run_split(90_019).violation, None);
+}
