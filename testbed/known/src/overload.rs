@@ -100,7 +100,11 @@ pub async fn quota(stopped: Duration) -> Result<Finding> {
 
 pub async fn on_one_worker(workload: &str, phones: usize) -> Result<Finding> {
     let gateway = Gateway::start(1).await?;
-    judge_waits(&result_of(gateway.phones(&format!("workloads/{workload}.toml --phones {phones}"))).await?)
+    let result = result_of(gateway.phones(&format!("workloads/{workload}.toml --phones {phones}"))).await?;
+    let places = phones.min(moorline::EndpointConfig::default().connections_per_worker_max as usize);
+    let served = number(&result, "/fewest_in_service")?;
+    ensure!(served >= 0.9 * places as f64, "only {served} phones were in service, of {places} that have places");
+    judge_waits(&result)
 }
 
 pub async fn memory(phones: usize) -> Result<Finding> {

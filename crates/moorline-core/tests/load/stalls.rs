@@ -142,6 +142,9 @@ fn expect_no_stall_when_all_move(phones: usize, places: u32, starts: u64) {
         world.rebind_client();
         world.run_for(20 * SECOND);
         expect_no_stall(&talkers);
+        let Record { established, ended, .. } = *talkers.record();
+        assert!(established * 100 >= phones.min(places as usize) * 99, "only {established} got in");
+        assert_eq!(ended, phones - established, "one that got in has ended");
     }
 }
 
