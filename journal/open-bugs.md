@@ -11,50 +11,49 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
-| known-2 | Acknowledged messages on a gateway that is cut off … | Case `known-2` |
+| known-2 | An acknowledged message goes unheard if all of its … | **None.** [The rest](both-keepers-away.md). |
 | known-4 | A replaced process loses what it still relays if … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
 | web-12 | Nobody reads streams that came ahead of a session's … | **None.** [The roll-back](bugs/web-12-early-streams-in-a-take-over.md). |
 | parked-1 | After a take-over, the successor's FIN or close can … | `a_successors_fin_follows_the_predecessors_earlier_post` |
-| freezes-8 | After a deploy and a roll-back to 0.2.0, a … | Case `freezes-8` |
 
 ## Wrong answers
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-7 | A fresh start while gateways off its list run … | **None.** [Why](one-cluster.md). |
-| known-9 | If a move's target is killed before it answers … | `no_parked_state_is_resumed_twice_after_an_unanswered_move` |
+| known-7 | A fresh start while gateways off its list run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster`, `a_judge_that_is_replaced_while_it_is_only_cut_off_gives_no_second_cluster` |
+| asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one` |
+| tallies-1 | If a gateway is cut off just after a … | `a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_after_the_move` |
+| dials-6 | `Turn::post` passes what the same call has sent by … | `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` |
 | pages-4 | When a Firefox page is reloaded, a cut upload … | Case `pages-4` |
 | known-8 | quinn can take an upload that the server stopped … | **None.** It is quinn's, and `quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it` shows that. |
-| known-11 | A sender gets an error for a stream that … | `a_stream_that_was_read_whole_is_confirmed_although_an_outage_covers_its_readers_close` |
-| known-13 | A quiet peer that loses a close gets a … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
+| known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
 | known-14 | A close says `delivered: false` with nothing lost, for … | **None.** `page_never_reads` in `testbed/browsers` plays it. |
 | known-15 | A second drain shortens a phone's time with no … | `a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time`, `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
-| ops-15 | A gateway that comes back without its cluster resets … | **None.** |
-| known-12 | Just after a gateway's pause, a close over TCP … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
+| ops-15 | A gateway that comes back without its cluster resets … | `nor_does_one_that_has_lost_its_state_directory` |
+| known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
 ## One stranger harms others
 
 | ID | Issue | Shown by |
 |---|---|---|
-| ledgers-3 | On an uplink that is slower than its workers … | Case `ledgers-3` |
+| ledgers-3 | The first second of a flood of abandoned handshakes … | **None.** [The figures](handshakes-on-a-full-uplink.md). |
 | known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
 | known-37 | No budget counts handshakes, of up to 250 KB … | `its_home_counts_the_part_that_has_arrived`. None for the rest. |
-| guards-6 | A move's target does not run its own `client_verifier` … | `a_client_certificate_must_pass_the_targets_own_verifier` |
+| guards-6 | A move's target does not run a client verifier … | **None.** |
 | guards-4 | With `from_rustls`, a stranger on the ferry's port can … | `so_is_it_with_a_rustls_configuration` |
-| known-34 | A start with an empty state directory takes a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
+| known-34 | A start with an empty state directory holds a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
 | guards-5 | The reliable bytes of streams that are reset ahead … | `the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate` |
 
 ## Overload
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-38 | With a quarter of the CPU that they need … | Case `quota` |
+| known-38 | With a quarter of the CPU that they need … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](places-for-a-round.md). |
 | known-66 | Past half of the memory budget, a room of … | `a_room_of_only_long_messages_goes_on_while_its_log_shrinks` |
 | known-44 | Once a surge or unread streams have filled the … | `senders_wait_before_any_unread_byte_goes_for_memory`. None for the surge. |
-| ledgers-1 | With stock socket buffers, rooms that fill a home's … | Case `ledgers-1` |
-| known-41 | When 125,000 phones of one worker change network at … | Case `all-move` |
-| known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls`, `hopping` |
+| known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | **None.** Case `all-move` now has most of its phones refused. |
+| known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
 | known-45 | From twice its capacity a worker delivers up to … | Case `bystanders`, for the requests |
@@ -66,37 +65,34 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
-| pages-3 | After one empty datagram, a Chromium page gets no … | Case `pages-3` |
-|  | In 1 of 500 simulated clusters, the two remaining … | `a_cluster_whose_last_two_gateways_stay_out_heals` |
-|  | In 1 of 200 simulated rooms, a member 678 … | `a_member_that_is_far_behind_its_room_is_reset` |
+|  | A gateway that loses half of its packets stalls … | `a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
+| dials-11 | After an outage and a `rebind`, a phone can … | Case `dials-11`, with `MOORLINE` set to 0.2.0's program |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
-| known-51 | Among hundreds of streams that poll `try_send` on a … | **None.** [The figures](turns.md#the-limit-for-pollers). |
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
+| dials-10 | If its ferry runs on Linux before 6.15, or … | Case `dials-10`, on such a system |
 | known-54 | After an outage, a quinn phone with a full … | Case `first-data-cut`, `heavy-loss`, `held-finished` |
 | rooms-8 | A long message holds up the other rooms on … | `another_room_on_its_link_goes_on` |
-| keepers-4 | A room's keeper that sends but cannot receive holds … | Case `keepers-4` |
 |  | On a link between gateways with a round trip … | `a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips` |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead` |
+| tallies-5 | A member whose move has no answer gets code … | **None.** |
 | known-22 | Chromium ends a session after 6 s without an … | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. |
 | known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate |
-| known-25 | A member that reads promptly is reset as too … | **None.** `moorline-sim --room` counts it. |
-| known-28 | Behind a balancer that rewrites addresses, a phone that … | **None.** |
+| known-25 | A member that reads promptly is reset as too … | **None.** |
+| known-28 | Behind a balancer that rewrites addresses, a phone that … | `a_phone_that_a_nat_gives_to_another_gateway_goes_on`, `two_gateways_with_one_number_do_not_reset_each_others_phones` |
 
 ## Deploys and restarts
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-7 | After all gateways have stopped, as in a power … | **None.** It is the price of [one cluster](one-cluster.md). |
-| ops-3 | A deploy of a cluster of two loses rooms … | Case `ops-3` |
-| history-2 | An orderly restart may give members code 3 behind … | Case `history-2` |
-| runbooks-3 | A ferry's `/readyz` stays 200 while its gateway leaves … | Case `runbooks-3` |
+| known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive` |
+| seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back` |
+| ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
-| known-26 | A cluster's first start that takes over 6 s … | **None.** |
+| known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
 | known-27 | A process that is replaced or drained waits while … | **None.** |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
-| web-9 | Without `--cluster`, a dial fails if the balancer changes … | `a_rehash_after_a_retry_fails_no_handshake` |
 | known-59 | Megabytes of parked state that change just before the … | **None.** |
 | known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
 | known-29 | A gateway that is killed on a frozen disk … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
@@ -106,11 +102,14 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | engine-3 | A dial without a failover fails if it is … | `a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout` |
+| dials-7 | With frames of over 250 ms, a failover spends … | Case `dials-7` |
+| dials-2 | A phone that sleeps through its gateway's restart can … | **None.** [Why](bugs/frames-1-late-radio-leaves-a-healthy-server.md). |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |
+| checks-2 | If only a route's way up dies, a watched … | Case `checks-2` |
 | known-62 | A client whose chain is over 8 KiB never … | `a_client_with_a_large_chain_resumes` |
-|  | A client that is stepped once a frame gets … | **None.** [The figures](senders-with-frames.md). |
+|  | A client that is stepped once a frame gets … | `a_sender_with_frames_gets_nearly_all_that_its_buffer_lets_through` |
 | known-30 | tokio prints one panic if you connect in a … | `nor_does_anything_panic_beside_a_runtime_that_has_one` |
 | known-64 | To confirm no discarded byte, some ACKs wait past … | **None.** [Why](withheld-acks.md). |
 

@@ -643,3 +643,66 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - web-10: [Chromium failed to open streams below the limit](web-10-slots-kept-from-a-browser.md)
 - web-11: [a reliable reset ahead of the request lost its bytes](web-11-early-reliable-bytes.md)
 - web-12: [a take-over closed a session whose streams had come ahead of its request](web-12-early-streams-in-a-take-over.md)
+
+## Found or mended after the first cures of 0.2.0
+
+- [W16: three promises had been deleted](W16-three-deleted-promises.md)
+- [asides-1: a one-way cut of both keepers lost acknowledged messages](asides-1-mute-keepers.md)
+- [asides-2: the stop for a message in doubt discarded acknowledged ones that were unread](asides-2-stop-discards-unread.md)
+- [asides-3: two kinds of mover still passed their neighbours' messages](asides-3-joiner-overtakes.md)
+- [asides-4: after both keepers were away, a phone that joins again hears its own old message](asides-4-rejoiner-hears-itself.md)
+- [A judge's pause made a judge of a newcomer that only its list had](asides-5-pause-enforces-a-list.md)
+- [asides-6: the place kept for a move's dead target stopped its room](asides-6-kept-place-stalls-a-room.md)
+- [budgets-2: an idle gateway refused good dials for its uplink](budgets-2-idle-gateway-refused-dials.md)
+- [A dial by TCP timed out on a tunnel that worked](checks-1-no-hello-by-a-new-tunnel.md)
+- [A watch takes longer than the manual says if only the way up dies (open)](checks-2-gap-with-a-dead-way-up.md)
+- [A cluster could not be turned back into a fleet](cluster-back-to-a-fleet.md)
+- [A crowd's pool spent time on refused handshakes](crowd-179951311900002-refused-jobs-took-time.md)
+- [dials-1: a late AAAA record cost a connection IPv6 for good](dials-1-late-aaaa.md)
+- [dials-2: a suspend of 15 to 30 s beside a restart parted a match](dials-2-short-suspend-parts-a-match.md)
+- [dials-3: a client with frames of over half a second never told of a dropped reader](dials-3-long-frames-hold-a-stop.md)
+- [dials-4: a turn's FIN passed the posts behind a queued close](dials-4-finish-passes-posts.md)
+- [dials-5: a join that waited for a post had not taken its stream](dials-5-queued-join-is-passed.md)
+- [dials-6: a turn's post passes what the same call has sent by the stream's writer](dials-6-post-passes-writer.md)
+- [dials-7: with long frames, a failover spent 10 s on each dead server](dials-7-long-frames-keep-a-dead-server.md)
+- [dials-8: a gateway's pause cost a phone its healthy tunnel](dials-8-pause-costs-a-tunnel.md)
+- [dials-9: a stop just after a reliable reset leaked its bytes in the count of memory](dials-9-stop-leaks-held-bytes.md)
+- [dials-10: a phone on TCP that only listened waited for the ferry's backoff](dials-10-listener-waits-for-tcp.md)
+- [dials-11: a phone had no ID left to leave a route that drops large datagrams](dials-11-new-ids-in-full-packets.md)
+- [A server's death in a handshake kept dials on the metered network for ten minutes](dials-stay-off-a-good-network.md)
+- [frames-1: a phone whose radio woke late left a healthy gateway](frames-1-late-radio-leaves-a-healthy-server.md)
+- [frames-2: loss behind a ferry still cost a phone its only good tunnel](frames-2-loss-costs-a-tunnel.md)
+- [known-1: a fault that took both keepers lost phones' messages, although nobody died](known-1-both-keepers-away.md)
+- [known-1: every keeper dropped its copy, each thinking that another had gone on](known-1-gone-is-not-went-on.md)
+- [known-1: a successor dropped a log that an absent gateway had published to](known-1-reader-unknown-to-a-successor.md)
+- [known-2: a log that was being dropped took a message, and one cut lost it](known-2-log-dropped-as-unread.md)
+- [known-2: acknowledged messages on a gateway that was cut off went unheard](known-2-unheard-after-a-cut.md)
+- [A fresh start beside a running cluster gave two, with no split at that time](known-7-fresh-start-beside-a-cluster.md)
+- [After a kill, both gateways could act on one saved state](known-9-both-gateways-act-on-a-state.md)
+- [K11 and K13: a lost close took its code and its last ACK with it](known-11-outage-covers-a-close.md)
+- [A target that stayed dead held its source's exit for ever](known-20-dead-target-holds-an-exit.md)
+- [A start gave a retired secret its powers back for two minutes](known-34-start-revives-a-retired-secret.md)
+- [Long handshakes and parts of long messages were outside the budget](known-37-memory-outside-the-budget.md)
+- [known-41: 125,000 phones of one worker changed network, and streams stalled](known-41-mass-move-on-one-worker.md)
+- [known-42: members of loud halls waited three rounds](known-42-members-of-loud-halls.md)
+- [A full memory budget ended established streams](known-44-full-budget-ends-streams.md)
+- [known-51: among hundreds of streams that polled `try_send`, one waited 15 s](known-51-pollers-starve.md)
+- [A room of long messages stood still while its log shrank](known-66-full-room-stands-still.md)
+- [A gateway that loses half of its packets stalls its rooms on every gateway](lossy-home-stalls-its-rooms.md)
+- [ops-3: each deploy of a cluster of two lost every room](ops-3-deploy-of-two.md)
+- [Tasks that read their streams in order hung on a full budget](readers-in-order-hang-on-a-full-budget.md)
+- [A member that had stopped was not reset in time](room-seed-stopped-member-not-reset.md)
+- [A simulated cluster never healed](seeds-18-dropped-majority.md)
+- [Gateways stayed out while lists were one gateway apart](seeds-19-out-amid-a-push.md)
+- [shifts-1: a second signal dropped acknowledged messages, and the gateway exited with 0](shifts-1-second-signal-hides-loss.md)
+- [The hold on resets was lost by a take-over, a full disk or another address](shifts-2-hold-on-resets-is-lost.md)
+- [shifts-3: a leaving gateway could not be told that a dead sibling was off the list](shifts-3-leaver-refuses-reload.md)
+- [shifts-4: when all gateways stopped, those without links left at once and put the rest out](shifts-4-leavers-without-links.md)
+- [A restart began a retired secret's grace again](shifts-5-restart-renews-a-grace.md)
+- [shifts-6: a gateway that never had a room said that it owed logs](shifts-6-exit-blames-logs.md)
+- [tallies-1: a move reordered one gateway's messages](tallies-1-mover-overtakes.md)
+- [tallies-2: after a move, a FIN passed a neighbour's earlier message](tallies-2-fin-after-a-move.md)
+- [tallies-3: after a cut of two minutes a gateway gave up acknowledged messages](tallies-3-long-cut-drops-messages.md)
+- [tallies-4: a new member heard what its gateway had confirmed before it joined](tallies-4-newcomer-hears-the-past.md)
+- [tallies-5: a pause of a move's target gave the member code 3](tallies-5-paused-target-resets-a-member.md)
+- [tallies-6: an added gateway that was cut off for two minutes gave up acknowledged messages](tallies-6-added-gateway-is-forgotten.md)
