@@ -706,3 +706,10 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [tallies-4: a new member heard what its gateway had confirmed before it joined](tallies-4-newcomer-hears-the-past.md)
 - [tallies-5: a pause of a move's target gave the member code 3](tallies-5-paused-target-resets-a-member.md)
 - [tallies-6: an added gateway that was cut off for two minutes gave up acknowledged messages](tallies-6-added-gateway-is-forgotten.md)
+- [Harsh seeds of moves let any connection end](W25-moves-excused-every-phone.md)
+- [The line for memory stood still for good](budgets-3-line-for-memory-stands-still.md)
+- [frames-3: after new addresses, a phone times out beside a route by TCP that works](frames-3-narrow-route-after-new-addresses.md)
+- [A move to a gateway that was being added did not outlast its pause](known-20-paused-newcomer.md)
+- [A list that dropped both of two judges came into force beside a proxy's holder](pairs-1-holder-beside-a-new-list.md)
+- [A slow verifier has phones drained in an evacuation](pairs-2-verifier-waits-for-a-thread.md)
+- [A reader was reset while only our budget held it back](reader-reset-for-our-share.md)
