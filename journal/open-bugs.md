@@ -14,7 +14,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-2 | An acknowledged message goes unheard if all of its … | **None.** [The rest](both-keepers-away.md). |
 | known-4 | A replaced process loses what it still relays if … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
-| web-12 | Nobody reads streams that came ahead of a session's … | **None.** [The roll-back](bugs/web-12-early-streams-in-a-take-over.md). |
+| web-12 | Nobody reads streams that came ahead of a session's … | `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` |
 | parked-1 | After a take-over, the successor's FIN or close can … | `a_successors_fin_follows_the_predecessors_earlier_post` |
 
 ## Wrong answers
@@ -39,7 +39,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | ledgers-3 | The first second of a flood of abandoned handshakes … | **None.** [The figures](handshakes-on-a-full-uplink.md). |
 | known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
-| known-37 | No budget counts handshakes, of up to 250 KB … | `its_home_counts_the_part_that_has_arrived`. None for the rest. |
+| known-37 | No budget counts ordinary handshakes, links' buffers or a … | **None.** |
 | guards-6 | A move's target does not run a client verifier … | **None.** |
 | guards-4 | With `from_rustls`, a stranger on the ferry's port can … | `so_is_it_with_a_rustls_configuration` |
 | known-34 | A start with an empty state directory holds a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
@@ -50,8 +50,9 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-38 | With a quarter of the CPU that they need … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](places-for-a-round.md). |
-| known-66 | Past half of the memory budget, a room of … | `a_room_of_only_long_messages_goes_on_while_its_log_shrinks` |
-| known-44 | Once a surge or unread streams have filled the … | `senders_wait_before_any_unread_byte_goes_for_memory`. None for the surge. |
+| known-66 | Past seven eighths of the memory budget, a room … | **None.** |
+| known-44 | Once a surge or unread streams have filled the … | `senders_wait_before_any_unread_byte_goes_for_memory`, `a_surge_that_fills_the_budget_stops_no_stream_and_is_all_answered`. [A cure failed](waiting-for-memory.md). |
+| budgets-2 | After an outage in a rush that leaves over … | `an_outage_in_a_rush_has_nobody_refused` |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | **None.** Case `all-move` now has most of its phones refused. |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
@@ -67,7 +68,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
 |  | A gateway that loses half of its packets stalls … | `a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
-| dials-11 | After an outage and a `rebind`, a phone can … | Case `dials-11`, with `MOORLINE` set to 0.2.0's program |
+| dials-11 | After an outage or new addresses, a phone can … | Case `frames-3`. Case `dials-11`, with `MOORLINE` set to 0.2.0's program |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
 | dials-10 | If its ferry runs on Linux before 6.15, or … | Case `dials-10`, on such a system |
@@ -80,7 +81,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate |
 | known-25 | A member that reads promptly is reset as too … | **None.** |
-| known-28 | Behind a balancer that rewrites addresses, a phone that … | `a_phone_that_a_nat_gives_to_another_gateway_goes_on`, `two_gateways_with_one_number_do_not_reset_each_others_phones` |
+| known-28 | Behind a balancer that rewrites addresses, a phone that … | `two_gateways_with_one_number_do_not_reset_each_others_phones`. None for the balancer. |
 
 ## Deploys and restarts
 
@@ -89,6 +90,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive` |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
+| pairs-2 | An evacuation drains some phones if the target's `client_verifier` … | `a_verifier_has_its_second_although_it_waits_for_a_thread` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
 | known-27 | A process that is replaced or drained waits while … | **None.** |

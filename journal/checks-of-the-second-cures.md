@@ -1,0 +1,49 @@
+# The second cures of 0.2.0's bugs: who tried them, and what they cost
+
+They are the commits after 431f07fe. [The first](checks-of-the-first-cures.md) has the earlier ones.
+
+## The testers
+
+All were models, and none had written what it tested.
+
+| Part | Build | Finds |
+|---|---|---|
+| The core and the cluster, with a record against the promises | 431f07fe | tallies-1 to 6 |
+| Clients, the ferry and browsers | 431f07fe | dials-1 to 11, of which the first cures had caused seven |
+| The operator's tools | 431f07fe | shifts-1 to 6 |
+| The stricter outside checks | bb1f9ea7 | checks-1 and 2 |
+| The fixes of rooms, exits and membership | 026390db | asides-1 to 6 |
+| The fixes of overload | 900c780e | budgets-1 to 6 |
+| The fixes of moves, keys and pairs | eb2aef7f | pairs-1 and 2 |
+| The fixes of calls, closes and clients | eb2aef7f | frames-1 to 3 |
+
+The fixes' own testers found 17 bugs. Two cures were undone for them: [waiting for memory](waiting-for-memory.md), and [a judge's proxy](a-cluster-of-two.md).
+No new tester has tried the cures of those 17, links' turns at a full socket, the count of long handshakes, the pollers' turns, the single probe, or the hook for unanswered moves.
+
+The record judged bytes, FINs, rooms' order and receipts, moves and datagrams, in 12.6 million deliveries. It judged waits only from 3 s on, and not P1's deadline, resets' truth,
+bad handshakes, fairness, memory, or take-overs.
+
+## Tests that were changed
+
+| Test or rule | What a second reader found |
+|---|---|
+| The groups' `call order` | **Looser.** It excuses a message that has waited for both keepers, which is asides-4. |
+| The clusters' `cluster heals` | **Mixed.** `was_hasty` is gone, but the seeds restart the judges if they have themselves stopped most of a list's. An expected failure keeps the old demand. |
+| `no_parked_state_is_resumed_twice_…` | Its two successors allow a second resume through the hook, and demand that nothing moves without it. |
+| The outside check, and the audit | Stricter. An unheard close is excused whenever both keepers were struck, even if neither died, and any second gateway passes for the other keeper. |
+| The case `all-move` | It judges only the 32,768 of 125,000 phones that are admitted. |
+
+These had no second reader: the crowds' slow hook, which was changed after a seed had failed, the eight starts of the mass move, which run with the cap,
+the bound of `dead_way_up`, which is twice the manual's, the groups' `two places` across two logs, and the moves' narrower excuses.
+
+## Leads that nobody has traced
+
+- With 5% loss and 20 ms of jitter between gateways, rooms fell a minute behind, and 54 acknowledged messages were missing at the record's end.
+- On congested links, code 3 came 10 s after two gateways were cut off, and not 2.
+- A cluster of both releases with overlapping faults had five unheard messages in one run.
+- A leaving gateway refuses a list that lacks itself, so shifts-3's script still finds its list pending.
+- A member that waits for room when it is set aside is not stopped.
+- Against a 0.2.0 gateway, hosted phones stood still for 38 to 73 s, three times in one run.
+- A WebTransport client that stops an early stream is still given its empty FIN or its reset.
+- A `discard` that is queued ahead of a turn's close may bring endings-3 back. One scripted scene did not show it.
+- A handler that gets room is not always offered its unread bytes in that turn, which costs a round.
