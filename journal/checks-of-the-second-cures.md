@@ -23,6 +23,14 @@ No new tester has tried the cures of those 17, links' turns at a full socket, th
 The record judged bytes, FINs, rooms' order and receipts, moves and datagrams, in 12.6 million deliveries. It judged waits only from 3 s on, and not P1's deadline, resets' truth,
 bad handshakes, fairness, memory, or take-overs.
 
+## The first testers' scripts
+
+All 152 ran once at 492e6e37, which still had the cure of K44, and 148 passed. Those of known-3, 4 and 6 show their open bugs. Only five controls were run.
+
+- A detour now carries moves-16's one cut link, so its script could not judge. With the way from 3 to 2 cut too, nothing was lost in one attempt.
+- moves-15 and studio-8 passed without meeting their triggers.
+- Servers that move a state were given `on_unanswered_move`. In ops-1 and ops-15, this build without `--cluster` stood in for 0.1.0.
+
 ## Tests that were changed
 
 | Test or rule | What a second reader found |

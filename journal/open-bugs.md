@@ -12,6 +12,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
 | known-2 | An acknowledged message goes unheard if all of its … | **None.** [The rest](both-keepers-away.md). |
+| split-90019 | In 1 of 950 simulated faults of several gateways … | `heavy_loss_costs_no_phone_a_message` |
 | known-4 | A replaced process loses what it still relays if … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
 | web-12 | Nobody reads streams that came ahead of a session's … | `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` |
