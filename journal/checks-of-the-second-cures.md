@@ -39,6 +39,7 @@ All 152 ran once at 492e6e37, which still had the cure of K44, and 148 passed. T
 | The clusters' `cluster heals` | **Mixed.** `was_hasty` is gone, but the seeds restart the judges if they have themselves stopped most of a list's. An expected failure keeps the old demand. |
 | `no_parked_state_is_resumed_twice_…` | Its two successors allow a second resume through the hook, and demand that nothing moves without it. |
 | The outside check, and the audit | Stricter. An unheard close is excused whenever both keepers were struck, even if neither died, and any second gateway passes for the other keeper. |
+| The first cures' tests of streams | **Looser.** A stop stays held through three spells of 1.9 s, and not one of 3. A lost close may end in a reset. `pressure.rs` passes if neither end has an error, and does not check that the streams arrive. |
 | The case `all-move` | It judges only the 32,768 of 125,000 phones that are admitted. |
 
 These had no second reader: the crowds' slow hook, which was changed after a seed had failed, the eight starts of the mass move, which run with the cap,

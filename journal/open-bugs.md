@@ -106,7 +106,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | engine-3 | A dial without a failover fails if it is … | `a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout` |
 | dials-7 | With frames of over 250 ms, a failover spends … | Case `dials-7` |
-| dials-2 | A phone that sleeps through its gateway's restart can … | **None.** [Why](bugs/frames-1-late-radio-leaves-a-healthy-server.md). |
+| dials-2 | A phone that sleeps for about its idle timeout … | **None.** [Why](bugs/frames-1-late-radio-leaves-a-healthy-server.md). |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |

@@ -6,7 +6,7 @@
 
 **Cause.** Each stall began the wait of 2 s anew, and each check followed a stall.
 
-**Fix.** A check's own lateness is taken off the wait, so each check counts for its 250 ms, and the wait ends after about ten frames however long they are.
+**Fix.** A check's own lateness is taken off the wait, so each check counts for its 250 ms, and the wait ends after 12 to 16 frames however long they are.
 
 **Siblings.** [dials-7](dials-7-long-frames-keep-a-dead-server.md) had the same fault. A silence was already excused only once.
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_client_whose_every_frame_is_long_still_leaves_a_dead_server` failed with the fix turned off. **The finder's script still fails:** 5.8 to 6.0 s, on a busy machine. Its control passes.
 
-**Cost.** Such a client waits up to twice `dial_timeout`. Two long absences in one dial can still skip a healthy server.
+**Cost.** Such a client waits up to twice `dial_timeout`. Two long absences in one dial can skip a healthy server. A tester saw that with frames of 2.5 s on TCP: one phone had not connected after 30 s, where all had within 12.5. So this fix may have to be undone.
