@@ -2,6 +2,25 @@
 
 They are the commits after 431f07fe. [The first](checks-of-the-first-cures.md) has the earlier ones.
 
+## The cost
+
+eb4eec6e (old) and cd693787 (new) were timed alternately, three times each, by the first cures' method, so the figures include those. No fix was timed alone.
+Every run was valid, kept every promise and refused no phone.
+
+| | | Old | New |
+|---|---|---|---|
+| The referee, `harbor.toml`, 50,000 phones | Cores | 2.48, 2.34, 2.41 | 2.41, 2.38, 2.35 |
+| | p99, ms | 1.79, 3.28, 1.53 | 1.53, 1.49, 1.49 |
+| | Bytes a phone | 4,413, 4,163, 4,330 | 4,269, 4,107, 4,194 |
+| A cluster of four, 4,000 phones each | Cores | 2.05, 1.90, 2.18 | 2.24, 2.10, 2.24 |
+| | Rooms' median, ms | 1.99, 1.95, 1.98 | 3.55, 3.17, 3.11 |
+| | Rooms' p99, ms | 3.82, 3.77, 3.79 | 5.82, 5.78, 5.22 |
+| | Bytes a phone | 8,268, 8,010, 8,135 | 10,004, 9,864, 10,386 |
+| The referee, `cellular.toml`, 15,000 phones, 20 s | Ticks' p99.9, ms | 77.2, 76.5, 77.0 | 77.2, 76.9, 77.3 |
+| | Cores | 1.25, 1.23, 1.27 | 1.24, 1.27, 1.22 |
+
+One gateway pays nothing that these runs show. A cluster pays about what the first cures cost. All six cellular runs missed the referee's delay budget.
+
 ## The testers
 
 All were models, and none had written what it tested.

@@ -8,6 +8,6 @@
 
 **Fix.** The absence must again be half of the timeout, and the whole silence all of it. A packet that has had no answer for half of it stands in for that, so a phone whose last ACK was lost as it went to sleep still has dials-2.
 
-**Test.** `so_does_one_whose_network_was_not_back_when_it_woke` failed without it, in its case of two suspends.
+**Test.** `so_does_one_whose_network_was_not_back_when_it_woke` failed without it, in its case of two suspends. **The finder's script still fails**, for 3 of 6 phones where it was all, and its control passes. That is untraced.
 
 **Cost.** None.

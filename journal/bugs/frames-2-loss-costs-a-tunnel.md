@@ -8,6 +8,6 @@
 
 **Fix.** It gets them until the new tunnel is heard.
 
-**Test.** `a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it` now plays loss too, and failed there without it.
+**Test.** `a_gateways_pause_does_not_cost_a_phone_the_only_tunnel_that_reaches_it` now plays loss too, and failed there without it. The finder's script and its control pass.
 
 **Cost.** Datagrams go twice for a round trip after each change of tunnel that a timer has caused.
