@@ -40,6 +40,7 @@ the third option is the second.
 | **I took what both keepers had for given**, and thought that wrong only in a log's last instant. [Mute keepers](bugs/asides-1-mute-keepers.md) go on for a second. | A tester, on real processes |
 | Lapsed keepers [all dropped their copies](bugs/known-1-gone-is-not-went-on.md) | 2 of 400 splits |
 | The exception missed a member that had moved with its doubt | 1 of 400 seeds |
+| A new home [took all that it had for read](bugs/split-90019-heavy-loss.md) | 1 of 950 splits |
 
 ## Cost
 
@@ -50,7 +51,7 @@ sent went to the next log at once before, and now wait too.
 
 ## What is left
 
-- An entry is not given again once any gateway has come to its place in the old log, or a new home has taken that over with it, even if no member heard it.
+- An entry is not given again once any gateway has come to its place in the old log, even if no member heard it.
   The same holds for all that was sent to a gateway which has since restarted, or has dropped 4,096 more replicas in that shard.
 - A late message [surprises](bugs/asides-4-rejoiner-hears-itself.md) a phone that has joined again.
 - A 0.2.0 gateway neither asks nor answers.

@@ -122,12 +122,18 @@ fn a_gateway_sends_its_messages_again_in_the_order_of_its_calls() {
     scene.record().judge_calls().unwrap();
 }
 
-/// A room whose home is the first gateway, with a phone on each of so many.
-fn busy_room(gateways: u16) -> (Scene, u64, Vec<HostId>) {
+/// So many gateways, and a room whose home is the first.
+fn room_of(gateways: u16) -> (Scene, u64, Vec<HostId>) {
     let mut scene = Scene::new(1, gateways, 2, 1 << 30);
     let gateways = scene.gateways.clone();
     scene.run_for(3 * SECOND).unwrap();
     let room = (0..).find(|&room| scene.site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
+    (scene, room, gateways)
+}
+
+/// The same, with a phone on each.
+fn busy_room(gateways: u16) -> (Scene, u64, Vec<HostId>) {
+    let (mut scene, room, gateways) = room_of(gateways);
     scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
     gateways.iter().for_each(|&it| _ = scene.dial_through(it));
     scene.run_for(SECOND).unwrap();
@@ -601,7 +607,36 @@ fn a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "accepted lost")]
 fn heavy_loss_costs_no_phone_a_message() {
     assert_eq!(run_split(90_019).violation, None);
+}
+
+/// The keepers order what a gateway sends and cannot reach it. The log then gets another home, and both keepers go.
+#[test]
+fn what_nobody_has_read_goes_to_the_next_log_although_its_log_had_changed_homes() {
+    let failure = |(has_new_home, seconds): (bool, u64)| {
+        let (mut scene, room, gateways) = room_of(7);
+        drop(attached(&mut scene, gateways[0], room));
+        let reader = gateways.iter().copied().find(|it| !scene.keepers(room).contains(it)).unwrap();
+        let others = Vec::from_iter(gateways.iter().copied().filter(|&it| it != reader));
+        scene.set_pool(vec![reader]);
+        scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+        scene.dial();
+        scene.run_for(5 * SECOND).unwrap();
+        scene.site.wires.borrow_mut().cut_one_way(&others, &[reader]);
+        scene.run_for(300 * MS).unwrap();
+        scene.record().plan.is_quiet = true;
+        if has_new_home {
+            scene.site.cluster(gateways[0]).hand_over_logs();
+        }
+        scene.run_for(seconds * SECOND).unwrap();
+        let keepers = scene.keepers(room);
+        pause(&mut scene, &keepers, true);
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.run_for(5 * SECOND).unwrap();
+        pause(&mut scene, &keepers, false);
+        scene.settle().and_then(|()| scene.record().judge_acknowledged()).err().map(|it| (has_new_home, seconds, it))
+    };
+    let cases = [(false, 3), (true, 3), (false, 20), (true, 20)];
+    assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }

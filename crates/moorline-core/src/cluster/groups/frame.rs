@@ -224,7 +224,8 @@ fields! {
     #[derive(Clone, Copy, Default)]
     struct Reading {
         offset: Option<u64>,
-        /// It has forgotten nothing of the attempts from the first of these up to the second.
+        /// This process has made the attempts from `first` up to `until`, and has forgotten none from `since` on.
+        first: u64,
         since: u64,
         until: u64,
     }

@@ -4,6 +4,8 @@ mod copying;
 mod reach;
 mod senders;
 
+pub(super) use reach::Reach;
+
 use super::frame::{CREDIT_MAX, Entry, Frame, Latest, Mark, SavedReader};
 use super::replica::ACK_EVERY;
 use super::ring::Ring;
@@ -12,7 +14,7 @@ use super::{Held, Scope};
 use crate::Endpoint;
 use crate::cluster::Peer;
 use bytes::{Buf, BytesMut};
-use reach::{Reach, Stay};
+use reach::Stay;
 use senders::Senders;
 use std::sync::Arc;
 
@@ -55,8 +57,10 @@ struct Reader {
     gateway: u16,
     /// With the attempt. `None` until its replica attaches again.
     way: Option<(Arc<Way>, u64)>,
-    /// That of its attach here, even once the way has gone.
+    /// That of its stay here, even once the way has gone.
     attached_as: Option<u64>,
+    /// The version of the roster that first told the keepers of it.
+    listed_in: u64,
     sent: u64,
     acked: u64,
     visits_away: u8,
@@ -78,6 +82,7 @@ impl Reader {
         Self {
             gateway,
             attached_as: way.as_ref().map(|&(_, attempt)| attempt),
+            listed_in: if way.is_some() { u64::MAX } else { 0 },
             way,
             sent: offset,
             acked: offset,
@@ -101,6 +106,10 @@ impl Reader {
 
     fn save(&self) -> SavedReader {
         SavedReader { gateway: self.gateway, acked: self.acked, attempt: self.attempt() }
+    }
+
+    fn stay(&self) -> Option<Stay> {
+        self.attached_as.map(|attempt| Stay { gateway: self.gateway, attempt, sent: self.sent })
     }
 
     fn is_away(&self) -> bool {
@@ -134,6 +143,8 @@ pub(super) struct Log {
     window: u64,
     /// Every keeper has the entries before this offset. Nobody hears of later ones.
     kept: u64,
+    /// They all have this version of the roster.
+    heard: u64,
     /// No home has given anything past this one.
     given: u64,
     pub reach: Reach,
@@ -164,17 +175,21 @@ impl Log {
         self.start.offset + self.entries.len() as u64
     }
 
-    fn acked(&self) -> u64 {
-        let holding = self.readers.iter().filter(|reader| reader.visits_away < HOLD_VISITS);
-        holding.map(|reader| reader.acked).min().unwrap_or(self.kept)
+    fn holding(&self) -> impl Iterator<Item = &Reader> {
+        self.readers.iter().filter(|reader| reader.visits_away < HOLD_VISITS)
     }
 
-    /// Every keeper has the entries before that offset.
-    pub fn keep(&mut self, _scope: Scope<'_>, offset: u64) {
-        if offset > self.kept {
+    fn acked(&self) -> u64 {
+        self.holding().map(|reader| reader.acked).min().unwrap_or(self.kept)
+    }
+
+    /// Every keeper has the entries before that offset, and that version of the roster.
+    pub fn keep(&mut self, _scope: Scope<'_>, offset: u64, version: u64) {
+        let offset = offset.max(self.kept);
+        if (offset, version) != (self.kept, self.heard) {
             #[cfg(feature = "test-hooks")]
             _scope.cluster.show_all(self.epoch(), Some(self.kept), self.entries_in(self.kept, offset));
-            (self.kept, self.given) = (offset, self.given.max(offset));
+            (self.kept, self.given, self.heard) = (offset, self.given.max(offset), version);
             self.send();
         }
     }
@@ -206,9 +221,8 @@ impl Log {
     }
 
     fn dismiss(&mut self, has_gone: impl Fn(&Reader) -> bool) {
-        for Reader { gateway, attached_as, sent, .. } in self.readers.extract_if(.., |reader| has_gone(reader)) {
-            self.reach.note(Stay { gateway, attempt: attached_as, sent });
-        }
+        let gone = self.readers.extract_if(.., |reader| has_gone(reader));
+        gone.filter_map(|reader| reader.stay()).for_each(|stay| self.reach.note(stay));
     }
 
     pub fn detach(&mut self, way: &Arc<Way>) {
@@ -311,7 +325,7 @@ impl Log {
     fn send(&mut self) {
         let (head, released) = (self.kept, self.acked() + self.window);
         self.readers.iter_mut().for_each(|reader| reader.answer_repeats(self.name, head));
-        for reader in self.readers.iter_mut().filter(|reader| reader.sent < head) {
+        for reader in self.readers.iter_mut().filter(|reader| reader.sent < head && reader.listed_in <= self.heard) {
             let Some((way, _)) = &reader.way else { continue };
             let least = reader.acked + FLIGHT_MIN;
             let limit = if head > least && way.is_congested() { released.min(least) } else { released };
@@ -335,7 +349,9 @@ impl Log {
     fn trim(&mut self, endpoint: &Endpoint) {
         let (acked, most) = (self.acked(), if self.is_short(endpoint) { HISTORY_LEN_MIN } else { HISTORY_LEN_MAX });
         let wanted = self.readers.iter().map(|reader| reader.acked).fold(self.history[0], u64::min);
-        self.drop_before(wanted.max(acked.saturating_sub(most)).min(acked).min(self.kept));
+        // What nobody has read would go to the next log. With no reader, no more can come.
+        let read = if self.holding().next().is_none() { self.reach.known } else { self.kept };
+        self.drop_before(wanted.min(read).max(acked.saturating_sub(most)).min(acked).min(self.kept));
     }
 
     fn drop_before(&mut self, needed: u64) {

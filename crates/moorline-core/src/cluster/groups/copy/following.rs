@@ -5,7 +5,7 @@ use super::{ASK_VISITS, Keeper, Kept, LogCopy, Role, Roster, Word};
 use crate::Endpoint;
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::frame::{SavedLog, SavedReader};
-use crate::cluster::groups::log::Log;
+use crate::cluster::groups::log::{Log, Reach};
 use crate::cluster::groups::way::Way;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,7 +38,10 @@ impl Follow {
         self.is_orphan |= matches!(word, Word::Gone {} | Word::Holding { lapsed: Some(_), .. });
         match word {
             _ if !Arc::ptr_eq(&self.way, way) => return None,
-            Word::Relist { roster, readers } => (kept.roster, self.readers) = (roster, readers),
+            Word::Relist { roster, readers, reach } => {
+                (kept.roster, self.readers) = (roster, readers);
+                kept.log.load_reach(reach);
+            }
             Word::Append { tail, entries } => kept.log.append(endpoint, tail, entries),
             _ => return None,
         }
@@ -72,8 +75,9 @@ impl LogCopy {
         [own, home]: [Keeper; 2],
         roster: Roster,
         saved: SavedLog<'_>,
+        reach: Reach,
     ) -> (Self, Word<'static>) {
-        let kept = Kept { log: Log::load(endpoint, name, &saved), own, roster };
+        let kept = Kept { log: Log::load(endpoint, name, &saved, Some(reach)), own, roster };
         let receipt = kept.receipt();
         (Self::new(Role::Follows(Follow::new(home, way, saved.readers)), kept), receipt)
     }
@@ -85,9 +89,10 @@ impl LogCopy {
         home: Keeper,
         roster: Roster,
         saved: SavedLog<'_>,
+        reach: Reach,
     ) -> Word<'static> {
         self.kept.log.send_readers_to(home.gateway);
-        (self.kept.log, self.kept.roster) = (Log::load(endpoint, self.kept.log.name(), &saved), roster);
+        (self.kept.log, self.kept.roster) = (Log::load(endpoint, self.kept.log.name(), &saved, Some(reach)), roster);
         self.role = Role::Follows(Follow::new(home, way, saved.readers));
         self.kept.receipt()
     }

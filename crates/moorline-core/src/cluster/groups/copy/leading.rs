@@ -103,9 +103,14 @@ impl Lead {
         if self.is_heard(kept) && kept.roster.named.take().is_some() {
             self.relist(kept);
         }
-        kept.roster.stamp.version += u64::from(kept.log.take_news_of_readers());
+        kept.roster.stamp.version += u64::from(kept.log.list_readers(kept.roster.stamp.version + 1));
         if self.sent_version < kept.roster.stamp.version {
-            self.tell_all(kept, || Word::Relist { roster: kept.roster.clone(), readers: kept.log.save_readers() });
+            let Kept { roster, log, .. } = &*kept;
+            self.tell_all(kept, || Word::Relist {
+                roster: roster.clone(),
+                readers: log.save_readers(),
+                reach: log.save_reach(),
+            });
         }
         self.followers.iter_mut().for_each(|follower| follower.append(kept));
         self.followers.iter_mut().for_each(|follower| follower.reach(scope, kept));
@@ -117,7 +122,8 @@ impl Lead {
         // One that was struck off may have led, and overwritten what the others had acknowledged here.
         let still_follow = holders().all(|it| it.version >= self.struck_at);
         if are_enough && self.is_accepted && still_follow {
-            kept.log.keep(scope, holders().map(|it| it.head).fold(kept.log.head(), u64::min));
+            let version = holders().map(|it| it.version).fold(kept.roster.stamp.version, u64::min);
+            kept.log.keep(scope, holders().map(|it| it.head).fold(kept.log.head(), u64::min), version);
         }
     }
 
@@ -157,7 +163,8 @@ impl Follower {
         if let Some(way) = &self.way {
             kept.roster.stamp.version += 1;
             self.sent = kept.log.head();
-            let copy = || Word::Copy { roster: kept.roster.clone(), log: kept.log.save() };
+            let copy =
+                || Word::Copy { roster: kept.roster.clone(), log: kept.log.save(), reach: kept.log.save_reach() };
             kept.send(way, self.keeper.ticket, if self.is_retiring { self.dismissal(kept) } else { copy() });
         }
     }

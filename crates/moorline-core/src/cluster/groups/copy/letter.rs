@@ -2,6 +2,7 @@
 
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::frame::{Field, Frame, SavedLog, SavedReader, fields, kinds};
+use crate::cluster::groups::log::Reach;
 use crate::cluster::groups::way::Way;
 use crate::cluster::{Peer, Term};
 use std::sync::Arc;
@@ -76,8 +77,8 @@ kinds! {
     0 Invite {},
     1 Ticket { keeper: Option<Keeper> },
     /// Replaces the receiver's copy. The next two follow on the same way.
-    2 Copy { roster: Roster, log: SavedLog<'a> },
-    3 Relist { roster: Roster, readers: Vec<SavedReader> },
+    2 Copy { roster: Roster, log: SavedLog<'a>, reach: Reach },
+    3 Relist { roster: Roster, readers: Vec<SavedReader>, reach: Reach },
     4 Append { tail: Tail, entries: &'a [u8] },
     /// Answers those three.
     5 Kept { stamp: Stamp, head: u64 },

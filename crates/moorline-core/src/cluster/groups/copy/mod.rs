@@ -198,8 +198,8 @@ impl LogCopy {
                 return lead.is_heard(kept).then_some(Word::Gone {});
             }
             (Role::Follows(_), None, Word::Holding { lapsed: Some(_), .. }) => return Some(Word::Gone {}),
-            (_, Some(home), Word::Copy { roster, log }) if roster.stamp > kept.roster.stamp => {
-                return Some(self.overwrite(endpoint, way, home, roster, log));
+            (_, Some(home), Word::Copy { roster, log, reach }) if roster.stamp > kept.roster.stamp => {
+                return Some(self.overwrite(endpoint, way, home, roster, log, reach));
             }
             (_, Some(_), Word::Retire { stamp, .. }) if stamp >= kept.roster.stamp => {
                 self.retire(stamp.home);

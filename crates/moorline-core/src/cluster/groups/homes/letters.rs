@@ -59,10 +59,10 @@ impl Homes {
         let is_for_ticket = self.tickets.get(&name).is_some_and(|(own, _)| own.ticket == to);
         let own = is_for_ticket.then(|| self.tickets.remove(&name)).flatten().map(|(own, _)| own);
         match (own, word) {
-            (Some(own), Word::Copy { roster, log }) => {
+            (Some(own), Word::Copy { roster, log, reach }) => {
                 let keepers = [own, roster.find(from)?];
                 self.ended.spent.note_use(own.ticket);
-                let (mut copy, receipt) = LogCopy::recruited(endpoint, name, way, keepers, roster, log);
+                let (mut copy, receipt) = LogCopy::recruited(endpoint, name, way, keepers, roster, log, reach);
                 let is_sure = scope.ring.term() == Some(own.peer().term);
                 if !is_sure {
                     copy.lapse(None);

@@ -28,7 +28,7 @@ impl Homes {
             return way.send(&Frame::Refused { name, attempt, gateway: scope.ring.home(name) });
         };
         way.send(&Frame::Taken { name, attempt });
-        let mut log = Log::load(endpoint, name, &saved);
+        let mut log = Log::load(endpoint, name, &saved, None);
         log.rehome(scope, &saved.readers);
         self.insert(name, LogCopy::first(log, own));
     }

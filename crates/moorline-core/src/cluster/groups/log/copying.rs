@@ -12,10 +12,11 @@ use std::collections::BTreeMap;
 impl Log {
     pub fn new(endpoint: &Endpoint, name: u64, epoch: u64) -> Self {
         let (start, senders, readers) = (Mark { epoch, offset: 0 }, Vec::new(), Vec::new());
-        Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] })
+        Self::load(endpoint, name, &SavedLog { start, forgotten: 0, senders, readers, entries: &[] }, None)
     }
 
-    pub fn load(endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>) -> Self {
+    /// Without a `reach`, all of it may have been read.
+    pub fn load(endpoint: &Endpoint, name: u64, saved: &SavedLog<'_>, reach: Option<Reach>) -> Self {
         let SavedLog { start, forgotten, ref senders, ref readers, entries } = *saved;
         let mut log = Self {
             name,
@@ -27,6 +28,7 @@ impl Log {
             history: [start.offset; 3],
             window: WINDOW,
             kept: start.offset,
+            heard: 0,
             given: start.offset + entries.len() as u64,
             reach: Reach::default(),
             visits: 0,
@@ -37,6 +39,7 @@ impl Log {
         };
         log.held.set(entries.len());
         log.seat(readers);
+        log.reach = reach.unwrap_or(Reach { known: log.given, stays: Vec::new() });
         log
     }
 
@@ -46,7 +49,7 @@ impl Log {
         self.readers = readers.iter().map(|it| Reader::new(it.gateway, None, it.acked.clamp(start, head))).collect();
         self.senders.doubt_only(readers.iter().map(|it| it.gateway));
         (self.history, self.kept) = ([start; 3], start);
-        self.reach.raise(self.given);
+        self.reach.limit(self.given);
     }
 
     /// It stays, and forgets no sender, until each of those gateways has attached or is absent.
@@ -60,6 +63,7 @@ impl Log {
             reader.way = scope.way_to(reader.gateway).filter(|way| scope.ring.is_open(way)).zip(attempt);
             reader.awaits_replica = true;
             if let Some((ref way, attempt)) = reader.way {
+                reader.attached_as = Some(attempt);
                 let from = Mark { offset: reader.acked, ..self.start };
                 way.send(&Frame::Rehomed { name: self.name, attempt, from, forgotten: self.senders.forgotten() });
             }
@@ -82,8 +86,23 @@ impl Log {
         self.readers.iter().map(Reader::save).chain(missing).collect()
     }
 
-    /// Whether any has come or gone since the last call.
-    pub fn take_news_of_readers(&mut self) -> bool {
+    /// For the other keepers. A reader that is still here may be sent all that they get.
+    pub fn save_reach(&self) -> Reach {
+        let mut reach = self.reach.clone();
+        reach.stays.extend(self.readers.iter().filter_map(Reader::stay).map(|stay| Stay { sent: u64::MAX, ..stay }));
+        reach
+    }
+
+    pub fn load_reach(&mut self, reach: Reach) {
+        self.reach = reach;
+        self.reach.raise(self.start.offset);
+    }
+
+    /// Returns whether any has come or gone since the last call. The roster must then be sent, with that version.
+    pub fn list_readers(&mut self, version: u64) -> bool {
+        if self.has_news_of_readers {
+            self.readers.iter_mut().for_each(|reader| reader.listed_in = reader.listed_in.min(version));
+        }
         std::mem::take(&mut self.has_news_of_readers)
     }
 
@@ -119,7 +138,7 @@ impl Log {
         let is_here =
             |from: &Mark| from.epoch == self.epoch() && (self.start.offset..=self.given).contains(&from.offset);
         if let Some(from) = from.filter(is_here) {
-            self.reach.note(Stay { gateway: way.gateway, attempt: Some(*attempt), sent: self.given });
+            self.reach.note(Stay { gateway: way.gateway, attempt: *attempt, sent: self.given });
             let entries = self.entries_in(from.offset, self.given);
             way.send(&Frame::Entries { name: self.name, from, entries });
             way.send(&Frame::Ended { name: self.name, end: Mark { offset: self.given, ..from } });

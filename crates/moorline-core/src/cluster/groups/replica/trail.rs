@@ -24,6 +24,7 @@ impl Trail {
 
     pub fn of(&self, scope: Scope<'_>, epoch: u64) -> Reading {
         let offset = self.marks.iter().filter(|(mark, _)| mark.epoch == epoch).map(|(mark, _)| mark.offset).max();
-        Reading { offset, since: self.forgotten.unwrap_or(scope.cluster.groups().first_unique), until: scope.unique() }
+        let first = scope.cluster.groups().first_unique;
+        Reading { offset, first, since: self.forgotten.unwrap_or(first), until: scope.unique() }
     }
 }
