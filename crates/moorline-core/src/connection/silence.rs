@@ -34,6 +34,9 @@ impl Connection {
 
     /// An end that gives up before the whole timeout has passed must say so (RFC 9000 10.1).
     pub(super) fn on_idle_deadline(&mut self, cx: &mut Context) {
+        if self.redial_after_absence(cx) {
+            return;
+        }
         if cx.now < self.idle.part_of_timeout(self.idle_context(), 1) {
             self.abandon_peer(cx);
         } else {
@@ -122,12 +125,8 @@ impl Connection {
 
     /// Whether this end was away for so long that either end may have timed out.
     pub fn has_overslept(&self, cx: &Context) -> bool {
-        // What lay in the socket meanwhile has been heard only now.
-        let left_at = if cx.has_just_resumed() { cx.was_late.start } else { self.last_heard() };
-        let (heard_at, timeout) = (left_at.min(self.last_heard()), self.idle.timeout(self.idle_context()));
-        // If it left with a packet unanswered, what it had last heard may have lain there through an earlier absence.
-        let was_unheard = self.unacknowledged_since().min(cx.now) + timeout / 2 <= cx.now;
-        cx.resumed_at - heard_at >= timeout / 2 && (was_unheard || cx.now + self.closing_period() - heard_at >= timeout)
+        let (since, timeout) = (self.in_touch_at(), self.idle.timeout(self.idle_context()));
+        cx.resumed_at.max(since) - since >= timeout / 2 && cx.now + self.closing_period() - since >= timeout
     }
 
     /// Follows each packet's frames.

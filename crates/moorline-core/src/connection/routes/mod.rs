@@ -83,6 +83,8 @@ pub(super) struct Routes {
     /// Since when the application has not listed the network in use.
     unlisted_since: Option<Instant>,
     hurried_at: Instant,
+    /// When the two ends were last in touch. A packet that has lain in the socket does not show that.
+    in_touch_at: Instant,
     hearing: Hearing,
     width: Width,
     search: Option<Search>,
@@ -152,6 +154,14 @@ impl Connection {
         if let Some(client) = self.client_state_mut() {
             client.routes = Some(routes);
         }
+    }
+
+    pub(super) fn in_touch_at(&self) -> Instant {
+        self.routes().map_or(self.last_heard(), |routes| routes.in_touch_at)
+    }
+
+    fn note_in_touch(&mut self, time: Instant) {
+        self.routes_mut().into_iter().for_each(|routes| routes.in_touch_at = routes.in_touch_at.max(time));
     }
 
     pub(super) fn has_route_to(&self, remote: SocketAddr) -> bool {

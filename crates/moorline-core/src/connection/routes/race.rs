@@ -6,7 +6,7 @@ use super::{Routes, STAGGER, TUNNEL_WAIT};
 use crate::connection::path::covers;
 use crate::connection::{Connection, Context};
 use crate::wire::Level;
-use crate::{ConnectionError, Instant, Micros, Network, Route, SECOND};
+use crate::{ConnectionError, Instant, Micros, Network, Route, SECOND, micros};
 
 /// A handshake that has been answered is given up after this long with nothing more, or after three round trips.
 const STALL: Micros = SECOND;
@@ -15,6 +15,8 @@ const DOUBLINGS_MAX: u32 = 3;
 
 /// How long a dial keeps to its first port. A busy server takes an Initial from the next for one more handshake.
 const PORT_PATIENCE: Micros = 2500 * crate::MILLISECOND;
+/// A route is tried, and then its tunnel connects and opens.
+const STEPS_MAX: u8 = 3;
 
 struct Entrant {
     route: Route,
@@ -24,6 +26,7 @@ struct Entrant {
     answer_due: Instant,
     /// When its kind last failed just after a handshake. It would win again, so it waits as another network does.
     lost_at: Option<Instant>,
+    steps: u8,
 }
 
 #[derive(Default)]
@@ -43,6 +46,10 @@ pub(super) struct Race {
     has_gap: bool,
     /// The most that the answer can have taken.
     rtt: Micros,
+    has_outlived_absence: bool,
+    /// How many absences of this end's have held the dial up, and when the last of them ended.
+    hold_ups: u64,
+    held_up_until: Instant,
 }
 
 impl Race {
@@ -62,6 +69,16 @@ impl Race {
 
     fn position(&self, route: Route) -> Option<usize> {
         self.entrants.iter().position(|entrant| covers(entrant.route, route))
+    }
+
+    /// The dial has got further. Returns for how long that may have waited for this end, counting each absence once.
+    fn note_step(&mut self, cx: &Context) -> Micros {
+        let (absence, is_new) = (cx.was_late.end - cx.was_late.start, cx.was_late.end > self.held_up_until);
+        if !(is_new && absence >= STAGGER && cx.has_just_resumed()) {
+            return 0;
+        }
+        (self.hold_ups, self.held_up_until) = (self.hold_ups + 1, cx.was_late.end);
+        absence
     }
 
     fn wait(&self) -> Micros {
@@ -108,7 +125,13 @@ impl Connection {
         if !listed.iter().eq(race.entrants.iter().map(|entrant| &entrant.route)) {
             race.entrants = listed
                 .into_iter()
-                .map(|route| Entrant { route, refusal: None, answer_due: Instant::default(), lost_at: lost_at(route) })
+                .map(|route| Entrant {
+                    route,
+                    refusal: None,
+                    answer_due: Instant::default(),
+                    lost_at: lost_at(route),
+                    steps: 0,
+                })
                 .collect();
             match race.is_decided {
                 _ if race.entrants.is_empty() => {}
@@ -157,6 +180,9 @@ impl Connection {
         let start = self.cold.handshake.as_ref().map_or(cx.now, |handshake| handshake.start);
         (race.at, race.tried_at, race.entrants[at].refusal) = (at, cx.now.max(start), None);
         race.has_gap = false;
+        if race.entrants[at].steps == 0 && !race.is_spare(&race.entrants[at]) {
+            self.on_entrant_step(cx, race, at);
+        }
         race.spare_at.get_or_insert(race.tried_at + PORT_PATIENCE);
         let left = std::mem::replace(&mut self.cold.path.route, race.entrants[at].route);
         self.cold.path.former_socket = None;
@@ -167,12 +193,45 @@ impl Connection {
         }
     }
 
+    /// No server has been asked by this route yet, so the handshake's time does not run while that waits for this end.
+    fn on_entrant_step(&mut self, cx: &Context, race: &mut Race, at: usize) {
+        if let Some(handshake) = self.cold.handshake.as_mut().filter(|_| race.entrants[at].steps < STEPS_MAX) {
+            race.entrants[at].steps += 1;
+            handshake.deadline = handshake.deadline + race.note_step(cx);
+        }
+    }
+
+    /// How often the dial's next step has waited for the end of a long frame or a suspend.
+    pub fn dial_hold_ups(&self) -> u64 {
+        self.routes().and_then(|routes| routes.race.as_ref()).map_or(0, |race| race.hold_ups)
+    }
+
+    /// A dial's time is up. It begins anew, but only once, if this end was away for the second half of that time or more.
+    /// Returns whether it has.
+    pub(in crate::connection) fn redial_after_absence(&mut self, cx: &mut Context) -> bool {
+        let timeout = micros(self.config.handshake_timeout);
+        let Some(handshake) = self.cold.handshake.as_ref().filter(|_| !self.established) else { return false };
+        let end = handshake.deadline.min(self.idle_deadline());
+        let was_away = cx.resumed_at >= end && cx.was_late.start + (end - handshake.start) / 2 <= end;
+        let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
+        let Some(race) = race.filter(|race| was_away && !race.has_outlived_absence) else { return false };
+        (race.has_outlived_absence, race.is_decided, race.has_gap, race.tried_at) = (true, false, false, cx.now);
+        self.cold.handshake.iter_mut().for_each(|handshake| handshake.deadline = cx.now + timeout);
+        self.idle.on_received(cx.now);
+        // The server has forgotten the handshake, and a Retry's token has expired.
+        self.dial_again(cx);
+        true
+    }
+
     /// The server's Initial or Retry has come by this route.
     pub(in crate::connection) fn on_dial_answered(&mut self, cx: &Context, route: Route) {
         // Our own stall is no part of the round trip.
         let start = self.cold.handshake.as_ref().map_or(cx.now, |handshake| handshake.start).max(cx.resumed_at);
-        let race = self.routes_mut().and_then(|routes| routes.race.as_mut());
-        let Some(race) = race.filter(|race| !race.is_decided) else { return };
+        let Some(race) = self.routes_mut().and_then(|routes| routes.race.as_mut()) else { return };
+        race.note_step(cx);
+        if race.is_decided {
+            return;
+        }
         (race.is_decided, race.tried_at, race.rtt) = (true, cx.now, cx.now - start);
         if let Some(at) = race.position(route).filter(|&at| at != race.at) {
             race.at = at;
@@ -180,12 +239,15 @@ impl Connection {
         }
     }
 
-    pub fn on_entrant_progress(&mut self, route: Route, answer_due: Instant) {
-        if let Some(race) = self.routes_mut().and_then(|routes| routes.race.as_mut())
-            && let Some(at) = race.position(route)
-        {
-            race.entrants[at].answer_due = answer_due + STAGGER;
-        }
+    pub fn on_entrant_progress(&mut self, cx: &Context, route: Route, answer_due: Instant) {
+        self.with_routes(|connection, routes| {
+            if let Some(race) = &mut routes.race
+                && let Some(at) = race.position(route)
+            {
+                race.entrants[at].answer_due = answer_due + STAGGER;
+                connection.on_entrant_step(cx, race, at);
+            }
+        });
     }
 
     /// The system or a ferry has refused an Initial. A dial whose routes are all refused fails at once, as TCP's would.

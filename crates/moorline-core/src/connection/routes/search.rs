@@ -122,6 +122,9 @@ impl Connection {
             self.on_dial_answered(cx, route);
             self.note_gap_in_handshake(missing);
         }
+        if now - cx.resumed_at >= STAGGER {
+            self.note_in_touch(now);
+        }
         if self.routes().is_none_or(|routes| routes.watch.is_none() && routes.others.is_empty()) {
             return;
         }
@@ -146,13 +149,14 @@ impl Connection {
         }
     }
 
-    /// A client has had an ACK with news. Only packets by the route in use are ever in flight.
+    /// A client has had an ACK with news, up to a packet that it `sent` then. Only those by the route in use are ever in flight.
     #[inline(never)]
-    pub(in crate::connection) fn on_server_acknowledged(&mut self, cx: &mut Context, was_in_flight: bool) {
+    pub(in crate::connection) fn on_server_acknowledged(&mut self, cx: &mut Context, sent: Option<Instant>) {
+        self.note_in_touch(sent.unwrap_or_default());
         if self.cold.path.former_socket.is_none() && !self.cold.path.route.has_via() {
             cx.acknowledged_at = cx.now;
         }
-        let is_news = was_in_flight && self.routes().is_some_and(|routes| routes.search.is_some());
+        let is_news = sent.is_some() && self.routes().is_some_and(|routes| routes.search.is_some());
         if is_news && let Some(search) = self.routes_mut().and_then(|routes| routes.search.as_mut()) {
             search.unacknowledged_since = Instant::NEVER;
         }

@@ -9,6 +9,8 @@ use std::sync::MutexGuard;
 
 /// For the silent server's ACK delay and scheduling, on top of the round trips.
 const ANSWER_SLACK: Micros = 50 * MILLISECOND;
+/// A dial's limit passes in so many parts, of which one absence of this end's takes one at most.
+const LIMIT_PARTS: u64 = 4;
 
 /// What a failover's connections tell each other. They may be on different threads.
 enum Signal {
@@ -50,8 +52,11 @@ pub(super) struct Member {
     role: Role,
     /// How long its handshake may take, while this end is there for it.
     limit: Micros,
-    /// That has begun anew after this end's own absence, which it does only once.
-    was_excused: bool,
+    /// How many parts of that have passed, and when the next has.
+    parts_passed: u64,
+    part_ends: Instant,
+    /// The connection's [`dial_hold_ups`](Connection::dial_hold_ups) that have been made up for.
+    hold_ups: u64,
 }
 
 fn signal(connection: &ConnectionRef, signal: Signal) {
@@ -80,7 +85,9 @@ impl Member {
             target,
             role: Role::Dialling(Instant::default()),
             limit: 0,
-            was_excused: false,
+            parts_passed: 0,
+            part_ends: Instant::NEVER,
+            hold_ups: 0,
         }
     }
 
@@ -104,21 +111,13 @@ impl Member {
         }
         match (event, &mut self.role) {
             (Event::Established, _) => return self.stand_by(turn),
-            // A name's answer or a tunnel may have waited for this end, and the server has then not even been asked.
-            (Event::Timer, Role::Dialling(_)) if turn.now() < turn.cx.resumed_at + self.limit && !self.was_excused => {
-                self.was_excused = true;
-                turn.set_timer(Some(turn.cx.resumed_at + self.limit));
-            }
-            (Event::Timer, Role::Dialling(_)) => {
-                self.role = Role::Overdue;
-                turn.connection.shun_flow(turn.cx);
-                turn.abort(self.failover.0.config.replaced_code, "");
-            }
+            (Event::Timer, Role::Dialling(_)) => self.on_part_of_limit(turn),
             (Event::Timer, _) => return self.claim(turn),
             (Event::Message(message), role) => match (message.downcast_ref(), role) {
                 (Some(&Signal::Limit { wait, limit }), Role::Dialling(start)) => {
                     (*start, self.limit) = (turn.now() + wait, limit);
-                    turn.set_timer(Some(*start + limit));
+                    self.part_ends = *start + limit / LIMIT_PARTS;
+                    turn.set_timer(Some(self.part_ends));
                 }
                 (Some(Signal::Review), &mut Role::Dialling(start)) if turn.now() < start => {
                     self.redial_if_outdated(turn, start - turn.now());
@@ -149,6 +148,19 @@ impl Member {
             _ => {}
         }
         false
+    }
+
+    /// A part does not count if the dial has waited for this end in it, since the server had then not even been asked.
+    fn on_part_of_limit(&mut self, turn: &mut Turn<'_>) {
+        let (hold_ups, part) = (turn.connection.dial_hold_ups(), self.limit / LIMIT_PARTS);
+        self.parts_passed += u64::from(std::mem::replace(&mut self.hold_ups, hold_ups) == hold_ups);
+        if self.parts_passed < LIMIT_PARTS {
+            self.part_ends = if self.part_ends + part > turn.now() { self.part_ends } else { turn.now() } + part;
+            return turn.set_timer(Some(self.part_ends));
+        }
+        self.role = Role::Overdue;
+        turn.connection.shun_flow(turn.cx);
+        turn.abort(self.failover.0.config.replaced_code, "");
     }
 
     fn redial_if_outdated(&self, turn: &Turn<'_>, wait: Micros) {
@@ -343,13 +355,17 @@ impl Member {
         state.current = None;
         match &state.candidate {
             _ if !redials || *error == ConnectionError::EndpointStopped => self.failover.finish(state, error),
+            // A candidate was dialled over the silence that the same absence has caused.
+            _ if has_overslept && is_expiry(error) => {
+                self.failover.dismiss(state.candidate.take());
+                let wait = state.order.on_lost(now - since);
+                state.order.begin_at_home();
+                self.failover.dial(state, wait);
+            }
             Some(candidate) => signal(candidate, Signal::Succeed),
             None if was_rejected => self.dial_after_failure(state, error),
             None => {
                 let wait = state.order.on_lost(now - since);
-                if has_overslept && is_expiry(error) {
-                    state.order.begin_at_home();
-                }
                 self.failover.dial(state, wait);
             }
         }

@@ -135,7 +135,7 @@ impl Carriers {
             if connections.get(route.via().port).is_some_and(|connection| !connection.has_ended()) {
                 has_told = true;
                 connections.with(cx, route.via().port, |connection, cx| match notice {
-                    Notice::Progress(answer_due) => connection.on_entrant_progress(route, answer_due),
+                    Notice::Progress(answer_due) => connection.on_entrant_progress(cx, route, answer_due),
                     Notice::Reopened(unanswered) if connection.route() == route => {
                         connection.on_tunnel_reopened(cx.now, unanswered);
                     }

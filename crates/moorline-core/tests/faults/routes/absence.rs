@@ -1,5 +1,6 @@
 //! A client's own long frame or suspend says nothing about its servers.
 
+use super::ferry::{Ferry, trust_ferry};
 use super::*;
 use moorline_core::keys::Identity;
 use moorline_core::{FailoverConfig, Lookup, Turn};
@@ -47,12 +48,33 @@ fn a_client_whose_every_frame_is_long_still_leaves_a_dead_server() {
     world.lose(move |it| it.to == dead);
     let first = Dial::new(world.client_tls(), dead, NAME);
     dial_first_of_two(&mut world, first);
-    for _ in 0..9 {
+    for _ in 0..4 {
         world.run_for(MS);
         suspend(&mut world, 600 * MS);
     }
     world.run_for(3 * RTT);
     assert_eq!(world[CLIENT].accepted().len(), 1);
+}
+
+/// Each of the look-up, the try by UDP, the tunnel and the handshake takes a frame.
+#[test]
+fn a_client_whose_every_frame_is_long_reaches_its_first_server_by_tcp() {
+    for frame in [300, 400, 600, 1000, 1500, 2500, 4000].map(|it| it * MS) {
+        let (mut world, (questions, asked)) = (World::pair(trust_ferry), std::sync::mpsc::channel::<Lookup>());
+        let (ferry, address) = (Ferry::new(&mut world), world[SERVER].address);
+        let resolver = Arc::new(move |it| questions.send(it).unwrap());
+        let first = Dial::to_host(world.client_tls(), NAME, address.port(), resolver);
+        dial_first_of_two(&mut world, first);
+        for _ in 0..8 {
+            ferry.run_for(&mut world, MS);
+            world[CLIENT].paused = true;
+            asked.try_iter().for_each(|it| it.answer(Ok(vec![address])));
+            ferry.run_for(&mut world, frame);
+            world[CLIENT].paused = false;
+        }
+        assert_eq!((world[CLIENT].failures(), world[CLIENT].accepted().len()), (vec![], 1), "{frame} µs");
+        assert!(is_at_first(&mut world), "{frame} µs");
+    }
 }
 
 #[test]
@@ -88,19 +110,59 @@ fn so_does_one_whose_network_was_not_back_when_it_woke() {
     }
 }
 
+/// Ticks lie in its socket, and it owes them only ACKs.
+#[test]
+fn so_does_a_listener_whose_radio_wakes_late() {
+    for spells in [&[(29, 1500)][..], &[(29, 1800)], &[(28, 2500)], &[(20, 200), (18, 0)], &[(20, 5), (18, 0)]] {
+        let mut world = World::pair(|_| {});
+        let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        dial_first_of_two(&mut world, dial);
+        world.run_for(200 * MS);
+        let server = world[SERVER].accepted().remove(0);
+        let ticks = world.open(&server);
+        for tick in 0..23 {
+            server.connection.post(ticks, vec![0; 100].into()).unwrap();
+            world[CLIENT].paused = tick >= 20;
+            world.run_for(100 * MS);
+        }
+        world.lose(|_| true);
+        for &(asleep, awake) in spells {
+            suspend(&mut world, asleep * SECOND);
+            world.run_for(awake * MS);
+        }
+        world.heal();
+        assert!(is_at_first(&mut world), "{spells:?}");
+    }
+}
+
 #[test]
 fn a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure() {
-    for span in [8, 18, 25] {
-        let mut world = World::pair(|_| {});
-        let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
-        dial_first_of_two(&mut world, first);
-        world.run_for(2 * SECOND);
-        world.lose(|_| true);
-        world[SERVER].accepted()[0].connection.abort(0, "").unwrap();
-        suspend(&mut world, span * SECOND);
-        world.heal();
-        assert!(!is_at_first(&mut world), "{span} s");
+    for (span, is_owed_an_ack) in [8, 18, 25].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        assert!(!returns_to_a_server_that_failed(span, is_owed_an_ack), "{span} s, {is_owed_an_ack}");
     }
+}
+
+/// A reset does not say whether the connection expired or was lost.
+#[test]
+#[should_panic(expected = "it has parted from its match")]
+fn so_is_one_after_a_longer_suspend_if_the_server_did_fail() {
+    assert!(!returns_to_a_server_that_failed(35, false), "it has parted from its match");
+}
+
+fn returns_to_a_server_that_failed(seconds_asleep: u64, is_owed_an_ack: bool) -> bool {
+    let mut world = World::pair(|_| {});
+    let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    dial_first_of_two(&mut world, first);
+    world.run_for(2 * SECOND);
+    world.lose(|_| true);
+    if is_owed_an_ack {
+        world.turn(&world[CLIENT].accepted()[0], |turn| turn.ping());
+        world.run_for(MS);
+    }
+    world[SERVER].accepted()[0].connection.abort(0, "").unwrap();
+    suspend(&mut world, seconds_asleep * SECOND);
+    world.heal();
+    is_at_first(&mut world)
 }
 
 #[test]
@@ -146,13 +208,28 @@ fn a_server_is_called_silent_after_a_suspend_only_if_it_does_not_answer_then() {
 }
 
 #[test]
-#[should_panic(expected = "a good handshake failed")]
 fn a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout() {
+    for span in [12, 100].map(|it| it * SECOND) {
+        let mut world = World::pair(|_| {});
+        world[SERVER].set_admission(moorline_core::Admission::Retry);
+        let client = world.dial();
+        world.run_for(MS);
+        suspend(&mut world, span);
+        world.run_for(5 * SECOND);
+        assert_eq!(client.error(), None, "a good handshake failed");
+        assert!(client.log().established);
+    }
+}
+
+#[test]
+fn a_dial_to_a_dead_server_ends_although_it_is_suspended_again_and_again() {
     let mut world = World::pair(|_| {});
-    world[SERVER].set_admission(moorline_core::Admission::Retry);
+    world.lose(|_| true);
     let client = world.dial();
-    world.run_for(MS);
-    suspend(&mut world, 12 * SECOND);
-    world.run_for(5 * SECOND);
-    assert_eq!(client.error(), None, "a good handshake failed");
+    for error in [None, Some(ConnectionError::HandshakeTimedOut)] {
+        world.run_for(MS);
+        suspend(&mut world, 12 * SECOND);
+        world.run_for(MS);
+        assert_eq!(client.error(), error);
+    }
 }
