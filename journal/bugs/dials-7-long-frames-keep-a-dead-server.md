@@ -6,8 +6,11 @@
 
 **Cause.** Every stall began `dial_timeout` anew.
 
-**Fix.** Only one does, in each dial.
+**First fix, replaced.** Only one stall in each dial began it anew. The script still failed, at 5.8 to 6.0 s, and with frames of 2.5 s on TCP a phone skipped healthy servers.
 
-**Test.** `a_client_whose_every_frame_is_long_still_leaves_a_dead_server` failed with the fix turned off. **The finder's script still fails:** 5.8 to 6.0 s, on a busy machine. Its control passes.
+**Fix.** The limit passes in four parts. An absence takes one at most, and none if the dial's next step waited for it. [The options](../dials-and-long-frames.md).
 
-**Cost.** Such a client waits up to twice `dial_timeout`. Two long absences in one dial can skip a healthy server. A tester saw that with frames of 2.5 s on TCP: one phone had not connected after 30 s, where all had within 12.5. So this fix may have to be undone.
+**Tests.** `a_client_whose_every_frame_is_long_still_leaves_a_dead_server` now allows four frames of 600 ms, not nine. It and `a_client_whose_every_frame_is_long_reaches_its_first_server_by_tcp`
+failed with the first fix. The finder's script gives 3.5 to 3.6 s, as 0.2.0 did, and its control 2.3 to 2.4 s.
+
+**Cost.** A dead server takes four frames of over 500 ms, and one more for each route that is tried.

@@ -6,8 +6,17 @@
 
 **Cause.** Only the absence was held against the idle timeout, and not the silence that followed it. A packet that had lain in the socket also hid the first absence.
 
-**Fix.** The absence must again be half of the timeout, and the whole silence all of it. A packet that has had no answer for half of it stands in for that, so a phone whose last ACK was lost as it went to sleep still has dials-2.
+**First fix, replaced.** A packet that had had no answer for half of the timeout stood in for the whole silence. The script still failed for 3 of 6, and a phone whose last ACK was lost had dials-2 again.
 
-**Test.** `so_does_one_whose_network_was_not_back_when_it_woke` failed without it, in its case of two suspends. **The finder's script still fails**, for 3 of 6 phones where it was all, and its control passes. That is untraced.
+**Second cause.** The silence after waking had the next server dialled, and that candidate was taken up whatever had ended the connection.
 
-**Cost.** None.
+**Fix.** A client notes when it was last in touch: when it read a packet on time, or sent one that has been acknowledged. Both the absence and the silence count from then.
+An expiry that they explain also dismisses the candidate.
+
+**Tests.** `so_does_a_listener_whose_radio_wakes_late` failed without it, and so did `a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure` with an ACK owed.
+The finder's script and its control each lost 0 of 6, in one run.
+
+**What is left.** After a sleep of the whole timeout, a reset does not say whether the server expired the connection or lost it, and the phone goes back there:
+`so_is_one_after_a_longer_suspend_if_the_server_did_fail`. Both servers hold nothing of the connection, so they send the same bytes.
+
+**Cost.** If that server is dead, such a phone spends `dial_timeout` on it although the next had answered. Eight bytes for each of a client's connections.
