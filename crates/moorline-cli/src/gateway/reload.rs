@@ -16,7 +16,7 @@ pub struct Reloader<'a> {
 
 impl Reloader<'_> {
     pub async fn reload(&self) {
-        let settings = Settings::read(self.arguments);
+        let settings = Settings::read(self.arguments, self.endpoint.is_evacuating());
         // A successor reads the files again after the commit. So it has what was read before the pause, and no more.
         if self.standing.is_replaced().await {
             return self.pass_on();

@@ -105,6 +105,28 @@ fn a_stopping_gateway_outlasts_its_overtime_for_an_acknowledged_message() {
 }
 
 #[test]
+fn a_gateway_that_is_leaving_takes_a_list_that_lacks_it() {
+    let site = Site::new();
+    let (addresses, client) = (list::<1>(&site), site.client());
+    let gateway = start(&site, &addresses, 0, "--cluster --receive-rate 200");
+    await_members(&[&gateway], 1);
+    block_on(async {
+        // What it has yet to read keeps it running.
+        let connections = [gateway.connect(&client).await, gateway.connect(&client).await];
+        let [(mut speaker, _room), (_seat, mut listener)] =
+            [join(&connections[0], 7).await, join(&connections[1], 7).await];
+        speaker.send_all(&b"\0\x02hi".repeat(2500)).await.unwrap();
+        listener.read_u32().await.unwrap();
+        gateway.signal(Signal::TERM);
+        gateway.await_log("evacuating");
+        site.write("list", format!("1 {}\n", patience::free_address()));
+        gateway.signal(Signal::HUP);
+        let line = gateway.await_log("reload");
+        assert!(line.contains("reloaded"), "{line}");
+    });
+}
+
+#[test]
 fn a_second_signal_that_drops_unread_messages_says_so() {
     let site = Site::new();
     let (addresses, client) = (list::<1>(&site), site.client());
