@@ -38,7 +38,7 @@ pub(crate) fn anonymous(alpn: &str) -> Result<(ServerTls, ClientTls), ConfigErro
 }
 
 #[derive(Debug)]
-struct Anybody;
+pub(super) struct Anybody;
 
 impl ServerCertVerifier for Anybody {
     fn verify_server_cert(

@@ -105,7 +105,7 @@ impl fmt::Debug for ClientTls {
 fn checks(config: &ClientConfig, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
     let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
     let roots = roots.map(|roots| (roots, KeyUsage::server_auth()));
-    Arc::new(PeerChecks { verifier: None, roots, decompressors, clock })
+    Arc::new(PeerChecks { verifier: None, is_servers: false, roots, decompressors, clock })
 }
 
 enum Trust {

@@ -16,6 +16,7 @@ use webpki::{EndEntityCert, KeyUsage};
 pub(super) struct PeerChecks {
     /// A server's, which judges resumed sessions too.
     pub verifier: Option<Arc<dyn ClientCertVerifier>>,
+    pub is_servers: bool,
     /// The built-in verifier's. Another does not say which path it took.
     pub roots: Option<(Arc<RootCertStore>, KeyUsage)>,
     pub decompressors: Vec<&'static dyn CertDecompressor>,
@@ -76,7 +77,7 @@ impl PeerChecks {
 
     /// Empty unless the verifier is a server's own.
     pub fn offered_issuers(&self, chain: &[CertificateDer<'static>]) -> Vec<CertificateDer<'static>> {
-        chain.get(1..).filter(|_| self.verifier.is_some() && self.roots.is_none()).unwrap_or_default().into()
+        chain.get(1..).filter(|_| self.is_servers && self.roots.is_none()).unwrap_or_default().into()
     }
 
     fn issuers_on_path(&self, chain: &[CertificateDer<'_>]) -> Option<Vec<CertificateDer<'static>>> {

@@ -5,7 +5,7 @@ use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, 
 use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
 use super::tickets::{Asking, IssuingOnly, Tickets};
-use super::{Protocols, unusable};
+use super::{Protocols, rehearsal, unusable};
 use crate::ConfigError;
 use crate::keys::Keyring;
 use rustls::crypto::CryptoProvider;
@@ -88,17 +88,25 @@ impl ServerTls {
     }
 
     /// Whether it would have let in a client that another server has. The application's verifier may block, so
-    /// it judges a certificate in [`Self::own_verifier`].
+    /// it judges a certificate in [`Self::slow_verdict`].
     pub(crate) fn would_admit(&self, peer: &super::PeerInfo) -> bool {
         let chain = peer.certificates.as_deref().unwrap_or_default();
         peer.alpn.as_deref().is_none_or(|agreed| self.config.alpn_protocols.iter().any(|it| it == agreed))
             && (self.has_slow_verifier && !chain.is_empty() || self.checks.verify_resumed(chain).is_ok())
     }
 
-    /// Whether the application's verifier, if there is one, passes a chain. The call may block, or panic.
-    pub(crate) fn own_verifier(&self) -> Option<impl FnOnce(&[CertificateDer<'static>]) -> bool + Send + use<>> {
-        let checks = (self.has_slow_verifier && self.checks.verifier.is_some()).then(|| self.checks.clone())?;
-        Some(move |chain: &[CertificateDer<'static>]| checks.verify_resumed(chain).is_ok())
+    /// The call that asks the application's verifier about a client's chain, if it must be asked. It may block, or panic.
+    pub(crate) fn slow_verdict(
+        &self,
+        chain: impl FnOnce() -> Option<Vec<CertificateDer<'static>>>,
+    ) -> Option<Box<dyn FnOnce() -> bool + Send>> {
+        let chain = self.has_slow_verifier.then(chain)??;
+        if self.checks.verifier.is_none() {
+            let config = self.config.clone();
+            return Some(Box::new(move || rehearsal::admits(&config, &chain)));
+        }
+        let checks = self.checks.clone();
+        (!chain.is_empty()).then(|| Box::new(move || checks.verify_resumed(&chain).is_ok()) as _)
     }
 
     /// The same settings with further application protocols, which are the least preferred.
@@ -150,7 +158,7 @@ fn checks(
 ) -> Arc<PeerChecks> {
     let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
     let roots = roots.map(|roots| (roots, KeyUsage::client_auth()));
-    Arc::new(PeerChecks { verifier, roots, decompressors, clock })
+    Arc::new(PeerChecks { verifier, is_servers: true, roots, decompressors, clock })
 }
 
 /// What tickets are bound to on a server that admits every client.
