@@ -8,10 +8,8 @@
 
 **Fix.** A take-over's offer has the end of the hold. The note is an empty file, whose name has the port, the gateway's number and the times.
 
-**Still open, with no fix:** a start that cannot read the directory. It has the same as a gateway that was never in a cluster and has crashed, which must reset its phones at once.
-Asking the siblings first would delay those resets in every fleet, and a sibling that is cut off would not answer.
+**Wrong guess.** I held that a start which cannot read the directory has the same as a gateway that was never in a cluster and has crashed. [Its IDs can tell it](ops-15-going-back-resets-moved-phones.md).
 
 **Test.** `nor_do_its_successors`, `nor_does_one_that_listens_on_another_address` and `nor_does_one_whose_disk_had_no_room_for_a_byte`, which failed before.
-`nor_does_one_that_has_lost_its_state_directory` is expected to fail.
 
 **Cost.** The offer is 8 bytes longer, which 0.2.0 ignores.

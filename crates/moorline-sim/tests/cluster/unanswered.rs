@@ -140,3 +140,29 @@ fn a_silent_phone_is_served_through_a_source_that_has_come_back_without_its_shar
         assert_eq!(scene.holder(phone), Some(target), "it has timed out after {history}");
     }
 }
+
+#[test]
+fn so_it_is_if_that_source_has_lost_its_state_directory_and_it_still_resets_its_own_dead_connections() {
+    for history in [&[1][..], &[1, 0, 2]] {
+        let (mut scene, gateways @ [source, ..], phone) = scene();
+        let (&last, earlier) = history.split_last().unwrap();
+        for &next in earlier {
+            ask_for(&mut scene, gateways[next]);
+            assert_served(&mut scene, phone, gateways[next]);
+        }
+        enter_tunnel(&mut scene, phone);
+        ask_for(&mut scene, gateways[last]);
+        let come_back =
+            |scene: &mut Scene| scene.restart(source, |it| it.cluster.as_mut().unwrap().shared_addresses.clear());
+        come_back(&mut scene);
+        scene.balancer.borrow_mut().tunnels.clear();
+        run(&mut scene, 3 * IDLE_TIMEOUT);
+        assert_eq!(scene.holder(phone), Some(gateways[last]), "it has ended after {history:?}");
+        scene.record().plan.targets.clear();
+        let own = scene.dial();
+        run(&mut scene, SECOND);
+        come_back(&mut scene);
+        run(&mut scene, SECOND);
+        assert_eq!(scene.record().phone(own).end, Some(ConnectionError::Reset));
+    }
+}

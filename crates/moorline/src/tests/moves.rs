@@ -181,9 +181,7 @@ fn nor_do_its_successors() {
     });
 }
 
-/// It has the same as a gateway that was never in a cluster and has crashed, which must reset at once (P2).
 #[test]
-#[should_panic(expected = "it has reset a live connection")]
 fn nor_does_one_that_has_lost_its_state_directory() {
     move_and_leave_the_cluster(|next, address, _| next().restart_hints(false).serve(address, echo).unwrap());
 }

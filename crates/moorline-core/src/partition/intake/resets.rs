@@ -73,12 +73,13 @@ impl Partition {
 
     /// The only place that gives a token away. The directory, and in a cluster the claims, say that a connection is dead.
     fn send_reset(&mut self, route: Route, id: &[u8], size: usize, out: &mut Outbox) -> bool {
-        let key = self.cx.keys.decode(id).map(|contents| Key { slot: contents.slot, tag: contents.tag });
+        let contents = self.cx.keys.decode(id);
+        let key = contents.map(|contents| Key { slot: contents.slot, tag: contents.tag });
         let key = key.filter(|key| !(self.has_just_stopped() && self.intake.reset_limiter.stopped.contains(key)));
         let cx = &self.cx;
         let is_dead = key.is_some_and(|key| cx.endpoint().directory().owner(key).is_none());
         // In this order, since a move is noted before its slot is freed.
-        let is_dead = is_dead && !key.is_some_and(|key| self.may_have_moved(key));
+        let is_dead = is_dead && !contents.is_some_and(|it| self.may_have_moved(it));
         let cx = &mut self.cx;
         let Some(token) = cx.keys.reset_token(id).filter(|_| is_dead) else { return false };
         let (noise, tail) = out.space(size).split_at_mut(size - token.0.len());

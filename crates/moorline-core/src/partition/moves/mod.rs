@@ -97,8 +97,13 @@ impl Partition {
         self.moving.holds_resets_until = until;
     }
 
-    pub(super) fn has_lent_ids(&self) -> bool {
+    fn has_lent_ids(&self) -> bool {
         self.cx.now < self.moving.holds_resets_until
+    }
+
+    /// Whether an earlier process may have moved its connection away, and this one cannot ask.
+    pub(super) fn may_be_lent(&self, id: IdContents) -> bool {
+        self.has_lent_ids() || id.may_be_lent() && self.moves().is_none()
     }
 
     /// Every member is told where the names are whose issuer is out.
@@ -261,12 +266,12 @@ impl Partition {
         self.has_lent_ids() || self.moves().is_some_and(|moves| moves.ledger().holds_resets())
     }
 
-    /// Whether a connection that had this key here may have moved, and still use its IDs.
-    pub(super) fn may_have_moved(&self, key: Key) -> bool {
-        if self.has_lent_ids() {
+    /// Whether a connection that had this ID here may have moved, and still use it.
+    pub(super) fn may_have_moved(&self, id: IdContents) -> bool {
+        if self.may_be_lent(id) {
             return true;
         }
-        let ledger = self.moves().map(Moves::ledger);
+        let (key, ledger) = (Name::from(id).key(), self.moves().map(Moves::ledger));
         ledger.is_some_and(|ledger| ledger.holds_resets() || ledger.places.find(self.name_of(key)).is_some())
     }
 

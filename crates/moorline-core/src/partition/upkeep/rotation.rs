@@ -46,7 +46,8 @@ impl Partition {
         if let (Some(before), 0) = (self.upkeep.rotation.epochs_passed.replace(passed), self.cx.partition) {
             self.cx.metrics.add(Metric::ResetKeyRotations, passed - before);
         }
-        self.cx.epoch = self.upkeep.rotation.first_epoch.wrapping_add(passed as u16);
+        let epoch = self.upkeep.rotation.first_epoch.wrapping_add(passed as u16);
+        self.cx.epoch = crate::keys::id_epoch(epoch, self.cx.lends_ids());
         self.upkeep.rotation.next_epoch = Instant((passed + 1).saturating_mul(length));
     }
 }
