@@ -71,7 +71,7 @@ impl Move {
         let (mut scene, [source, target, _], _) = scene_with(0, |_, _| {});
         let threads = scene.site.world.threads();
         for (host, tls, pool) in
-            [(source, at_source, threads.serial_tls_pool(MS)), (target, at_target, pool_at_target(&threads))]
+            [(source, at_source, threads.serial_tls_pool(MS)), (target, at_target, pool_at_target(threads))]
         {
             scene.restart(host, |setup| (setup.server.as_mut().unwrap().0, setup.tls_pool) = (tls, Some(pool)));
         }
