@@ -45,5 +45,5 @@ The one that stays needs a list that names only living machines.
 
 - **A fresh start while unlisted gateways run behind a split.** Those that start hear the same as at any first start, and those that run the same as when a minority dies.
   Both must be in. Where the two sides hear each other at the start, [it is now one cluster](bugs/known-7-fresh-start-beside-a-cluster.md).
-- **Two live judges with one number.** Of three, 1 hears one twin and 2 the other. Each side hears the same as when its twin is the only one, and the third gateway is dead. Both must be in.
-  Addresses in a bench would tell twins at two addresses apart. But a replacement at a new address could then not judge until every listed gateway had been heard, so two such replacements in a row would keep three out.
+- **Two live judges with one number and one address**, as when an address fails over between the halves of a split network. Of three, 1 hears one twin and 2 the other. Each side hears the same as when
+  its twin is the only one, and the third gateway is dead. Both must be in. Twins at two addresses [are now told apart](bugs/known-7-replaced-judge.md).

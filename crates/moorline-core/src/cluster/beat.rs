@@ -2,7 +2,7 @@
 //!
 //! A later release may append fields to any, or to an entry, and may add kinds of message. This one skips them.
 
-use super::bench::{Bench, FIRST_GENERATION, InForce, Judges};
+use super::bench::{Bench, FIRST_GENERATION, InForce, Judges, Location, Locations};
 use super::{Peer, Term};
 use crate::Instant;
 use crate::keys::{BEAT_PREFIX, DETOUR_OVERHEAD, LINK_OVERHEAD, Signature};
@@ -19,7 +19,7 @@ const PADDED_LEN: usize =
     DATAGRAM_SIZE_MIN + LINK_OVERHEAD + DETOUR_OVERHEAD - BEAT_PREFIX.len() - size_of::<Signature>();
 
 /// So many entries with IPv6 addresses leave an answer under 1,200 bytes.
-const PAGE: usize = 30;
+const PAGE: usize = 28;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Message {
@@ -59,8 +59,10 @@ pub(super) struct Entry {
 pub(super) struct Summary {
     /// Those of its list.
     pub judges: Judges,
-    /// A digest of the list's numbers. 0.2.0 sends none.
+    /// A digest of the list. 0.2.0 sends none.
     pub list: Option<u64>,
+    /// Where its process is, and where it was while a bench in force has it there.
+    pub locations: Locations,
     pub in_force: InForce,
     /// It would not go out if its list's judges came into force.
     pub is_ready: bool,
@@ -68,12 +70,16 @@ pub(super) struct Summary {
     pub has_first_list: bool,
     /// The first few that its census has not heard.
     pub unheard: Judges,
+    /// The first few judges in force whose addresses it lacks.
+    pub unseated: Judges,
+    /// In an answer, the addresses that the beat has asked for in that way. The terms mean nothing.
+    pub seats: Vec<Entry>,
 }
 
 impl Summary {
-    /// How many entries fit in an answer beside it. A bench is shorter than an entry.
+    /// How many entries fit in an answer beside it. A bench is shorter than two.
     pub fn page(&self) -> usize {
-        PAGE.saturating_sub(self.in_force.benches().len()) + 1
+        (PAGE + 1).saturating_sub(2 * self.in_force.benches().len() + self.seats.len()) + 1
     }
 }
 
@@ -188,18 +194,26 @@ impl Message {
 
 /// It begins with all that 0.2.0 reads: whether these judges are the only ones and may let anybody in, how many of them
 /// everybody has, the judges, and those before them.
-fn put_summary(out: &mut Vec<u8>, Summary { judges, list, in_force, is_ready, has_first_list, unheard }: &Summary) {
-    out.put_slice(&if in_force.is_only(judges) { [3, judges.len() as u8] } else { [0, 0] });
+fn put_summary(out: &mut Vec<u8>, summary: &Summary) {
+    let Summary { judges, list, locations, in_force, is_ready, has_first_list, unheard, unseated, seats } = summary;
+    let other = in_force.benches().iter().find(|it| it.judges != *judges);
+    out.put_slice(&if other.is_none() { [3, judges.len() as u8] } else { [0, 0] });
     put_numbers(out, judges);
-    put_numbers(out, in_force.benches().iter().find(|it| it.judges != *judges).map_or(&[], |it| &it.judges));
+    put_numbers(out, other.map_or(&[], |it| &it.judges));
     let Some(list) = list else { return };
     out.put_u64(*list);
     out.put_slice(&[u8::from(*is_ready) | u8::from(*has_first_list) << 1, in_force.benches().len() as u8]);
     for bench in in_force.benches() {
         out.put_u64(bench.generation);
         put_numbers(out, &bench.judges);
+        bench.locations.iter().for_each(|it| out.put_u32(it.0));
     }
     put_numbers(out, unheard);
+    out.put_u8(locations.len() as u8);
+    locations.iter().for_each(|it| out.put_u32(it.0));
+    put_numbers(out, unseated);
+    out.put_u8(seats.len() as u8);
+    seats.iter().for_each(|seat| put_entry(out, seat));
 }
 
 fn summary(from: &mut Reader<'_>, entries: &[Entry]) -> Option<Summary> {
@@ -208,13 +222,34 @@ fn summary(from: &mut Reader<'_>, entries: &[Entry]) -> Option<Summary> {
         // 0.2.0's judges are in force if all have agreed on them, or if anybody is entering by them.
         let are_in_force = flags & 2 != 0 && (agreed > 0 || entries.iter().any(|entry| entry.is_enrolled));
         let benches = [judges.clone(), former].into_iter().filter(|judges| are_in_force && !judges.is_empty());
-        let in_force = benches.map(|judges| Bench { generation: FIRST_GENERATION, judges }).collect();
-        return Some(Summary { judges, in_force, is_ready: flags & 1 != 0, ..Summary::default() });
+        let anywhere = |count| Locations::from_elem(Location::ANY, count);
+        let bench = |judges: Judges| Bench { generation: FIRST_GENERATION, locations: anywhere(judges.len()), judges };
+        let (in_force, locations) = (benches.map(bench).collect(), anywhere(1));
+        return Some(Summary { judges, locations, in_force, is_ready: flags & 1 != 0, ..Summary::default() });
     }
     let (list, [flags, count]) = (Some(from.u64()?), from.array()?);
-    let benches = (0..count).map(|_| Some(Bench { generation: from.u64()?, judges: numbers(from)? }));
-    let (in_force, unheard) = (benches.collect::<Option<_>>()?, numbers(from)?);
-    Some(Summary { judges, list, in_force, is_ready: flags & 1 != 0, has_first_list: flags & 2 != 0, unheard })
+    let benches = (0..count).map(|_| {
+        let (generation, judges) = (from.u64()?, numbers(from)?);
+        Some(Bench { generation, locations: locations(from, judges.len())?, judges })
+    });
+    let (in_force, unheard, count) = (benches.collect::<Option<_>>()?, numbers(from)?, from.u8()?);
+    let (locations, unseated) = (locations(from, count.into())?, numbers(from)?);
+    let seats = (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?;
+    Some(Summary {
+        judges,
+        list,
+        locations,
+        in_force,
+        is_ready: flags & 1 != 0,
+        has_first_list: flags & 2 != 0,
+        unheard,
+        unseated,
+        seats,
+    })
+}
+
+fn locations(from: &mut Reader<'_>, count: usize) -> Option<Locations> {
+    (0..count).map(|_| from.u32().map(Location)).collect()
 }
 
 fn put_numbers(out: &mut Vec<u8>, numbers: &[u16]) {
@@ -274,8 +309,13 @@ mod tests {
         let entry = Entry { peer: Peer { gateway: 3, term }, address: "[::4]:5".parse().unwrap(), is_enrolled: true };
         let (stamp, sent_at) = (Stamp { incarnation: 6, at: Instant(7) }, Instant(8));
         let judges = Judges::from_iter(0..8);
-        let in_force = (1..=benches).map(|generation| Bench { generation, judges: (8..16).collect() }).collect();
-        let summary = Summary { unheard: judges.clone(), judges, list: Some(12), in_force, ..Summary::default() };
+        let bench =
+            |generation| Bench { generation, judges: (8..16).collect(), locations: (1..9).map(Location).collect() };
+        let (in_force, locations) = ((1..=benches).map(bench).collect(), (0..=benches as u32).map(Location).collect());
+        let (unheard, unseated, seats) =
+            (judges.clone(), judges.clone(), vec![entry; if benches < 11 { 8 } else { 0 }]);
+        let summary =
+            Summary { unheard, unseated, seats, judges, list: Some(12), locations, in_force, ..Summary::default() };
         let (verdict, versions, entries) = (Verdict::Partial, (9, 10), vec![entry; summary.page()]);
         Message::Answer(Answer { judge: 11, stamp, term, sent_at, verdict, versions, entries, summary })
     }
@@ -283,7 +323,7 @@ mod tests {
     #[test]
     fn a_full_answer_fits_any_path_and_no_part_of_it_is_taken_for_one_but_what_the_last_release_sends() {
         let keys = crate::keys::FleetKeys::new(&crate::keys::Keyring::random(), &crate::keys::Identity::Numbered(1));
-        for answer in (1..30).map(full_answer) {
+        for answer in (1..16).map(full_answer) {
             let bytes = answer.encode();
             assert!(keys.seal_beat(1, crate::keys::Lane::Long, &bytes).len() < crate::wire::DATAGRAM_SIZE_MIN);
             assert_eq!(Message::decode(&bytes), Some(answer));
@@ -299,7 +339,7 @@ mod tests {
             let rest = [6, 7, 8, 9].map(|word: u64| format!("{word:016x}")).concat();
             hex::decode(format!("01{entry}{rest}030101000a00{at_end}")).unwrap()
         };
-        let since_0_2_0 = "000000000000000b0301000000000000000c01000a01000d";
+        let since_0_2_0 = "000000000000000b0301000000000000000c01000a0000000e01000d010000000f0000";
         let [last_releases, ours] = ["", since_0_2_0].map(|end| Message::decode(&beat("15", "", end)).unwrap());
         assert_eq!([last_releases.encode(), ours.encode()], [beat("15", "", ""), beat("15", "", since_0_2_0)]);
         assert_eq!(Message::decode(&beat("17", "ffff", &format!("{since_0_2_0}ffffff"))), Some(ours));

@@ -1,7 +1,9 @@
 //! Which judges are in force, and which of them are enough. journal/one-cluster.md has the argument.
 
+use super::view::mix;
 use crate::Instant;
 use smallvec::{SmallVec, smallvec};
+use std::net::{IpAddr, SocketAddr};
 
 /// A list's judges are this many of its lowest numbers.
 pub(super) const JUDGES_MAX: usize = 8;
@@ -11,12 +13,54 @@ pub(super) const FIRST_GENERATION: u64 = 1;
 /// In order.
 pub(super) type Judges = SmallVec<[u16; JUDGES_MAX]>;
 
+/// A digest of a gateway's address. A judge's replacement at another one is another judge, since the first may still run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Location(pub u32);
+
+pub(super) type Locations = SmallVec<[Location; JUDGES_MAX]>;
+
+impl Location {
+    /// 0.2.0 tells of none.
+    pub const ANY: Self = Self(0);
+
+    pub fn of(address: SocketAddr) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+            IpAddr::V6(ip) => ip.to_bits(),
+        };
+        Self((mix(mix(mix((ip >> 64) as u64) ^ ip as u64) ^ u64::from(address.port())) as u32).max(1))
+    }
+
+    pub fn is_among(self, locations: &[Self]) -> bool {
+        self == Self::ANY || locations.iter().any(|&it| it == self || it == Self::ANY)
+    }
+}
+
 /// The judges of a list that every gateway on it has had.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Bench {
     /// Higher than that of any bench that it follows.
     pub generation: u64,
     pub judges: Judges,
+    /// One for each.
+    pub locations: Locations,
+}
+
+impl Bench {
+    pub fn located_judges(&self) -> impl Iterator<Item = (u16, Location)> {
+        self.judges.iter().copied().zip(self.locations.iter().copied())
+    }
+
+    pub fn has_judges_of(&self, other: &Self) -> bool {
+        (&self.judges, &self.locations) == (&other.judges, &other.locations)
+    }
+
+    /// The time that more than half of its judges reach.
+    pub fn majority_until(&self, until: impl Fn(u16, Location) -> Instant) -> Instant {
+        let mut times = SmallVec::<[_; JUDGES_MAX]>::from_iter(self.located_judges().map(|it| until(it.0, it.1)));
+        times.sort_unstable_by(|one, other| other.cmp(one));
+        times.get(self.judges.len() / 2).copied().unwrap_or_default()
+    }
 }
 
 /// The benches that a gateway needs a majority of, oldest first. There are several while the list changes.
@@ -58,13 +102,13 @@ impl InForce {
         self.0.len() > 1
     }
 
-    pub fn is_only(&self, judges: &Judges) -> bool {
-        self.0.iter().all(|bench| bench.judges == *judges)
+    pub fn is_only(&self, listed: &Bench) -> bool {
+        self.0.iter().all(|bench| bench.has_judges_of(listed))
     }
 
-    /// The bench of these judges, if the next step is to retire those before it.
-    pub fn newest_with(&self, judges: &Judges) -> Option<&Bench> {
-        let bench = self.0.iter().rfind(|bench| bench.judges == *judges)?;
+    /// The bench of those judges, if the next step is to retire those before it.
+    pub fn newest_with(&self, listed: &Bench) -> Option<&Bench> {
+        let bench = self.0.iter().rfind(|bench| bench.has_judges_of(listed))?;
         (!self.is_known() || self.0.iter().all(|it| it == bench || it.generation < bench.generation)).then_some(bench)
     }
 
@@ -75,6 +119,12 @@ impl InForce {
 
     pub fn with(&self, bench: Bench) -> Self {
         self.0.iter().cloned().chain([bench]).collect()
+    }
+
+    /// For what 0.2.0 has told of.
+    pub fn located(&self, location_of: impl Fn(u16) -> Location) -> Self {
+        let locations = |bench: &Bench| bench.judges.iter().copied().map(&location_of).collect();
+        self.0.iter().map(|bench| Bench { locations: locations(bench), ..bench.clone() }).collect()
     }
 
     pub fn retiring_before(&self, bench: &Bench) -> Self {
@@ -88,16 +138,9 @@ impl InForce {
     }
 
     /// The time that a majority of every bench reaches.
-    pub fn quorum_until(&self, until: impl Fn(u16) -> Instant) -> Instant {
-        self.0.iter().map(|bench| majority_until(&bench.judges, &until)).min().unwrap_or_default()
+    pub fn quorum_until(&self, until: impl Fn(u16, Location) -> Instant) -> Instant {
+        self.0.iter().map(|bench| bench.majority_until(&until)).min().unwrap_or_default()
     }
-}
-
-/// The time that more than half of these judges reach.
-pub(super) fn majority_until(judges: &Judges, until: impl Fn(u16) -> Instant) -> Instant {
-    let mut times = SmallVec::<[_; JUDGES_MAX]>::from_iter(judges.iter().copied().map(until));
-    times.sort_unstable_by(|one, other| other.cmp(one));
-    times.get(judges.len() / 2).copied().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -105,7 +148,14 @@ mod tests {
     use super::*;
 
     fn in_force(generations: &[u16]) -> InForce {
-        generations.iter().map(|&it| Bench { generation: it.into(), judges: (it..it + 3).collect() }).collect()
+        generations
+            .iter()
+            .map(|&it| Bench {
+                generation: it.into(),
+                judges: (it..it + 3).collect(),
+                locations: smallvec![Location::ANY; 3],
+            })
+            .collect()
     }
 
     #[test]
@@ -119,7 +169,7 @@ mod tests {
     #[test]
     fn a_quorum_is_a_majority_of_every_bench_and_a_new_process_has_none() {
         for set in 0..64u64 {
-            let has_quorum = |of| in_force(of).quorum_until(|judge| Instant(set >> judge & 1)) == Instant(1);
+            let has_quorum = |of| in_force(of).quorum_until(|judge, _| Instant(set >> judge & 1)) == Instant(1);
             assert_eq!(has_quorum(&[1, 3]), (set & 0b1110).count_ones() > 1 && (set & 0b11_1000).count_ones() > 1);
             assert!(!has_quorum(&[]));
         }

@@ -5,10 +5,10 @@
 
 use super::HOLD;
 use super::beat::{Beat, Summary};
-use super::bench::{Bench, InForce, JUDGES_MAX, Judges};
+use super::bench::{Bench, InForce, JUDGES_MAX, Judges, Location, Locations};
 use super::view::mix;
 use crate::{Instant, Micros};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A process that has been silent for so long may have been followed by one with another list.
 const FORGET_AFTER: Micros = 2 * HOLD;
@@ -19,40 +19,47 @@ struct Witness {
     /// Its last beat was sent after this.
     until: Instant,
     has_first_list: bool,
+    locations: Locations,
 }
 
 #[derive(Default)]
 pub(super) struct Census {
-    listed: BTreeSet<u16>,
-    pub judges: Judges,
+    listed: BTreeMap<u16, Location>,
+    /// The list's judges. It has no generation yet.
+    pub bench: Bench,
     pub digest: u64,
     pub has_first_list: bool,
     /// By number and incarnation.
     witnesses: BTreeMap<(u16, u64), Witness>,
     /// When judges that are off the list were first known to have its bench.
-    informed: BTreeMap<u16, Instant>,
+    informed: BTreeMap<u16, (Instant, Locations)>,
     /// The highest generation that a gateway off the list has told of.
     overheard: u64,
 }
 
-fn digest_of(gateway: u16) -> u64 {
-    mix(!u64::from(gateway))
+fn digest_of(gateway: u16, location: Location) -> u64 {
+    mix(!(u64::from(location.0) << 16 | u64::from(gateway)))
 }
 
 impl Census {
-    /// Returns whether the numbers have changed.
-    pub fn set_list(&mut self, listed: BTreeSet<u16>) -> bool {
+    /// Returns whether it has changed.
+    pub fn set_list(&mut self, listed: BTreeMap<u16, Location>) -> bool {
         let is_new = listed != self.listed;
         if is_new {
+            let (judges, locations) = listed.iter().map(|(&judge, &at)| (judge, at)).take(JUDGES_MAX).unzip();
             *self = Self {
-                judges: listed.iter().copied().take(JUDGES_MAX).collect(),
-                digest: listed.iter().fold(0, |digest, &number| digest ^ digest_of(number)),
+                bench: Bench { generation: 0, judges, locations },
+                digest: listed.iter().fold(0, |digest, (&number, &at)| digest ^ digest_of(number, at)),
                 has_first_list: self.listed.is_empty(),
                 listed,
                 ..Self::default()
             };
         }
         is_new
+    }
+
+    pub fn location_of(&self, gateway: u16) -> Option<Location> {
+        self.listed.get(&gateway).copied()
     }
 
     /// For when the benches in force have changed.
@@ -71,18 +78,18 @@ impl Census {
     pub fn on_beat(&mut self, now: Instant, beat: &Beat, in_force: &InForce, is_out: bool) {
         let Beat { entry, stamp, summary: said, .. } = beat;
         let is_lost =
-            |it: &Bench| 2 * it.judges.iter().filter(|it| self.listed.contains(it)).count() <= it.judges.len();
+            |it: &Bench| 2 * it.judges.iter().filter(|it| self.listed.contains_key(it)).count() <= it.judges.len();
         let is_stranded = is_out && in_force.benches().iter().any(is_lost);
-        let covers = |list| list == self.digest || is_stranded && self.hears_the_difference(list, beat);
+        let covers = |list| list == self.digest || is_stranded && self.hears_the_difference(list, beat, in_force);
         let process = (entry.peer.gateway, entry.peer.term.incarnation);
-        let agrees = match (said.list, in_force.newest_with(&self.judges)) {
-            (None, _) => said.judges == self.judges && said.is_ready,
+        let agrees = match (said.list, in_force.newest_with(&self.bench)) {
+            (None, _) => said.judges == self.bench.judges && said.is_ready,
             (Some(list), None) => covers(list) && said.is_ready,
             (Some(list), Some(bench)) => covers(list) && said.in_force.benches().contains(bench),
         };
         if agrees {
-            let has_first_list = said.has_first_list && said.judges == self.judges;
-            let new = Witness { since: now, until: stamp.at, has_first_list };
+            let has_first_list = said.has_first_list && said.judges == self.bench.judges;
+            let new = Witness { since: now, until: stamp.at, has_first_list, locations: said.locations.clone() };
             self.witnesses.entry(process).or_insert(new).until = stamp.at;
         } else {
             self.witnesses.remove(&process);
@@ -90,15 +97,18 @@ impl Census {
     }
 
     /// Whether that list differs by one gateway, which this census hears too. A judge of the longer list takes its own.
-    fn hears_the_difference(&self, list: u64, Beat { entry, summary: said, .. }: &Beat) -> bool {
-        let sender = (said.judges == self.judges).then_some(entry.peer.gateway);
-        self.witnesses.keys().map(|&(gateway, _)| gateway).chain(sender).any(|it| list ^ self.digest == digest_of(it))
+    /// At a first start it may have none but that gateway, to which the others do not beat.
+    fn hears_the_difference(&self, list: u64, Beat { entry, summary: said, .. }: &Beat, in_force: &InForce) -> bool {
+        let may_be_sender = said.judges == self.bench.judges || !in_force.is_known();
+        let sender = may_be_sender.then_some((entry.peer.gateway, &said.locations));
+        let mut heard = self.witnesses.iter().map(|(&(gateway, _), it)| (gateway, &it.locations)).chain(sender);
+        heard.any(|(gateway, at)| at.first().is_some_and(|&at| list ^ self.digest == digest_of(gateway, at)))
     }
 
     pub fn on_answer(&mut self, now: Instant, judge: u16, said: &Summary, in_force: &InForce) {
-        let knows = in_force.newest_with(&self.judges).is_some_and(|bench| said.in_force.benches().contains(bench));
-        if knows && !self.listed.contains(&judge) {
-            self.informed.entry(judge).or_insert(now);
+        let knows = in_force.newest_with(&self.bench).is_some_and(|bench| said.in_force.benches().contains(bench));
+        if knows && !self.listed.contains_key(&judge) {
+            self.informed.entry(judge).or_insert((now, said.locations.clone()));
         }
     }
 
@@ -108,16 +118,20 @@ impl Census {
 
     /// The gateways of the list that have yet to agree to the next step.
     pub fn unheard(&self) -> impl Iterator<Item = u16> {
-        self.listed.iter().copied().filter(|&gateway| self.witnesses_of(gateway).next().is_none())
+        self.listed.keys().copied().filter(|&gateway| self.witnesses_of(gateway).next().is_none())
     }
 
     /// A majority of an older bench that is off the list and silent. It may be cut off and still a cluster, so the list
     /// is refused. Starting its judges with it is the operator's word that they have stopped, as a first start is.
     pub fn silent_majority(&self, in_force: &InForce) -> Option<Judges> {
-        let has_word = self.judges.iter().all(|&judge| self.witnesses_of(judge).any(|it| it.has_first_list));
-        let is_silent = |judge: &u16| !self.listed.contains(judge) && !self.informed.contains_key(judge);
+        let has_word = self.bench.judges.iter().all(|&judge| self.witnesses_of(judge).any(|it| it.has_first_list));
+        let is_silent = |&(judge, at): &(u16, Location)| {
+            let witnessed =
+                self.witnesses_of(judge).filter(|_| self.listed.contains_key(&judge)).map(|it| &it.locations);
+            !witnessed.chain(self.informed.get(&judge).map(|it| &it.1)).any(|locations| at.is_among(locations))
+        };
         in_force.benches().iter().filter(|_| !has_word).find_map(|bench| {
-            let silent = Judges::from_iter(bench.judges.iter().copied().filter(is_silent));
+            let silent = Judges::from_iter(bench.located_judges().filter(is_silent).map(|it| it.0));
             (2 * silent.len() > bench.judges.len()).then_some(silent)
         })
     }
@@ -129,13 +143,13 @@ impl Census {
             return None;
         }
         let is_high_enough = |bench: &&Bench| in_force.is_known() || bench.generation > self.overheard;
-        let Some(bench) = in_force.newest_with(&self.judges).filter(is_high_enough) else {
+        let Some(bench) = in_force.newest_with(&self.bench).filter(is_high_enough) else {
             let generation = in_force.generation().unwrap_or(self.overheard).saturating_add(1);
-            return Some(in_force.with(Bench { generation, judges: self.judges.clone() }));
+            return Some(in_force.with(Bench { generation, ..self.bench.clone() }));
         };
         // All must have known at one instant, or one that restarts could learn the older benches alone from another.
-        let instant = self.witnesses.values().map(|it| it.since).chain(self.informed.values().copied()).max()?;
-        let have_all_known = self.listed.iter().all(|&it| self.witnesses_of(it).any(|it| it.until >= instant));
+        let instant = self.witnesses.values().map(|it| it.since).chain(self.informed.values().map(|it| it.0)).max()?;
+        let have_all_known = self.listed.keys().all(|&it| self.witnesses_of(it).any(|it| it.until >= instant));
         (have_all_known && now - instant >= HOLD && self.silent_majority(in_force).is_none())
             .then(|| in_force.retiring_before(bench))
     }

@@ -1,6 +1,6 @@
 //! One partition's work for the whole gateway: it sends and answers beats, and publishes who is in.
 
-use super::beat::{Answer, Beat, Message, Probe, Verdict};
+use super::beat::{Answer, Beat, Message, Probe, Summary, Verdict};
 use super::judge::Judge;
 use super::standing::Standing;
 use super::{Cluster, Event, HOLD, LEASE, Peer, View, lock};
@@ -157,7 +157,7 @@ impl Clerk {
         if self.own_judge(now).is_fresh(now, beat) {
             self.standing.on_beat(now, beat);
         }
-        let summary = self.standing.summary(now);
+        let summary = Summary { seats: self.standing.seats_for(beat), ..self.standing.summary(now) };
         self.own_judge(now).answer(now, beat, summary)
     }
 

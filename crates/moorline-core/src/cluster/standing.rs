@@ -1,7 +1,7 @@
 //! The asking for leases: whether this gateway is in, and whom its judges have on their rolls.
 
 use super::beat::{Answer, Beat, Entry, Stamp, Summary, Verdict};
-use super::bench::{InForce, JUDGES_MAX, Judges, majority_until};
+use super::bench::{Bench, InForce, JUDGES_MAX, Judges, Location, Locations};
 use super::census::Census;
 use super::wait::{Cause, Wait};
 use super::{LEASE, Peer, Term};
@@ -34,6 +34,8 @@ struct Hearing {
     roll: BTreeMap<u16, Entry>,
     /// Whom its census waited for, in its latest answer.
     unheard: Judges,
+    /// It is a bench's judge only if the bench has one of these for it.
+    locations: Locations,
     heard_until: Instant,
     leased_until: Instant,
     /// Whether its roll is among [`Standing::enrolled`].
@@ -108,6 +110,8 @@ pub(super) struct Standing {
     own: Peer,
     /// `None` until a list has had it.
     address: Option<SocketAddr>,
+    /// Those of all its addresses so far.
+    locations: BTreeSet<Location>,
     phase: Phase,
     is_large: bool,
     list: Arc<HashMap<u16, SocketAddr>>,
@@ -130,6 +134,7 @@ impl Standing {
         Self {
             own: Peer { gateway, term: Term { incarnation, count: 0 } },
             address: None,
+            locations: BTreeSet::new(),
             phase: Phase::Out,
             is_large: false,
             list: Arc::default(),
@@ -151,7 +156,8 @@ impl Standing {
     pub fn set_list(&mut self, list: Arc<HashMap<u16, SocketAddr>>) {
         self.address = list.get(&self.own.gateway).copied().or(self.address);
         self.is_large = list.len() > SMALL_MAX;
-        if self.census.set_list(list.keys().copied().collect()) {
+        self.locations.extend(self.address.map(Location::of));
+        if self.census.set_list(list.iter().map(|(&gateway, &address)| (gateway, Location::of(address))).collect()) {
             self.hurry();
         }
         self.seats.iter_mut().for_each(|(judge, seat)| seat.address = *list.get(judge).unwrap_or(&seat.address));
@@ -160,7 +166,8 @@ impl Standing {
     }
 
     fn seat_judges(&mut self) {
-        let (wanted, count) = (|| self.in_force.judges().chain(self.census.judges.iter().copied()), self.seats.len());
+        let (wanted, count) =
+            (|| self.in_force.judges().chain(self.census.bench.judges.iter().copied()), self.seats.len());
         self.seats.retain(|judge, _| wanted().any(|it| it == *judge));
         self.has_news |= self.seats.len() < count;
         for judge in wanted() {
@@ -173,6 +180,23 @@ impl Standing {
         }
     }
 
+    /// The judges in force that are neither on its list nor on a roll that it has.
+    fn unseated(&self) -> impl Iterator<Item = u16> {
+        self.in_force.judges().filter(|judge| !self.seats.contains_key(judge))
+    }
+
+    /// What it knows of the addresses that a beat's sender lacks.
+    pub fn seats_for(&self, beat: &Beat) -> Vec<Entry> {
+        let entry = |&gateway: &u16| {
+            Some(Entry {
+                peer: Peer { gateway, ..self.own },
+                address: self.seats.get(&gateway)?.address,
+                is_enrolled: false,
+            })
+        };
+        beat.summary.unseated.iter().filter_map(entry).collect()
+    }
+
     /// Its term and when that would end, if it is in.
     pub fn lease(&self) -> Option<(Peer, Instant)> {
         (self.phase == Phase::In).then(|| (self.own, self.leased_until().max(self.granted_until)))
@@ -182,9 +206,12 @@ impl Standing {
         self.in_force.quorum_until(self.latest(|hearing| hearing.leased_until))
     }
 
-    /// For each judge, the latest such time of any of its processes.
-    fn latest(&self, time: impl Fn(&Hearing) -> Instant) -> impl Fn(u16) -> Instant {
-        move |judge| self.seats.get(&judge).into_iter().flat_map(Seat::hearings).map(&time).max().unwrap_or_default()
+    /// For each judge, the latest such time of any of its processes at that location.
+    fn latest(&self, time: impl Fn(&Hearing) -> Instant) -> impl Fn(u16, Location) -> Instant {
+        move |judge, at| {
+            let hearings = self.seats.get(&judge).into_iter().flat_map(Seat::hearings);
+            hearings.filter(|it| at.is_among(&it.locations)).map(&time).max().unwrap_or_default()
+        }
     }
 
     /// Call it before a new list or a batch of messages too, so that neither can cover a gap between leases.
@@ -216,16 +243,25 @@ impl Standing {
 
     /// Takes a beat that is no replay.
     pub fn on_beat(&mut self, now: Instant, beat: &Beat) {
-        self.learn(beat.entry.peer.gateway, &beat.summary.in_force);
+        // A gateway that has been replaced at another address is off the list too.
+        let Entry { peer, address, .. } = beat.entry;
+        if self.in_force.is_known() || self.census.location_of(peer.gateway) == Some(Location::of(address)) {
+            self.learn(peer.gateway, &beat.summary);
+        } else {
+            self.census.overhear(&beat.summary.in_force, &self.in_force);
+        }
         if self.takes_census() {
             self.census.on_beat(now, beat, &self.in_force, self.phase == Phase::Out);
         }
     }
 
     /// No census has heard a gateway that is off the list, so all that it knows may have been retired.
-    fn learn(&mut self, gateway: u16, theirs: &InForce) {
+    fn learn(&mut self, gateway: u16, Summary { in_force: theirs, list, .. }: &Summary) {
         if !self.list.contains_key(&gateway) && !self.seats.contains_key(&gateway) {
             self.census.overhear(theirs, &self.in_force);
+        } else if list.is_none() {
+            let theirs = theirs.located(|judge| self.census.location_of(judge).unwrap_or(Location::ANY));
+            self.enforce(self.in_force.merged(&theirs));
         } else if *theirs != self.in_force {
             self.enforce(self.in_force.merged(theirs));
         }
@@ -244,11 +280,11 @@ impl Standing {
     }
 
     pub fn is_list_pending(&self) -> bool {
-        !self.in_force.is_only(&self.census.judges)
+        !self.in_force.is_only(&self.census.bench)
     }
 
     fn takes_census(&self) -> bool {
-        self.is_list_pending() && self.census.judges.contains(&self.own.gateway)
+        self.is_list_pending() && self.census.bench.judges.contains(&self.own.gateway)
     }
 
     /// Brings the list a step nearer to being in force, if this is one of its judges and that is due.
@@ -262,9 +298,11 @@ impl Standing {
         }
     }
 
-    /// A gateway with an older list never beats to a new judge, so that one asks. With no stamp, a beat only draws an answer.
+    /// A gateway with an older list never beats to a new judge, so that one asks, until it knows the judges in force
+    /// and their addresses. With no stamp, a beat only draws an answer.
     pub fn calls(&self, now: Instant) -> Vec<(u16, SocketAddr, Beat)> {
-        let is_asking = self.takes_census() && !self.in_force.is_known();
+        let lacks_addresses = self.unseated().next().is_some();
+        let is_asking = self.takes_census() && (!self.in_force.is_known() || lacks_addresses);
         let Some(address) = self.address.filter(|_| is_asking) else { return Vec::new() };
         let entry = Entry { peer: self.own, address, is_enrolled: false };
         let beat = Beat {
@@ -275,17 +313,23 @@ impl Standing {
             is_padded: false,
             summary: self.summary(now),
         };
-        let called = self.census.unheard().filter(|it| !self.seats.contains_key(it));
-        called.map(|it| (it, self.list[&it], beat.clone())).collect()
+        let mut called = BTreeSet::from_iter(self.census.unheard());
+        called.extend(self.list.keys().filter(|_| lacks_addresses));
+        called
+            .into_iter()
+            .filter(|it| !self.seats.contains_key(it))
+            .map(|it| (it, self.list[&it], beat.clone()))
+            .collect()
     }
 
     /// What keeps it out, or its list from being in force.
     pub fn waits(&self, now: Instant) -> Vec<Wait> {
-        let is_silent = |judge: &u16| self.latest(|hearing| hearing.heard_until)(*judge) <= now;
+        let is_silent_at = |&(judge, at): &(u16, Location)| self.latest(|it| it.heard_until)(judge, at) <= now;
+        let is_silent = |&judge: &u16| is_silent_at(&(judge, Location::ANY));
         let unheard: BTreeSet<_> = if self.takes_census() {
             self.census.unheard().collect()
         } else {
-            let (silent, heard): (Judges, Judges) = self.census.judges.iter().copied().partition(is_silent);
+            let (silent, heard): (Judges, Judges) = self.census.bench.judges.iter().copied().partition(is_silent);
             heard.iter().flat_map(|judge| self.seats[judge].current.unheard.clone()).chain(silent).collect()
         };
         let refused = self.census.silent_majority(&self.in_force).filter(|_| self.takes_census() && unheard.is_empty());
@@ -297,7 +341,8 @@ impl Standing {
         let for_judges = if self.seats.values().any(|seat| seat.current.counts && seat.current.has_twin_of(self.own)) {
             Wait { cause: Cause::Twin, gateways: [self.own.gateway].into() }
         } else {
-            Wait { cause: Cause::NoMajority, gateways: self.in_force.judges().filter(is_silent).collect() }
+            let silent = self.in_force.benches().iter().flat_map(Bench::located_judges).filter(is_silent_at);
+            Wait { cause: Cause::NoMajority, gateways: silent.map(|(judge, _)| judge).collect() }
         };
         let is_out = matches!(self.phase, Phase::Out | Phase::Entering);
         let waits = [self.is_list_pending().then_some(for_list), is_out.then_some(for_judges)];
@@ -326,7 +371,12 @@ impl Standing {
             return;
         }
         // Before its lease, which must not count for the older benches alone.
-        self.learn(answer.judge, &answer.summary.in_force);
+        self.learn(answer.judge, &answer.summary);
+        for &Entry { peer, address, .. } in &answer.summary.seats {
+            if self.unseated().any(|judge| judge == peer.gateway) {
+                self.seats.insert(peer.gateway, Seat::new(address));
+            }
+        }
         self.census.on_answer(now, answer.judge, &answer.summary, &self.in_force);
         let Some(seat) = self.seats.get_mut(&answer.judge) else { return };
         if answer.stamp.incarnation != seat.current.stamp.incarnation {
@@ -342,7 +392,7 @@ impl Standing {
         let hearing = &mut seat.current;
         hearing.stamp.at = hearing.stamp.at.max(answer.stamp.at);
         if answer.stamp.at == hearing.stamp.at {
-            hearing.unheard = answer.summary.unheard;
+            (hearing.unheard, hearing.locations) = (answer.summary.unheard, answer.summary.locations);
         }
         if answer.verdict == Verdict::Stale || answer.versions.0 > hearing.version {
             return;
@@ -430,14 +480,20 @@ impl Standing {
     }
 
     pub fn summary(&self, now: Instant) -> Summary {
-        let Census { judges, digest, has_first_list, .. } = &self.census;
+        let Census { bench, digest, has_first_list, .. } = &self.census;
+        let (present, judges) = (self.address.map(Location::of), self.in_force.benches().iter());
+        let named = judges.flat_map(Bench::located_judges).filter(|it| it.0 == self.own.gateway).map(|it| it.1);
+        let former = named.filter(|at| Some(*at) != present && self.locations.contains(at));
         Summary {
-            judges: judges.clone(),
+            judges: bench.judges.clone(),
             list: Some(*digest),
+            locations: present.into_iter().chain(former).collect(),
             in_force: self.in_force.clone(),
-            is_ready: self.phase != Phase::In || now < majority_until(judges, self.latest(|it| it.leased_until)),
+            is_ready: self.phase != Phase::In || now < bench.majority_until(self.latest(|it| it.leased_until)),
             has_first_list: *has_first_list,
             unheard: self.unheard.clone(),
+            unseated: self.unseated().take(JUDGES_MAX).collect(),
+            seats: Vec::new(),
         }
     }
 
@@ -453,10 +509,11 @@ impl Standing {
     /// can lose the fewest.
     pub fn judges(&self, now: Instant) -> (usize, usize) {
         let leased_until = self.latest(|hearing| hearing.leased_until);
-        let count = |judges: &Judges| (judges.len(), judges.iter().filter(|&&it| now < leased_until(it)).count());
-        let known = self.in_force.benches().iter().filter(|_| self.in_force.is_known()).map(|it| count(&it.judges));
+        let count =
+            |it: &Bench| (it.judges.len(), it.located_judges().filter(|it| now < leased_until(it.0, it.1)).count());
+        let known = self.in_force.benches().iter().filter(|_| self.in_force.is_known()).map(count);
         known
             .min_by_key(|(all, leases)| *leases as isize - (all / 2) as isize)
-            .unwrap_or_else(|| count(&self.census.judges))
+            .unwrap_or_else(|| count(&self.census.bench))
     }
 }

@@ -195,6 +195,9 @@ fn connections_follow_their_packets_to_a_full_gateway_only_from_one_that_is_as_f
         let (mut scene, [_, full, _]) = crowd_with_loads([source, 950, 0]);
         scene.balancer.borrow_mut().pool = vec![full];
         run(&mut scene, 10 * SECOND);
+        // Each packet draws a lot, so one phone in 600 has yet to win after its hundred.
+        assert!(scene.site.world[full].endpoint.connections() + 3 >= moved);
+        run(&mut scene, 20 * SECOND);
         assert_eq!(scene.site.world[full].endpoint.connections(), moved);
     }
 }

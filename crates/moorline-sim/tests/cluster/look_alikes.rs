@@ -115,13 +115,21 @@ fn a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster() {
     run(&mut site, 5 * SECOND);
 }
 
-/// Each side hears the same as when there is one such judge, and the third gateway dies.
-#[test]
-#[should_panic(expected = "two homes")]
-fn a_judge_that_is_replaced_while_it_is_only_cut_off_gives_no_second_cluster() {
+fn replace_a_judge_beside_a_silent_one(two: Silent) {
     let (mut site, [replaced, one, other]) = cluster();
     let new = [site.add(0), other];
-    Silent::CutOff.befall(&mut site, &[replaced, one], &new);
+    two.befall(&mut site, &[replaced, one], &new);
     new.into_iter().for_each(|host| site.set_list(host, &[new[0], one, other]));
-    run(&mut site, 5 * SECOND);
+    two.expect_a_cluster(&mut site, 5 * SECOND, &[replaced, one], &new);
+}
+
+#[test]
+#[should_panic(expected = "they stay out")]
+fn replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back() {
+    replace_a_judge_beside_a_silent_one(Silent::Dead);
+}
+
+#[test]
+fn a_judge_that_is_replaced_while_it_is_only_cut_off_gives_no_second_cluster() {
+    replace_a_judge_beside_a_silent_one(Silent::CutOff);
 }

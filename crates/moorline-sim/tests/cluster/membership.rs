@@ -1,6 +1,7 @@
 //! Who is in.
 
 mod pairs;
+mod replacements;
 
 use crate::*;
 use moorline_core::Metric;

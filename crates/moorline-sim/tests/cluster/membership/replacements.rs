@@ -1,0 +1,127 @@
+//! Judges that are replaced at other addresses. The site fails any test in which there are two clusters.
+
+use super::terms_ended;
+use crate::*;
+use moorline_core::Metric;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+fn is_in_force(site: &Site, hosts: &[HostId]) -> bool {
+    site.are_the_cluster(hosts) && hosts.iter().all(|&it| site.world[it].count(Metric::ClusterListPending) == 0)
+}
+
+#[test]
+fn every_judge_is_replaced_in_turn_at_another_address_and_no_other_goes_out() {
+    let (mut site, mut hosts) = cluster::<3>();
+    for number in 0..3 {
+        site.kill(hosts[number]);
+        hosts[number] = site.add(number as u16);
+        hosts.iter().for_each(|&host| site.set_list(host, &hosts));
+        run(&mut site, SECOND);
+        within(&mut site, 4 * SECOND, |site| is_in_force(site, &hosts));
+        assert_eq!(terms_ended(&site, &hosts), 0);
+    }
+}
+
+#[test]
+fn a_judge_of_one_or_two_is_replaced_too() {
+    fn replace<const COUNT: usize>() {
+        let (mut site, mut hosts) = cluster::<COUNT>();
+        site.kill(hosts[0]);
+        hosts[0] = site.add(0);
+        hosts.iter().for_each(|&host| site.set_list(host, &hosts));
+        within(&mut site, 5 * SECOND, |site| is_in_force(site, &hosts));
+    }
+    replace::<1>();
+    replace::<2>();
+}
+
+#[test]
+fn a_list_that_replaces_a_silent_majority_is_refused_until_its_judges_have_started_with_it() {
+    let (mut site, [one, other, kept]) = cluster();
+    let hosts = [site.add(0), site.add(1), kept];
+    site.wires.borrow_mut().cut(&[one, other], &hosts);
+    hosts.iter().for_each(|&host| site.set_list(host, &hosts));
+    run(&mut site, 7 * SECOND);
+    assert!(site.are_the_cluster(&[one, other]));
+    assert_eq!(site.world[kept].count(Metric::ClusterAwaited), 2);
+    [one, other].into_iter().for_each(|host| site.kill(host));
+    site.restart(kept, |_| {});
+    within(&mut site, 5 * SECOND, |site| is_in_force(site, &hosts));
+}
+
+/// The replaced run on, but for a start of all the list's judges.
+#[test]
+fn random_replacements_reloads_and_restarts_amid_splits_give_one_cluster() {
+    fn play<const COUNT: usize>(seed: u64) {
+        let (mut rng, (mut site, mut hosts)) = (StdRng::seed_from_u64(seed), cluster::<COUNT>());
+        let (mut replaced, mut has_newest, mut has_first_list) = (Vec::new(), [true; COUNT], [false; COUNT]);
+        for _ in 0..40 {
+            let number = rng.random_range(0..COUNT);
+            match rng.random_range(0..12) {
+                0 | 1 if replaced.len() < 8 => {
+                    replaced.push(std::mem::replace(&mut hosts[number], site.add(number as u16)));
+                    site.set_list(hosts[number], &hosts);
+                    has_newest = std::array::from_fn(|it| it == number);
+                    has_first_list[number] = true;
+                }
+                2..=5 => (0..COUNT).filter(|_| rng.random_ratio(2, 3)).for_each(|it| {
+                    site.set_list(hosts[it], &hosts);
+                    has_first_list[it] &= std::mem::replace(&mut has_newest[it], true);
+                }),
+                6 => {
+                    site.restart(hosts[number], |_| {});
+                    has_first_list[number] = true;
+                }
+                7..=9 => {
+                    let is_apart = |it: &HostId| rng.random_ratio(if replaced.contains(it) { 5 } else { 1 }, 6);
+                    let (one, other): (Vec<_>, Vec<_>) = hosts.iter().chain(&replaced).copied().partition(is_apart);
+                    site.wires.borrow_mut().faults.clear();
+                    site.wires.borrow_mut().cut(&one, &other);
+                }
+                _ => site.wires.borrow_mut().faults.clear(),
+            }
+            let is_fresh =
+                |it: usize| has_first_list[it] || site.terms_ended(hosts[it]) == 0 && site.view(hosts[it]).is_none();
+            if (0..COUNT).all(is_fresh) {
+                replaced.iter().for_each(|&host| site.kill(host));
+            }
+            let span = if rng.random() { 300 * MS } else { 4 * SECOND };
+            assert_eq!(site.run_for(rng.random_range(0..span)), Ok(()), "seed {seed}");
+        }
+        site.wires.borrow_mut().faults.clear();
+        replaced.iter().for_each(|&host| site.kill(host));
+        for host in hosts {
+            site.set_list(host, &hosts);
+            site.restart(host, |_| {});
+            run(&mut site, 100 * MS);
+        }
+        within(&mut site, 5 * SECOND, |site| is_in_force(site, &hosts));
+    }
+    (0..60).into_par_iter().for_each(|seed| [play::<2>, play::<3>, play::<5>][seed as usize % 3](seed));
+}
+
+#[test]
+fn a_first_start_forms_although_only_a_new_judge_and_one_other_list_that_judge() {
+    assert_eq!(run_cluster(7_100_000_281).violation, None);
+}
+
+#[test]
+fn newcomers_enter_although_their_list_has_none_of_the_judges_in_force() {
+    // With the low numbers, no gateway that knows the judges is one of the new list's.
+    for numbers in [30..33, 0..9] {
+        let mut site = Site::new(1);
+        let old = Vec::from_iter((10..20).map(|number| site.add(number)));
+        old.iter().for_each(|&host| site.set_list(host, &old));
+        run(&mut site, 3 * SECOND);
+        let added = Vec::from_iter(numbers.map(|number| site.add(number)));
+        let (list, all) = ([&old[8..], &added].concat(), [&old[..], &added].concat());
+        added.iter().for_each(|&host| site.set_list(host, &list));
+        within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&all));
+        old[8..].iter().for_each(|&host| site.set_list(host, &list));
+        run(&mut site, 3 * SECOND);
+        old[..8].iter().for_each(|&host| site.kill(host));
+        within(&mut site, 2 * SECOND, |site| is_in_force(site, &list));
+        assert_eq!(terms_ended(&site, &list), 0);
+    }
+}
