@@ -38,6 +38,8 @@ struct Hearing {
     locations: Locations,
     heard_until: Instant,
     leased_until: Instant,
+    /// What its leases would be, but that it has just started and cannot know whom its predecessor gave any.
+    seconded_until: Instant,
     /// Whether its roll is among [`Standing::enrolled`].
     counts: bool,
 }
@@ -202,8 +204,15 @@ impl Standing {
         (self.phase == Phase::In).then(|| (self.own, self.leased_until().max(self.granted_until)))
     }
 
+    /// One of two judges has given a lease to everybody who is in, so its own roll is complete. It needs only to know that the
+    /// other has not gone on alone, and so stays in through a quick restart of that one (journal/a-cluster-of-two.md).
     fn leased_until(&self) -> Instant {
-        self.in_force.quorum_until(self.latest(|hearing| hearing.leased_until))
+        let until = |bench: &Bench| {
+            let is_one_of_two = bench.judges.len() == 2 && bench.judges.contains(&self.own.gateway);
+            let seconded_until = |it: &Hearing| if is_one_of_two { it.seconded_until } else { Instant::default() };
+            bench.majority_until(self.latest(|it| it.leased_until.max(seconded_until(it))))
+        };
+        self.in_force.benches().iter().map(until).min().unwrap_or_default()
     }
 
     /// For each judge, the latest such time of any of its processes at that location.
@@ -358,7 +367,10 @@ impl Standing {
     fn end_term(&mut self, next: Phase) {
         (self.phase, self.own.term.count) = (next, self.own.term.count.wrapping_add(1));
         self.granted_until = Instant::default();
-        self.seats.values_mut().flat_map(Seat::hearings_mut).for_each(|it| it.leased_until = Instant::default());
+        self.seats
+            .values_mut()
+            .flat_map(Seat::hearings_mut)
+            .for_each(|it| (it.leased_until, it.seconded_until) = Default::default());
         self.hurry();
     }
 
@@ -379,6 +391,10 @@ impl Standing {
         }
         self.census.on_answer(now, answer.judge, &answer.summary, &self.in_force);
         let Some(seat) = self.seats.get_mut(&answer.judge) else { return };
+        let may_second = answer.verdict == Verdict::Early
+            && answer.summary.list.is_some()
+            && answer.summary.in_force.is_known()
+            && self.phase == Phase::In;
         if answer.stamp.incarnation != seat.current.stamp.incarnation {
             if answer.sent_at <= seat.answered {
                 return;
@@ -407,6 +423,11 @@ impl Standing {
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
         if answer.verdict == Verdict::Leased && answer.term == self.own.term {
             hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
+        }
+        let is_on_its_roll =
+            || hearing.roll.get(&self.own.gateway).is_some_and(|it| it.is_enrolled && it.peer == self.own);
+        if may_second && answer.term == self.own.term && is_on_its_roll() {
+            hearing.seconded_until = hearing.seconded_until.max(answer.sent_at + LEASE);
         }
     }
 

@@ -10,12 +10,56 @@ fn begin_leaving(site: &mut Site, host: HostId) {
     site.world[host].endpoint.evacuate(1000, Duration::from_secs(30), 0);
 }
 
-/// Open: journal/a-cluster-of-two.md.
+#[test]
+fn a_deploy_of_two_by_quick_restarts_ends_no_term_and_loses_no_member() {
+    deploy(&[(0, MS), (1, MS), (0, 300 * MS), (1, 500 * MS), (0, 700 * MS), (1, 700 * MS)]);
+}
+
+/// No rule can pass it: journal/a-cluster-of-two.md.
 #[test]
 #[should_panic(expected = "the other has gone out")]
 fn a_deploy_of_two_ends_no_term_and_loses_no_member() {
+    deploy(&[(0, MS), (1, MS), (0, 10 * SECOND)]);
+}
+
+#[test]
+fn one_of_two_stays_in_through_the_others_crash_and_quick_restart_wherever_that_falls_between_beats() {
+    let (mut site, both @ [one, other]) = cluster();
+    for step in 0..12 {
+        site.kill(one);
+        run(&mut site, 700 * MS);
+        site.restart(one, |_| {});
+        run(&mut site, 2300 * MS + step * 25 * MS);
+        assert!(site.are_the_cluster(&both) && site.terms_ended(other) == 0, "step {step}");
+    }
+}
+
+/// One of the two starts now with a list of itself, and now with the whole one.
+#[test]
+fn quick_restarts_with_any_list_amid_splits_give_one_cluster() {
+    (0..100).into_par_iter().for_each(|seed| {
+        let (mut rng, (mut site, both @ [one, other])) = (StdRng::seed_from_u64(seed), cluster::<2>());
+        for _ in 0..40 {
+            match rng.random_range(0..8) {
+                0..=3 => {
+                    site.kill(one);
+                    site.set_list(one, &both[..rng.random_range(1..=2)]);
+                    site.restart(one, |_| {});
+                }
+                4 => site.wires.borrow_mut().cut(&[one], &[other]),
+                5 => site.wires.borrow_mut().jitter = rng.random_range(0..SECOND),
+                _ => site.wires.borrow_mut().faults.clear(),
+            }
+            let span = if rng.random() { 500 * MS } else { 3 * SECOND };
+            assert_eq!(site.run_for(rng.random_range(0..span)), Ok(()), "seed {seed}");
+        }
+    });
+}
+
+/// Which gateway restarts, and how long after its exit.
+fn deploy(restarts: &[(usize, Micros)]) {
     let (mut scene, _, gateways, phones) = room_with_budget::<2>(1 << 30);
-    for (index, absence) in [(0, MS), (1, MS), (0, 10 * SECOND)] {
+    for &(index, absence) in restarts {
         let (leaver, other) = (gateways[index], gateways[1 - index]);
         let terms_ended = scene.site.terms_ended(other);
         scene.set_pool(vec![other]);
