@@ -45,7 +45,7 @@ waits, with its connection's later calls behind it. After 2 s the connection fai
 
 The note at its undoing proposed to hold back only the one stream's FIN. That cannot serve a member. It must get a late publication that was accepted before its FIN,
 and none of the successor's later ones, which may stand ahead of that in the log. So the successor's publications would have to wait too, which is the fence again.
-Two other designs were worked out on paper, and neither is built.
+Two other designs were worked out on paper. The second became [the log](late-calls-in-shared-memory.md).
 
 | option | what it gives | what it costs |
 |---|---|---|
@@ -61,5 +61,5 @@ Two other designs were worked out on paper, and neither is built.
 
 - 0.2.0 takes only posts late. In a roll-back, another call after the last records resets its stream if it has
   one, and makes `is_complete` false.
-- A FIN or a close can pass a late post or publication that is on its way.
-- Calls that one old process passes on are not ordered behind those of a still older one.
+- To and from 0.2.0, a FIN or a close can pass a late post or publication that is on its way.
+- The posts of two old processes are not ordered among each other. Only endings are.

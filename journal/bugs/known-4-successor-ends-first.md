@@ -9,6 +9,9 @@ What must not happen is that anybody believes that they arrived.
 
 **Tests.** `a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything`.
 
+**A later fix.** What an old process had posted or published, and had yet to send, died with it too. That is now in [shared memory](../late-calls-in-shared-memory.md) before the call returns,
+and the successor reads it whatever becomes of the writer.
+
 **What remains.** An old process that is killed before its last calls have published loses those confirmed bytes, and their receivers get no error. The bug's script shows that,
 and still fails. The bytes are only in that process, as in any server that is killed, and the successor cannot know whom they were for.
 `publish_waiting` has no error to give, and still just returns. A task that relays after the successor has gone has nobody to relay to.

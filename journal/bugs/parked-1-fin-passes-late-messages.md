@@ -5,9 +5,13 @@ both streams, and each ended with a clean FIN and no line. It took a second depl
 
 **The cause.** Only the thread that hands over took late items, and it was away for seconds at a time. Nothing made a FIN wait for them.
 
-**The fix.** A thread of its own takes them, and only a freeze's last round holds it up. That narrows the race from seconds to the item's way, and **the rest is open**.
-[A fence](../calls-in-a-take-over.md#the-fence) closed it, but [caused seven bugs](freezes-1-to-7-the-fence.md) and was undone.
+**The fix.** A thread of its own takes them, which narrowed the race from seconds to the item's way. [A fence](../calls-in-a-take-over.md#the-fence) closed it, but
+[caused seven bugs](freezes-1-to-7-the-fence.md) and was undone. Now each item is in [a log in shared memory](../late-calls-in-shared-memory.md) before its call returns,
+and the successor reads on there ahead of any ending.
 
-**Tests.** `late_posts_reach_a_successor_that_has_yet_to_accept_and_overflow_nothing`. `a_successors_fin_follows_the_predecessors_earlier_post` is expected to fail.
+**Tests.** `a_successors_fin_follows_the_predecessors_earlier_post` was an expected failure. The others in `late_endings.rs`, and
+`a_successors_fins_follow_what_an_earlier_process_has_just_posted` on real sockets, failed without the log.
 
-**The cost.** One more thread. It was not timed.
+**What remains.** 0.2.0 neither writes nor reads a log, so the race stays in a deploy from it or to it. So it does where the process can have no such file, which it logs.
+
+**The cost.** See the log's entry.

@@ -52,12 +52,13 @@ impl Connection {
     /// Returns whether some must wait for their turn.
     /// It fails if the stream is no longer the handler's behind those, or if a close comes ahead of one.
     pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) -> Result<bool, SendError> {
+        cx.endpoint().catch_up_with_late(Some(self.key));
         let may_have_any = cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
         if !may_have_any || !self.streams.is_fed_by_handler(stream) {
             return Ok(false);
         }
         self.check_no_join_waits(cx, stream)?;
-        let some_wait = self.apply_early(cx, |operation| operation.posts_to() == Some(stream));
+        let some_wait = self.apply_early(cx, |it| it.posts_to().or(it.excuses()) == Some(stream));
         if some_wait && self.has_queued(cx, |operation| operation.takes_from_handler() == Some(stream)) {
             return Err(SendError::NotOpen);
         }
@@ -90,7 +91,9 @@ impl Connection {
         if self.close_awaits_queue() {
             return;
         }
-        let some_wait = self.apply_early(cx, |it| it.writes() || it.is_handlers_join()) && self.is_open();
+        cx.endpoint().catch_up_with_late(Some(self.key));
+        let is_write = |it: &Operation| it.writes() || it.excuses().is_some() || it.is_handlers_join();
+        let some_wait = self.apply_early(cx, is_write) && self.is_open();
         self.close(cx, code, reason);
         if some_wait && cx.endpoint().push(self.key, Operation::Close(code, reason.into())).is_ok() {
             self.await_queued_close();
@@ -105,7 +108,7 @@ impl Connection {
         {
             return rest.insert(close, operation);
         }
-        _ = cx.endpoint().push_ahead_of(self.key, operation, Some(Operation::is_close));
+        _ = cx.endpoint().push_ahead_of(self.key, operation, Some(|_, queued| queued.is_close()));
     }
 
     fn has_queued(&self, cx: &mut Context, is_wanted: impl Fn(&Operation) -> bool) -> bool {

@@ -82,8 +82,8 @@ impl QueueMemory {
     }
 }
 
-/// Picks the queued operations that a new one goes ahead of.
-pub(crate) type AheadOf<O> = Option<fn(&O) -> bool>;
+/// Whether a new operation goes ahead of a queued one.
+pub(crate) type AheadOf<O> = Option<fn(&O, &O) -> bool>;
 
 pub(crate) type Operations<O> = SmallVec<[O; INLINE]>;
 
@@ -149,10 +149,10 @@ impl<O: Queued> Queue<O> {
 
     /// Puts it ahead of the first that `must_follow`, or last.
     #[cold]
-    pub fn insert(&mut self, operation: O, must_follow: fn(&O) -> bool, memory: &QueueMemory) {
+    pub fn insert(&mut self, operation: O, must_follow: fn(&O, &O) -> bool, memory: &QueueMemory) {
         let Self { posted, droppable, .. } = *self;
         let mut all = self.take(memory);
-        all.insert(all.iter().position(must_follow).unwrap_or(all.len()), operation);
+        all.insert(all.iter().position(|it| must_follow(&operation, it)).unwrap_or(all.len()), operation);
         all.into_iter().for_each(|operation| self.push(operation, memory));
         (self.posted, self.droppable) = (posted, droppable);
     }

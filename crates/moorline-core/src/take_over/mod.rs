@@ -11,7 +11,7 @@ mod sorter;
 mod terms;
 
 pub use crate::connection::Consent;
-pub use crate::endpoint::Late;
+pub use crate::endpoint::{Late, LateLog, LateMarks};
 pub use crate::partition::worker::Owed;
 pub use handles::{Handles, HandlesStream, Unread};
 pub use heritage::Heritage;

@@ -5,6 +5,7 @@
 mod batch;
 mod control;
 mod group;
+mod late_file;
 mod line;
 mod members;
 pub(crate) mod neighbours;
@@ -16,6 +17,7 @@ mod watch;
 
 pub(crate) use control::ecn_of;
 pub(crate) use group::open_group;
+pub use late_file::LateFile;
 pub use line::{Line, LineListener, Message};
 pub use port::{Port, WorkerSockets};
 pub use tcp::{bind_beside, stop_listening};

@@ -19,16 +19,17 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// The sockets that pass from each server at an address to the next.
+/// The sockets and logs that pass from each server at an address to the next.
 pub(crate) struct Estate {
     pub(super) port: Port,
     pub(super) listener: Arc<LineListener>,
+    pub(super) logs: late::Logs,
 }
 
 impl Estate {
     pub fn of(datapaths: &[Box<dyn Io>], address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
         let listener = LineListener::bind(address, RandomState::new().hash_one(address))?;
-        Ok(Self { port: Port::of(datapaths, address, options)?, listener: Arc::new(listener) })
+        Ok(Self { port: Port::of(datapaths, address, options)?, listener: Arc::new(listener), logs: Vec::new() })
     }
 }
 
@@ -75,10 +76,11 @@ impl Bequest {
         let thread = thread::Builder::new().name("hand-over".into()).spawn(move || {
             let Ok((mut predecessor, hooks)) = opened.recv() else { return };
             let (endpoint, is_over) = (predecessor.endpoint.clone(), predecessor.is_over.clone());
-            _ = open_reception
-                .send((Reception { endpoint, is_over, calls }, Arc::downgrade(&predecessor.estate.listener)));
+            let reception = Reception { endpoint, logs: predecessor.estate.logs.clone(), is_over, calls };
+            _ = open_reception.send((reception, Arc::downgrade(&predecessor.estate.listener)));
             let departure = await_successor(&mut predecessor, &shared, &called);
             *lock(&predecessor.is_over) = true;
+            predecessor.endpoint.forget_late_logs();
             stop_reception.shutdown(std::net::Shutdown::Both).ok();
             // Its sockets would keep a successor that has crashed from starting again.
             drop(predecessor);

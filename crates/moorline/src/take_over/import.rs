@@ -1,13 +1,15 @@
 //! The new workers' part: import the records, and serve from the commit.
 
-use super::messages::{self, COMMIT, Declined, END_OF_ROUND, RECORDS, unfit};
+use super::messages::{self, COMMIT, Declined, END_OF_ROUND, LOGS, RECORDS, unfit};
 use super::patiently;
 use super::pieces::{Pieces, wipe};
 use super::workers::Workers;
 use crate::Server;
+use moorline_core::Endpoint;
 use moorline_core::take_over::{Sorter, Unfit};
-use moorline_io::{Line, Message, SystemClock, WorkerSockets, now};
+use moorline_io::{LateFile, Line, Message, SystemClock, WorkerSockets, now};
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// Beyond this many shares for each worker, the line is left unread, which slows the copying.
@@ -27,6 +29,9 @@ pub(super) struct Import {
     /// Shares that have been given out, and not yet imported.
     pending: usize,
     pub connections: usize,
+    /// Those of processes before the predecessor, and its own.
+    older_logs: Vec<Arc<LateFile>>,
+    last_log: Option<Arc<LateFile>>,
     is_committed: bool,
 }
 
@@ -38,7 +43,18 @@ impl Import {
         workers.tell_all(|worker, _| worker.await_commit(now(), writer));
         let pieces = Pieces::default();
         let shares = (0..workers.len()).map(|_| pieces.take()).collect();
-        Self { workers, sorter, shares, pieces, outcomes: channel(), pending: 0, connections: 0, is_committed: false }
+        Self {
+            workers,
+            sorter,
+            shares,
+            pieces,
+            outcomes: channel(),
+            pending: 0,
+            connections: 0,
+            older_logs: Vec::new(),
+            last_log: None,
+            is_committed: false,
+        }
     }
 
     pub fn until_commit(&mut self, line: &Line, before_commit: impl FnOnce()) -> io::Result<Message> {
@@ -60,6 +76,11 @@ impl Import {
                     self.end_round(is_last)?;
                     before_commit.take_if(|_| is_last).into_iter().for_each(|call| call());
                     messages::send_ready(line, patiently())?;
+                }
+                LOGS => {
+                    let logs = message.descriptors.into_iter().map(|it| LateFile::inherit(it).map(Arc::new));
+                    self.older_logs = logs.collect::<io::Result<_>>()?;
+                    self.last_log = self.older_logs.pop_if(|_| message.body.first() == Some(&1));
                 }
                 COMMIT => return Ok(message),
                 _ => return Err(unfit(Unfit::Unreadable)),
@@ -93,10 +114,17 @@ impl Import {
         Ok(())
     }
 
-    /// Imports the commit's records.
-    pub fn last(&mut self, records: &[u8]) -> io::Result<()> {
+    pub fn logs(&self) -> super::late::Logs {
+        self.older_logs.iter().chain(&self.last_log).map(Arc::downgrade).collect()
+    }
+
+    /// Imports the commit's records. An ending among them follows what the older logs hold, and not the predecessor's.
+    pub fn last(&mut self, records: &[u8], endpoint: &Endpoint) -> io::Result<()> {
+        self.older_logs.drain(..).for_each(|log| endpoint.inherit_late_log(log));
         self.sorter.sort(records, &mut self.shares).map_err(unfit)?;
-        self.give(0)
+        self.give(0)?;
+        self.last_log.take().into_iter().for_each(|log| endpoint.inherit_late_log(log));
+        Ok(())
     }
 
     pub fn declined(&self) -> io::Result<Declined> {
@@ -104,6 +132,7 @@ impl Import {
     }
 
     pub fn commit(&mut self, frozen_at: moorline_core::Instant, sockets: Vec<WorkerSockets>, server: &Server) {
+        server.endpoint().resume_late_logs();
         server.endpoint().begin_accepting();
         for (index, sockets) in sockets.into_iter().enumerate() {
             self.workers.ask(index, &channel().0, move |worker, io| {

@@ -1,7 +1,7 @@
 //! The thread that answers the line. It takes late items itself, so that they wait for nothing but a freeze. Successors and
 //! amendments can take seconds, and go on to the thread that hands over.
 
-use super::messages::{self, AMENDMENT, HELLO, LATE, PASSING, unfit};
+use super::messages::{self, AMENDMENT, HELLO, LATE, PASSING, READ_ON, unfit};
 use super::{late, patiently, unparker};
 use crate::sync::lock;
 use moorline_core::Endpoint;
@@ -18,8 +18,12 @@ use std::{io, thread};
 /// Keeps a listener or a successor that fails from filling a core and the log.
 const AFTER_FAILED_CALL: Duration = Duration::from_millis(50);
 
+/// An old process that is paused or killed does not call for what its log has.
+const READ_LOGS_EVERY: Duration = Duration::from_millis(50);
+
 pub(super) struct Reception {
     pub endpoint: Endpoint,
+    pub logs: late::Logs,
     /// The server takes no more calls. Nothing late is applied while it is locked, as it is from a freeze's last round on.
     pub is_over: Arc<Mutex<bool>>,
     /// Each with its first message. The server's drop sends `None`.
@@ -30,7 +34,7 @@ impl Reception {
     /// Returns once `stopped` is readable. A caller that says nothing does not keep the listener open.
     pub fn run(&self, listener: &Weak<LineListener>, stopped: &UnixStream) {
         let (mut quiet_until, waker) = (Instant::now(), unparker());
-        while let Some(accepted) = listener.upgrade().and_then(|it| it.accept(stopped.as_fd()).transpose()) {
+        while let Some(accepted) = listener.upgrade().and_then(|it| self.accept(&it, stopped, &waker).transpose()) {
             match accepted {
                 // A rest after each would let any user keep the backlog full.
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -46,10 +50,20 @@ impl Reception {
         }
     }
 
+    fn accept(&self, listener: &LineListener, stopped: &UnixStream, waker: &Waker) -> io::Result<Option<Line>> {
+        while self.logs.iter().any(|log| log.strong_count() > 0)
+            && !listener.is_called_within(READ_LOGS_EVERY, stopped.as_fd())
+        {
+            late::read_on(&self.endpoint, waker);
+        }
+        listener.accept(stopped.as_fd())
+    }
+
     fn answer(&self, line: Line, waker: &Waker) -> io::Result<()> {
         let first = messages::receive(&line, patiently()).and_then(|first| match first.kind {
             HELLO | AMENDMENT => Ok(Some(first)),
             LATE => late::take(self, &line, &first, waker).map(|()| None),
+            READ_ON => late::take_log(self, &line, &first, waker).map(|()| None),
             _ => Err(unfit(Unfit::Unreadable)),
         });
         if let Some(first) = first.inspect_err(|error| messages::give_up(&line, error))? {

@@ -1,7 +1,7 @@
 //! The groups' part in what an old process sends [late](crate::take_over::Late).
 
 use super::Group;
-use super::roster::{Index, Publisher, Roster};
+use super::roster::{Effects, Index, Publisher, Roster};
 use crate::connection::Connection;
 use crate::endpoint::{Key, Operation};
 use crate::{Endpoint, StreamId};
@@ -19,17 +19,25 @@ impl Endpoint {
     }
 
     /// Applies an [`Operation::Left`]. In a successor the member may have been given back or not, and be owed messages or not.
-    pub(in crate::endpoint) fn end_member(&self, connection: &mut Connection, stream: StreamId, fin: bool) {
+    pub(in crate::endpoint) fn end_member(
+        &self,
+        connection: &mut Connection,
+        stream: StreamId,
+        fin: bool,
+        is_behind: bool,
+    ) {
         let (name, is_open) = (Some((connection.key, stream)), !connection.has_begun_to_close());
         let finish = |(group, index): (Group, Index)| {
             group.change(|roster, effects| {
-                Group::holder(roster, index) == name && roster.finish_late(index, is_open, effects)
+                Group::holder(roster, index) == name
+                    && !(is_behind && roster.ends_without_fin(index))
+                    && roster.finish_late(index, is_open, effects)
             })
         };
         if fin && self.local_seats_of(connection.key).any(finish) || !is_open || !connection.streams.is_open(stream) {
             return;
         }
-        if fin {
+        if fin && !is_behind {
             _ = connection.streams.join_group(stream, false).or_else(|_| connection.streams.join_group(stream, true));
             connection.streams.leave_group(stream, true);
         } else {
@@ -40,14 +48,17 @@ impl Endpoint {
 
 impl Group {
     /// [`Member::finish`](super::Member::finish) in a local group. It goes by the connection's queue too if the group's
-    /// record has been written.
+    /// record has been written, and only by that if late publications must come first.
     pub(super) fn finish_member(&self, index: Index) -> (Key, StreamId) {
+        let is_behind = !self.0.endpoint.catch_up_with_late(None);
         let (is_saved, (connection, stream)) = self.change(|roster, effects| {
-            roster.end_at_head(index, true, effects);
+            if !is_behind {
+                roster.end_at_head(index, true, effects);
+            }
             (roster.is_saved, self.vacating(roster, index, Roster::drop_handle))
         });
-        if is_saved {
-            self.tell(connection, Operation::Left { stream, fin: true, _group: Some(self.clone()) });
+        if is_saved || is_behind {
+            self.tell(connection, Operation::Left { stream, fin: true, is_behind, _group: Some(self.clone()) });
         }
         (connection, stream)
     }
@@ -59,13 +70,40 @@ impl Group {
         sender: Option<(Key, StreamId)>,
         message: &[u8],
     ) -> Poll<()> {
-        let seats = sender.iter().flat_map(|&(connection, _)| self.0.endpoint.seats_of(connection));
-        let seats = Vec::from_iter(seats.filter(|(group, _)| group.name() == self.name()).map(|(_, index)| index));
-        let published = self.change(|roster, effects| {
-            let sender = seats.into_iter().find(|&index| Self::holder(roster, index) == sender);
+        let published = self.change_for(sender, |roster, effects, sender| {
             self.append_to(roster, effects, sender, message, Some(Publisher::Task(context.waker(), None)))
         });
         published.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// The same, however full the group is. Returns whether it had room.
+    pub(in crate::endpoint) fn force_late(&self, sender: Option<(Key, StreamId)>, message: &[u8]) -> bool {
+        self.change_for(sender, |roster, effects, sender| {
+            let has_room = self.append_to(roster, effects, sender, message, None).is_ok();
+            if !has_room {
+                roster.append(sender, message, effects);
+            }
+            has_room
+        })
+    }
+
+    /// Waits in line for `len` bytes that are in the log already.
+    pub(in crate::endpoint) fn poll_room(&self, context: &Context<'_>, len: usize) -> Poll<()> {
+        let task = Some(Publisher::Task(context.waker(), None));
+        self.change(|roster, effects| self.admit(roster, effects, len, task)).map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn change_for<R>(
+        &self,
+        sender: Option<(Key, StreamId)>,
+        change: impl FnOnce(&mut Roster, &mut Effects, Option<Index>) -> R,
+    ) -> R {
+        let seats = sender.iter().flat_map(|&(connection, _)| self.0.endpoint.seats_of(connection));
+        let seats = Vec::from_iter(seats.filter(|(group, _)| group.name() == self.name()).map(|(_, index)| index));
+        self.change(|roster, effects| {
+            let sender = seats.into_iter().find(|&index| Self::holder(roster, index) == sender);
+            change(roster, effects, sender)
+        })
     }
 
     /// The stream of the member that has this place.

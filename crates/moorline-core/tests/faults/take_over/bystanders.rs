@@ -100,6 +100,7 @@ fn late_posts_past_half_of_the_memory_budget_reset_their_stream() {
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| {
         (setup.config.memory_budget, setup.config.transport.backlog_max) = (8 << 20, 16 << 20);
     });
+    scene.has_logs = false;
     let (phone, old) = (scene.guest_for(b"hello", |_| {}), scene.world[scene.gateway].endpoint.clone());
     scene.deploy();
     let (late, message) = (old.late().unwrap(), bytes::Bytes::from(vec![0; 1 << 20]));

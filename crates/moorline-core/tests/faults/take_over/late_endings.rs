@@ -2,11 +2,15 @@
 
 use super::Scene;
 use super::bystanders::Feed;
+use super::steps::TakeOver;
 use crate::harness::*;
-use std::sync::Arc;
+use moorline_core::{ConnectionRef, Endpoint, Handler, Member, Service, Turn};
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Context, Waker};
+
+const STREAM: StreamId = StreamId(0);
 
 #[test]
-#[should_panic(expected = "a clean end without the post")]
 fn a_successors_fin_follows_the_predecessors_earlier_post() {
     let (feed, stream) = (Feed::default(), StreamId(0));
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |_| {});
@@ -18,6 +22,183 @@ fn a_successors_fin_follows_the_predecessors_earlier_post() {
     scene.world.run_for(RTT);
     let Reading { data, end } = phone.read(stream);
     assert!(end != Some(Ok(())) || data == b"earlier", "a clean end without the post");
+}
+
+/// It can reach the one phone's latest handler.
+#[derive(Clone, Default)]
+struct Host(Arc<Mutex<Option<Latest>>>);
+
+type Place = Mutex<Option<Member>>;
+type Latest = (ConnectionRef, Weak<Place>);
+
+/// It is a member if its phone has said "join".
+struct Guest {
+    member: Arc<Place>,
+    has_joined: bool,
+}
+
+impl Host {
+    fn latest(&self) -> ConnectionRef {
+        self.0.lock().unwrap().as_ref().unwrap().0.clone()
+    }
+
+    fn take_member(&self) -> Member {
+        self.0.lock().unwrap().as_ref().unwrap().1.upgrade().unwrap().lock().unwrap().take().unwrap()
+    }
+}
+
+impl Service for Host {
+    fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
+        self.restore(turn, &[]).unwrap()
+    }
+
+    fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
+        let has_joined = saved == [1];
+        let member = Arc::new(Mutex::new(has_joined.then(|| turn.rejoin(STREAM, 0))));
+        *self.0.lock().unwrap() = Some((turn.handle(), Arc::downgrade(&member)));
+        Some(Box::new(Guest { member, has_joined }))
+    }
+}
+
+impl Handler for Guest {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        self.has_joined = data == b"join";
+        *self.member.lock().unwrap() = self.has_joined.then(|| turn.join(stream, &turn.group(0)).unwrap());
+        data.len()
+    }
+
+    fn save(&self, out: &mut Vec<u8>) -> bool {
+        out.push(self.has_joined.into());
+        true
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Finish,
+    Close,
+    TurnsFinish,
+    TurnsClose,
+    MembersFinish,
+    MembersClose,
+}
+
+const QUEUED: [Ending; 4] = [Ending::Finish, Ending::Close, Ending::MembersFinish, Ending::MembersClose];
+
+impl Ending {
+    fn scene(self) -> (Scene, Host, App) {
+        let host = Host::default();
+        let mut scene = Scene::bare(0, Arc::new(host.clone()), |_| {});
+        let phone = scene.guest_for(if self.is_members() { b"join" } else { b"hello" }, |_| {});
+        (scene, host, phone)
+    }
+
+    fn is_members(self) -> bool {
+        matches!(self, Self::MembersFinish | Self::MembersClose)
+    }
+
+    /// `first` sends a message, and then the `serving` process ends the stream.
+    fn follow(self, first: &ConnectionRef, serving: &ConnectionRef, member: impl FnOnce() -> Member) {
+        match self.is_members() {
+            true => first.group(0).publish(b"earlier").unwrap(),
+            false => first.post(STREAM, "earlier".into()).unwrap(),
+        }
+        match self {
+            Self::Finish => serving.finish(STREAM).unwrap(),
+            Self::Close | Self::MembersClose => serving.close(0, "").unwrap(),
+            Self::TurnsFinish => serving.run(|turn| turn.finish(STREAM).unwrap()).unwrap(),
+            Self::TurnsClose => serving.run(|turn| turn.close(0, "")).unwrap(),
+            Self::MembersFinish => member().finish(),
+        }
+    }
+
+    fn check(self, scene: &mut Scene, phone: &App) {
+        scene.world.run_for(SECOND);
+        let Reading { data, end } = phone.read(STREAM);
+        assert_eq!(data, b"earlier", "{self:?}");
+        match self {
+            Self::Finish | Self::TurnsFinish | Self::MembersFinish => assert_eq!(end, Some(Ok(())), "{self:?}"),
+            _ => assert!(matches!(phone.error(), Some(ConnectionError::PeerClosed { .. })), "{self:?}"),
+        }
+    }
+}
+
+#[test]
+fn every_ending_follows_what_any_earlier_process_has_accepted() {
+    for (ending, deploys) in
+        QUEUED.into_iter().chain([Ending::TurnsFinish, Ending::TurnsClose]).flat_map(|it| [(it, 1), (it, 3)])
+    {
+        let (mut scene, host, phone) = ending.scene();
+        let first = host.latest();
+        (0..deploys).for_each(|_| _ = scene.deploy());
+        ending.follow(&first, &host.latest(), || host.take_member());
+        ending.check(&mut scene, &phone);
+    }
+}
+
+#[test]
+fn so_does_one_in_the_freeze_of_a_second_take_over_whether_that_fails_or_not() {
+    for (ending, is_in_records, fails) in
+        QUEUED.into_iter().flat_map(|it| [(it, true, true), (it, true, false), (it, false, true), (it, false, false)])
+    {
+        let (mut scene, host, phone) = ending.scene();
+        let first = host.latest();
+        scene.deploy();
+        let (second, mut member) = (host.latest(), (ending == Ending::MembersFinish).then(|| host.take_member()));
+        let calls = Box::new(move || ending.follow(&first, &second, || member.take().unwrap()));
+        *(if is_in_records { &mut scene.after_last_copy } else { &mut scene.before_commit }) = calls;
+        scene.fails_at_commit = fails;
+        assert_eq!(TakeOver::new(&mut scene, None).run().0.is_err(), fails);
+        ending.check(&mut scene, &phone);
+    }
+}
+
+#[test]
+fn a_post_after_the_last_records_is_ahead_of_an_ending_that_comes_before_the_old_process_knows_of_the_commit() {
+    for ending in [Ending::Finish, Ending::Close] {
+        let (mut scene, host, phone) = ending.scene();
+        let first = host.latest();
+        scene.before_commit = Box::new(move || ending.follow(&first, &host.latest(), || unreachable!()));
+        scene.deploy();
+        ending.check(&mut scene, &phone);
+    }
+}
+
+#[test]
+fn a_burst_of_late_posts_that_a_turns_finish_fetches_is_no_overflow() {
+    let (mut scene, host, phone) = Ending::Finish.scene();
+    let first = host.latest();
+    scene.deploy();
+    (0..3000).for_each(|_| first.post(STREAM, vec![7; 1000].into()).unwrap());
+    host.latest().run(|turn| turn.finish(STREAM).unwrap()).unwrap();
+    scene.world.run_for(10 * SECOND);
+    let Reading { data, end } = phone.read(STREAM);
+    assert_eq!((data.len(), end), (3_000_000, Some(Ok(()))));
+}
+
+#[test]
+fn endings_that_overfill_a_group_do_not_let_the_old_process_publish_for_ever() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let old = scene.world[scene.gateway].endpoint.clone();
+    scene.deploy();
+    let (new, context): (Endpoint, _) =
+        (scene.world[scene.gateway].endpoint.clone(), Context::from_waker(Waker::noop()));
+    let (message, mut published) = (vec![7; 1 << 16], 0);
+    let drive = || (new.poll_late_logs(&context), old.late().unwrap().waiting_in_log()).1;
+    // No time passes, so the member reads nothing.
+    for _ in 0..1000 {
+        published += usize::from(old.group(0).publish(&message).is_ok());
+        Member::detached(&new.group(1), STREAM).finish();
+        drive();
+    }
+    assert!(published << 16 < 20 << 20, "{published} were taken");
+    host.take_member().finish();
+    for _ in 0..100 {
+        scene.world.run_for(100 * MS);
+        drive();
+    }
+    let Reading { data, end } = phone.read(STREAM);
+    assert_eq!((data.len(), end, drive()), (published << 16, Some(Ok(())), 0));
 }
 
 #[test]
@@ -36,4 +217,18 @@ fn a_late_finish_that_meets_a_roll_back_resets_its_stream_and_costs_no_other_pos
     let [first, finished, last] = phones.map(|phone| phone.read(stream));
     assert_eq!([first.data, last.data], [b"a gift"; 2]);
     assert!(matches!(finished.end, Some(Err(_))) && scene.lost_late == 1);
+}
+
+#[test]
+fn a_member_that_finishes_in_a_second_freeze_and_is_not_brought_back_gets_no_fin_without_the_late_message() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let (second, mut member) = (host.latest(), Some(host.take_member()));
+    scene.after_last_copy = Box::new(move || Ending::MembersFinish.follow(&first, &second, || member.take().unwrap()));
+    scene.service = Arc::new(Feed::default());
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    let Reading { data, end } = phone.read(STREAM);
+    assert!(matches!(end, Some(Err(_))) || (data, end) == (b"earlier".into(), Some(Ok(()))));
 }

@@ -59,6 +59,10 @@ struct Scene {
     /// In the last take-over.
     copied_in_freeze: usize,
     lost_late: u64,
+    /// Whether an old process has a log, where the version allows it.
+    has_logs: bool,
+    /// Those that pass to the next successor.
+    logs: Vec<Arc<steps::Log>>,
 }
 
 impl Scene {
@@ -84,6 +88,8 @@ impl Scene {
             is_rolled_back_at_once: false,
             copied_in_freeze: 0,
             lost_late: 0,
+            has_logs: true,
+            logs: Vec::new(),
         };
         scene.gateway = scene.start_process(|_| {});
         scene

@@ -47,3 +47,25 @@ async fn an_amendment_that_waits_for_a_publisher_does_not_keep_it_waiting() {
     drop(tick);
     patiently(old.accept()).await.unwrap_err();
 }
+
+#[tokio::test]
+async fn a_successors_fins_follow_what_an_earlier_process_has_just_posted() {
+    let (mut scene, connection) = Scene::new().await;
+    let mut sends = Vec::new();
+    for _ in 0..32 {
+        sends.push(connection.open_uni().await.unwrap());
+    }
+    let (posters, _parked) = (Vec::from_iter(sends.iter().map(SendStream::poster)), park_all(sends));
+    let _parked = park_all(restored_uni::<32>(&scene.deploy().await).await);
+    let mut sends = restored_uni::<32>(&scene.deploy().await).await;
+    sends.sort_by_key(SendStream::id);
+    for (poster, send) in posters.iter().zip(&mut sends) {
+        poster.post("last".into()).unwrap();
+        send.finish().unwrap();
+    }
+    for _ in &sends {
+        let (mut heard, mut bytes) = (patiently(scene.phone.accept_uni()).await.unwrap(), Vec::new());
+        patiently(AsyncReadExt::read_to_end(&mut heard, &mut bytes)).await.unwrap();
+        assert_eq!(bytes, b"last");
+    }
+}

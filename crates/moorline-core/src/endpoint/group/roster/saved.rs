@@ -161,6 +161,10 @@ impl Roster {
         unclaimed
     }
 
+    pub fn ends_without_fin(&self, index: Index) -> bool {
+        self.entries[index as usize].end().is_some_and(|(_, fin)| !fin)
+    }
+
     /// Gives the member a FIN, unless its subscription has ended. While its connection `is_open`, an end without one can
     /// only be that of a member that no handler has brought back.
     pub fn finish_late(&mut self, index: Index, is_open: bool, effects: &mut Effects) -> bool {

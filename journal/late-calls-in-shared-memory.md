@@ -1,0 +1,45 @@
+# Late calls are in shared memory before they return
+
+## The problem
+
+An old process posts or publishes after its hand-over, and the call returns. The successor then finishes that stream, and the FIN passes the item, which is still in the
+old process or in a socket ([parked-1](bugs/parked-1-fin-passes-late-messages.md)). If the old process is killed, the item is lost. [The fence](calls-in-a-take-over.md#the-fence)
+had endings wait for the old process, and [caused seven bugs](bugs/freezes-1-to-7-the-fence.md), all from the waiting.
+
+## The options
+
+Only the last was built. The others were weighed on paper.
+
+| option | why not, or why |
+|---|---|
+| Write to the line before the call returns, and have an ending drain the socket | A post can neither wait nor be refused, and a stock buffer takes a few hundred small messages. One tick to 50,000 phones would reset nearly all their streams, or spill into the old process, where the race is back. |
+| One file for all old processes, with `O_APPEND` | It gives one order. But a kill can cut a write short, and the next writer's item would lie behind the torn one. |
+| A mapped ring | No system call for each item. But it must be as large as the most that may wait, which is half of the budget and one message of any size. |
+| **A memfd for each old process, with three marks in a mapped page** | Chosen. An item counts once `written` has passed it, so a kill tears nothing. An ending that finds nothing new makes no system call. |
+
+## How it works
+
+- The old process writes each item with `pwrite`, and then calls the line to have the successor read on. A server that lacks the log, as after a roll-back, refuses that call.
+  Nobody will read the log again then, so the rest goes by the line, as before, and none goes twice.
+- A driver reads as fast as groups have room, and every 50 ms without a call, for a writer that is paused or dead. A lock (flock(2)) tells when the log is over.
+- A finish, a close, a join, a new writer or a drain first reads all logs to their ends, on the caller's thread. The items join the connections' own queues and the groups'
+  own logs. There is no second queue and nothing is held, which is what went wrong with the fence.
+- A full group takes what such an ending fetches. The reader then stands in that group's line for as many bytes before it moves `released`, by which the old process counts its room.
+- The successor can serve before the old process knows of the commit. So from the last records on, each call copies its connection's queue to the log. If the take-over
+  is abandoned, nobody reads that log, and the queue still has everything.
+- From a second take-over's last round until its outcome, neither process reads. An ending in that time notes its connection, and whoever serves afterwards puts the
+  items ahead of it in the queue. A member's finish then goes by the queue too, and resets a stream whose member the successor has not brought back.
+
+## The cost
+
+- One `pwrite` for each late item, and two `pread`s. While it waits, an item is in memory twice, and the file's copy is in no budget.
+- While an old process lives, each ending takes one more lock, and the reception wakes 20 times a second. Otherwise a queued call has one more load, and an ending two.
+- One descriptor for each old process that lives.
+- None of this was timed.
+
+## What remains
+
+- 0.2.0 has no log, so the race stays to it and from it. So it does without `memfd_create`, or under a limit on the size of files, where a write would raise SIGXFSZ.
+- A member that finishes in a second take-over's last round, while an older process has unread items, can hear what is published until that finish is applied.
+- A successor's own posts can still pass late ones. Only endings read on.
+- No test has one old process's finish follow a newer old process's post, since the scripted world ends each at its commit.
