@@ -30,6 +30,10 @@ Only the last was built. The others were weighed on paper.
 - From a second take-over's last round until its outcome, neither process reads. An ending in that time notes its connection, and whoever serves afterwards puts the
   items ahead of it in the queue. A member's finish then goes by the queue too, and resets a stream whose member the successor has not brought back.
 
+## The checks
+
+The nine scripts that broke the fence each passed one run on real processes, and so did parked-1's script and its control. Seven scripted scenes and one test on real sockets failed without the log.
+
 ## The cost
 
 - One `pwrite` for each late item, and two `pread`s. While it waits, an item is in memory twice, and the file's copy is in no budget.
