@@ -138,11 +138,11 @@ impl Faults {
         faults.map(|it| (it.from, it.until + again(it))).chain(death).collect()
     }
 
-    /// Whether faults in that time struck the room's home and another gateway together. Any other may be the second keeper.
-    pub fn took_keepers(&self, room: u64, from: Time, until: Time) -> bool {
+    /// The faults in that time that struck the room's home and another gateway together. Any other may be the second keeper.
+    fn on_keepers(&self, room: u64, from: Time, until: Time) -> impl Iterator<Item = &Harm> {
         let mut ranked = self.gateways.clone();
         ranked.sort_by_key(|&it| Reverse(mix(mix(room) ^ u64::from(it))));
-        self.during(Cost::Rooms, from, until).any(|harm| {
+        self.during(Cost::Rooms, from, until).filter(move |harm| {
             let struck = |cost, before| {
                 let others = self.during(cost, harm.from - before, harm.until.min(until));
                 BTreeSet::from_iter(others.flat_map(|it| &it.gateways))
@@ -153,5 +153,15 @@ impl Faults {
             let homes = ranked.split_inclusive(|it| !unsteady.contains(it)).next().unwrap_or_default();
             together.len() > 1 && homes.iter().any(|it| together.contains(it))
         })
+    }
+
+    pub fn took_keepers(&self, room: u64, from: Time, until: Time) -> bool {
+        self.on_keepers(room, from, until).next().is_some()
+    }
+
+    /// The same, if a gateway also died before the keepers need have been back in.
+    pub fn killed_a_keeper(&self, room: u64, from: Time, until: Time) -> bool {
+        let kill_near = |it: &Harm| self.during(Cost::Connections, it.from - 2 * SECOND, it.until + AFTERMATH).next();
+        self.on_keepers(room, from, until).any(|it| kill_near(it).is_some())
     }
 }

@@ -305,7 +305,7 @@ fn runs(members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
 }
 
 /// Somebody hears the last words of a close that was delivered, even if no member goes on without an error.
-/// The manual excepts a kill of the sender's own gateway, and the loss of both keepers.
+/// The manual excepts a kill of the sender's own gateway, and the loss of both keepers if one of them dies.
 fn unheard_closes(room: u64, members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
     let heard = HashSet::<_>::from_iter(members.iter().flat_map(|(_, it)| &it.got).map(|it| it.0));
     for &member @ (source, sender) in members.iter().filter(|it| it.0.end == End::Delivered && it.1.end.is_none()) {
@@ -322,7 +322,7 @@ fn unheard_closes(room: u64, members: &[Member<'_>], faults: &Faults, findings: 
         if !heard.contains(&last_words)
             && members.iter().any(listened)
             && !faults.killed_near_end(source)
-            && !faults.took_keepers(room, said - ROOM_LOST_WITHIN, source.ended + SECOND)
+            && !faults.killed_a_keeper(room, said - ROOM_LOST_WITHIN, source.ended + SECOND)
         {
             findings.add("unheard close", member, format!("nobody got {last_words:?}"));
         }

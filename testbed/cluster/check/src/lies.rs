@@ -64,7 +64,7 @@ const LIES: [(&str, Lie); 22] = [
 ];
 
 /// A fault does touch these, but does not explain them.
-const FAULT_LIES: [(&str, FaultLie); 4] = [
+const FAULT_LIES: [(&str, FaultLie); 5] = [
     ("stall", |record, faults| {
         let connection = witness(record);
         kill(connection, connection.ended, faults);
@@ -83,6 +83,12 @@ const FAULT_LIES: [(&str, FaultLie); 4] = [
         connection.manner = Manner::Slow;
         kill(connection, connection.ended - 2 * SECOND, faults);
         carry(connection, 1, connection.ended, faults);
+    }),
+    // Both keepers were away, but neither died.
+    ("unheard close", |record, faults| {
+        say_more(record, Manner::Closer);
+        faults.gateways = vec![VICTIM, ELSEWHERE];
+        faults.harms = [VICTIM, ELSEWHERE].map(|it| harm(Cost::Rooms, it, 3600 * SECOND, Time::MAX / 4)).into();
     }),
     // Both keepers were lost, but long before.
     ("stream ended", |record, faults| {
