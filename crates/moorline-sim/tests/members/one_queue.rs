@@ -5,7 +5,7 @@ use moorline_core::{ConnectionError, Metric, Publisher};
 use moorline_sim::world::{MS, SECOND};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 
 #[test]
 fn one_tasks_messages_keep_their_order_whoever_publishes_them_and_its_fin_follows_all() {
@@ -77,6 +77,82 @@ fn a_close_from_another_thread_delivers_that_too_although_the_member_is_dropped_
     stage.run(SECOND);
     assert_eq!(player.heard(), "result");
     assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: true }));
+}
+
+#[test]
+fn a_close_from_another_thread_delivers_nothing_that_is_published_after_its_call() {
+    for spans_cluster in [false, true] {
+        let mut stage = Stage::new();
+        let player = stage.connect(1);
+        let group = if spans_cluster { stage.group(1) } else { stage.endpoint(1).group(7) };
+        player.join(group.clone());
+        stage.run(300 * MS);
+        group.publish(b"result").unwrap();
+        player.close();
+        group.publish(b"secret").unwrap();
+        stage.run(SECOND);
+        assert_eq!(player.heard(), "result");
+        assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: true }));
+    }
+}
+
+/// A member on the one gateway that does not keep the room's log, and that gateway.
+fn member_off_the_keepers(stage: &mut Stage) -> (Player, usize) {
+    stage.member(0);
+    let gateway = (1..3).find(|&it| !stage.site.cluster(stage.gateways[it]).logs_kept().contains(&stage.room)).unwrap();
+    (stage.member(gateway), gateway)
+}
+
+/// Cuts that gateway off, and has the message confirmed on the home.
+fn confirm_without(stage: &mut Stage, gateway: usize, message: &[u8]) {
+    let mut publisher = stage.group(0).publisher();
+    stage.isolate(gateway);
+    publisher.publish(message).unwrap();
+    stage.run(100 * MS);
+    let confirmed = std::pin::pin!(publisher.confirmed()).poll(&mut Context::from_waker(Waker::noop()));
+    assert_eq!(confirmed, Poll::Ready(Ok(())));
+}
+
+#[test]
+fn a_close_delivers_what_another_gateway_had_confirmed_before_it() {
+    for drops_member in [false, true] {
+        let mut stage = Stage::new();
+        let (player, gateway) = member_off_the_keepers(&mut stage);
+        confirm_without(&mut stage, gateway, b"result");
+        player.cue(|turn, _| turn.close(0, ""));
+        player.ends().member.take_if(|_| drops_member);
+        stage.run(50 * MS);
+        stage.heal();
+        stage.run(2 * SECOND);
+        assert_eq!(player.heard(), "result");
+        assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: true }));
+    }
+}
+
+#[test]
+fn listeners_that_close_or_finish_on_a_gateway_that_is_cut_off_leave_nothing_owed() {
+    let mut stage = Stage::new();
+    let (player, leaver) = (stage.member(1), stage.member(1));
+    stage.isolate(1);
+    player.close();
+    leaver.finish();
+    stage.run(8 * SECOND);
+    assert_eq!(player.ends().closed, Some(ConnectionError::Closed { delivered: false }));
+    assert!(stage.site.cluster(stage.gateways[1]).has_confirmed_all());
+}
+
+#[test]
+#[should_panic(expected = "it heard the past")]
+fn a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined() {
+    let mut stage = Stage::new();
+    let (_neighbour, gateway) = member_off_the_keepers(&mut stage);
+    let player = stage.connect(gateway);
+    confirm_without(&mut stage, gateway, b"before");
+    player.join(stage.group(gateway));
+    stage.run(50 * MS);
+    stage.heal();
+    stage.run(2 * SECOND);
+    assert_eq!(player.heard(), "", "it heard the past");
 }
 
 #[test]

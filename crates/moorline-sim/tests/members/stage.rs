@@ -60,6 +60,11 @@ impl Player {
         self.ends().member.take().unwrap().finish();
     }
 
+    /// As a task would.
+    pub fn close(&self) {
+        self.ends().server.as_ref().unwrap().close(0, "").unwrap();
+    }
+
     pub fn heard(&self) -> String {
         String::from_utf8(self.ends().heard.clone()).unwrap()
     }

@@ -158,12 +158,12 @@ impl Cluster {
         has
     }
 
-    /// The connection begins to close, so its members get what has been published here, and no more. Returns the streams
+    /// The connection begins to close, so its members get what has been published so far, and no more. Returns the streams
     /// that are owed something, and that no local group feeds yet.
-    pub(crate) fn end_feeds(&self, connection: Key) -> Vec<StreamId> {
+    pub(crate) fn end_feeds(&self, connection: Key, can_wait: bool) -> Vec<StreamId> {
         let mut streams = Vec::new();
         self.for_seats_of(connection, |replica, _, index, stream| {
-            replica.end_behind_queue(index);
+            replica.end_behind_queue(index, can_wait);
             streams.extend(matches!(replica.seat(index).feed, Feed::Owed(_)).then_some(stream));
         });
         streams

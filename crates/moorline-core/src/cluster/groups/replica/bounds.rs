@@ -1,7 +1,8 @@
 //! Where a member's feed begins and ends among what its own gateway has published.
 //!
 //! A message is in a local group as soon as it is accepted, but here only once it has come back. So a join, a close and a
-//! reset each wait until the queue has passed the messages that it held at the call.
+//! reset each wait until the queue has passed the messages that it held at the call. An end also sends an empty entry round,
+//! which follows all that other gateways have had confirmed.
 
 use super::queue::Serial;
 use super::{Cx, Replica, Tie};
@@ -43,12 +44,13 @@ impl Replica {
         self.seat(index).begins_after = self.await_earlier_messages(index);
     }
 
-    /// Its stream gets what has been published here so far, and no FIN.
-    pub fn end_behind_queue(&mut self, index: SeatIndex) {
+    /// Its stream gets what has been published here so far, and no FIN. If its connection `can_wait`, it also gets what
+    /// has been confirmed anywhere.
+    pub fn end_behind_queue(&mut self, index: SeatIndex, can_wait: bool) {
         let seat = self.seat(index);
         let serial = match seat.end {
-            // Only an entry of its own is sure to follow its last gateway's messages.
-            End::Open if seat.source.is_some() && seat.is_fed() => {
+            // Only an entry of its own is sure to follow other gateways' messages.
+            End::Open if seat.is_fed() && (can_wait || seat.source.is_some()) => {
                 self.publish(index, &[]);
                 self.seat(index).serials.back().copied().inspect(|&serial| _ = self.bounds.insert((serial, index)))
             }
@@ -71,9 +73,20 @@ impl Replica {
 
     /// A closing connection ignores the reset, and waits for what the stream is owed.
     pub fn abandon(&mut self, cx: &mut Cx<'_>, index: SeatIndex, code: u64) {
-        self.end_behind_queue(index);
+        let directory = self.group.endpoint().directory();
+        let is_open = self.seats[index as usize].stream.is_some_and(|(connection, _)| directory.is_open(connection));
+        self.end_behind_queue(index, is_open);
         self.seats[index as usize].abandon(&self.group, code);
         self.free_if_unused(cx, index);
+    }
+
+    /// An entry that only marks the end of a lost feed must not keep the process from exiting.
+    pub(super) fn drop_needless_end(&mut self, cx: &mut Cx<'_>, index: SeatIndex) {
+        let seat = self.seat(index);
+        let is_only_mark = seat.serials.len() == 1 && seat.oldest().is_some_and(|entry| entry.message.is_empty());
+        if is_only_mark && seat.end != End::Open {
+            self.drop_oldest(cx, index);
+        }
     }
 
     /// Whether its feed begins or ends behind a message that only this gateway knows of.

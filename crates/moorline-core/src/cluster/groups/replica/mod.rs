@@ -232,6 +232,7 @@ impl Replica {
         if seat.is_fed() && !(matches!(seat.end, End::Fin(_)) && seat.unconfirmed.is_empty()) {
             seat.lose_feed(&self.group);
             cx.outcomes.members_lost += u64::from(!seat.is_abandoned());
+            self.drop_needless_end(cx, index);
         }
     }
 
