@@ -51,9 +51,7 @@ impl Header {
             _ => return Err(HeaderError::Invalid),
         };
         match header {
-            Self::Tick { period_ms, size } if period_ms == 0 || usize::from(size) < RECORD_HEAD_LEN => {
-                Err(HeaderError::Invalid)
-            }
+            Self::Tick { period_ms, size } if !is_valid_tick(period_ms, size) => Err(HeaderError::Invalid),
             _ => Ok((header, rest)),
         }
     }
@@ -69,6 +67,11 @@ impl Header {
             Self::Download { length } => out.extend([b'D'].into_iter().chain(length.to_be_bytes())),
         }
     }
+}
+
+/// Whether a header may ask for such records.
+pub fn is_valid_tick(period_ms: u32, size: u16) -> bool {
+    period_ms > 0 && usize::from(size) >= RECORD_HEAD_LEN
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], HeaderError> {

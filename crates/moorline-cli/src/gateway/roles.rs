@@ -1,7 +1,8 @@
 //! What each of a phone's streams is for, in few bytes, since every phone has one of these.
 
 use super::ticker::Cadence;
-use bytes::{Buf, BufMut, TryGetError};
+use crate::harbor;
+use bytes::{Buf, BufMut};
 use moorline::{Member, StreamId, Turn};
 use smallvec::SmallVec;
 
@@ -151,7 +152,7 @@ impl Roles {
         }
     }
 
-    pub fn restore(&mut self, connection: &mut Turn<'_>, mut from: &[u8], origin_ms: u64) -> Result<(), TryGetError> {
+    pub fn restore(&mut self, connection: &mut Turn<'_>, mut from: &[u8], origin_ms: u64) -> anyhow::Result<()> {
         while !from.is_empty() {
             let entry = Entry(from.try_get_u64()?);
             let stream = entry.stream();
@@ -160,6 +161,7 @@ impl Roles {
                 Role::Room => self.add_room(stream, connection.rejoin(stream, from.try_get_u64()?)),
                 Role::Tick => {
                     let (start_ms, period_ms, size) = (from.try_get_u64()?, from.try_get_u32()?, from.try_get_u16()?);
+                    anyhow::ensure!(harbor::is_valid_tick(period_ms, size), "its tick is out of range");
                     self.add_tick(stream, Cadence { start_ms: start_ms.wrapping_add(origin_ms), period_ms, size });
                 }
                 Role::Download => {

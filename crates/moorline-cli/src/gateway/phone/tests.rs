@@ -1,6 +1,7 @@
 //! What only an overloaded worker does to a phone's handler, played without the overload.
 
-use super::{Phone, Ticker};
+use super::{Phone, Roles, Ticker};
+use crate::gateway::ticker::Cadence;
 use crate::harbor::CODE_TOO_SLOW;
 use moorline::{Client, ClientTls, Handler, SendError, Server, ServerTls, StreamId, Turn};
 use std::sync::Arc;
@@ -99,4 +100,22 @@ async fn a_tick_moves_with_its_age_and_no_reading_of_a_clock() {
     let saved = tokio::time::timeout(Duration::from_secs(60), saves.recv()).await.unwrap().unwrap();
     let age_ms = u64::from_be_bytes(saved[8..16].try_into().unwrap()).wrapping_neg();
     assert!(u128::from(age_ms) <= began.elapsed().as_millis() + 1, "{age_ms}");
+}
+
+#[tokio::test]
+async fn a_saved_tick_that_no_header_could_ask_for_is_not_restored() {
+    let (ticker, (verdicts, mut verdict)) = (Arc::new(Ticker::spawn(false).unwrap()), mpsc::unbounded_channel());
+    let (server, client) = pair(move |turn| {
+        for (period_ms, size) in [(1000, 16), (0, 16), (1000, 15)] {
+            let (mut roles, mut saved) = (Roles::default(), Vec::new());
+            roles.add_tick(StreamId(0), Cadence { start_ms: 0, period_ms, size });
+            roles.save(&mut saved, 0);
+            verdicts.send(Roles::default().restore(turn, &saved, 0).is_ok()).unwrap();
+        }
+        Phone::new(turn.handle(), ticker.clone())
+    });
+    let _connection = client.connect(server.local_addr(), "localhost").await.unwrap();
+    for is_restored in [true, false, false] {
+        assert_eq!(verdict.recv().await, Some(is_restored));
+    }
 }
