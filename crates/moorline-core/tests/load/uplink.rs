@@ -32,12 +32,12 @@ fn is_unheard(datagram: &Datagram, strangers: IpAddr, hear_retries: bool) -> boo
     datagram.to.ip() == strangers && !(hear_retries && is_retry)
 }
 
-fn narrow_the_uplink(world: &mut World, is_lost: impl Fn(&Datagram) -> bool + 'static) {
+fn narrow_the_uplink(world: &mut World, queue_max: Micros, is_lost: impl Fn(&Datagram) -> bool + 'static) {
     let (gateway, mut free_at) = (world[SERVER].address, world.now);
     world.set_link(move |datagram| {
         if datagram.from != gateway {
             return Fate::Pass;
-        } else if free_at - datagram.sent > QUEUE_MAX {
+        } else if free_at - datagram.sent > queue_max {
             return Fate::Lose;
         }
         free_at = free_at.max(datagram.sent) + datagram.bytes.len() as u64 * MS / BYTES_PER_MS;
@@ -47,11 +47,15 @@ fn narrow_the_uplink(world: &mut World, is_lost: impl Fn(&Datagram) -> bool + 's
 
 /// A thousand dials a second.
 fn flood(world: &mut World, strangers: HostId, span: Micros) {
+    dial_every(world, strangers, MS, span);
+}
+
+fn dial_every(world: &mut World, strangers: HostId, interval: Micros, span: Micros) {
     let tls = world.client_tls();
-    for _ in 0..span / MS {
+    for _ in 0..span / interval {
         let dial = Dial::new(tls.clone(), world[SERVER].address, NAME);
         world[strangers].endpoint.dial(dial, Box::new(Stranger)).unwrap();
-        world.run_for(MS);
+        world.run_for(interval);
     }
 }
 
@@ -60,7 +64,7 @@ fn answers_to_abandoned_handshakes_stall_no_stream() {
     for (workers, phones, per_second, hear_retries) in [(1, 20, 10.0, true), (4, 2, 0.5, true), (2, 20, 2.0, false)] {
         let (mut world, strangers) = gateway_and_strangers(workers);
         let (players, ip) = (dial_crowd(&mut world, phones, per_second), world[strangers].address.ip());
-        narrow_the_uplink(&mut world, move |it| is_unheard(it, ip, hear_retries));
+        narrow_the_uplink(&mut world, QUEUE_MAX, move |it| is_unheard(it, ip, hear_retries));
         flood(&mut world, strangers, 12 * SECOND);
         let longest = players.record().longest_stall;
         assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs on {workers} workers");
@@ -69,6 +73,29 @@ fn answers_to_abandoned_handshakes_stall_no_stream() {
         let newcomers = dial_crowd(&mut world, 25, 0.0);
         assert_eq!((newcomers.record().established, players.record().ended), (25, 0));
     }
+}
+
+/// It takes over a second to tell a flood from a rush, and by then the queue is full.
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn nor_do_they_behind_a_deep_queue() {
+    let (mut world, strangers) = gateway_and_strangers(1);
+    let (players, ip) = (dial_crowd(&mut world, 50, 2.0), world[strangers].address.ip());
+    narrow_the_uplink(&mut world, 2 * SECOND, move |it| is_unheard(it, ip, true));
+    dial_every(&mut world, strangers, MS / 3, 6 * SECOND);
+    let longest = players.record().longest_stall;
+    assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs");
+}
+
+#[test]
+#[should_panic(expected = "are not counted")]
+fn abandoned_handshakes_count_against_the_memory_budget() {
+    let (mut world, strangers) = gateway_and_strangers(1);
+    let ip = world[strangers].address.ip();
+    world.lose(move |it| is_unheard(it, ip, true));
+    flood(&mut world, strangers, 200 * MS);
+    let [handshakes, held] = [Metric::Handshakes, Metric::HeldBytes].map(|it| world[SERVER].count(it));
+    assert!(held >= handshakes * 4000, "{handshakes} handshakes are not counted");
 }
 
 #[test]
@@ -106,7 +133,6 @@ fn a_few_abandoned_handshakes_and_a_vanished_phone_hold_up_no_rush() {
 }
 
 #[test]
-#[should_panic(expected = "the uplink has room")]
 fn an_outage_in_a_rush_has_nobody_refused() {
     let (mut world, newcomers) = gateway_and_strangers(1);
     let (_players, gateway) = (dial_crowd(&mut world, 20, 10.0), world[SERVER].address);
@@ -116,4 +142,8 @@ fn an_outage_in_a_rush_has_nobody_refused() {
     let before = world[SERVER].count(Metric::RefusedForUplink);
     flood(&mut world, newcomers, 2 * SECOND);
     assert_eq!(world[SERVER].count(Metric::RefusedForUplink), before, "the uplink has room");
+    // None is left to time out instead.
+    world.run_for(6 * SECOND);
+    let counts = [Metric::RefusedForUplink, Metric::Connections].map(|it| world[SERVER].count(it));
+    assert_eq!((counts, world[SERVER].count(Metric::HandshakesCompleted)), ([0, 4020], 4020));
 }

@@ -180,11 +180,13 @@ impl Partition {
     }
 
     fn puts_off(&mut self, destination: &[u8]) -> bool {
-        if !self.expects_rush() {
+        let (is_rush, may_be_outage) = (self.expects_rush(), self.intake.uplink.may_be_outage(self.cx.now));
+        if !is_rush && !may_be_outage {
             self.intake.put_off.clear();
             return false;
         }
-        self.is_out_of_time() && self.endpoint.is_accepting() && self.intake.put_off.takes(self.cx.now, destination)
+        let has_no_room = (is_rush && self.is_out_of_time()) || (may_be_outage && self.is_uplink_full());
+        has_no_room && self.endpoint.is_accepting() && self.intake.put_off.takes(self.cx.now, destination)
     }
 
     pub(in crate::partition) fn places(&self) -> u32 {

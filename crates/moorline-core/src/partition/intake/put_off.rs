@@ -1,4 +1,4 @@
-//! The incoming connections of a rush that the queue has no room for.
+//! The incoming connections that a rush leaves no room for, or that an uplink may soon have room for again.
 //!
 //! A refusal costs a twentieth of a handshake, and its client soon dials again. One that gets no answer repeats its Initial
 //! at doubling intervals (RFC 9002 6.2), whatever its stack. So it keeps its own ClientHello, and we keep only a time.
@@ -31,7 +31,7 @@ impl PutOff {
         is_early
     }
 
-    /// Frees the table, once the rush is over.
+    /// Frees the table, once that is over.
     pub fn clear(&mut self) {
         self.since.clear();
         self.since.shrink_to_fit();

@@ -16,6 +16,8 @@ const PERIODS: usize = 4;
 const PERIOD: Micros = SECOND / PERIODS as Micros;
 /// In each period, so that the rate is not much too high when the next loss shows.
 const GROWTH: f32 = 1.125;
+/// The same while most handshakes finish, which a flood's do not.
+const GROWTH_WITHOUT_WASTE: f32 = 2.0;
 
 #[derive(Default)]
 pub(super) struct Uplink {
@@ -73,6 +75,11 @@ impl Uplink {
         }
     }
 
+    /// An outage strands phones and handshakes together, and so looks like a flood until a while after its end.
+    pub fn may_be_outage(&self, now: Instant) -> bool {
+        self.ration.is_some() && now < self.harmed_until + SECOND
+    }
+
     pub fn on_handshake_begun(&mut self) {
         self.period.begun += 1;
     }
@@ -97,7 +104,8 @@ impl Uplink {
             let left = self.ration.as_ref().map_or(BURST_MIN, |ration| ration.left_at(now).max(-BURST_MIN));
             self.ration = Some(Ration { bytes_per_s: useful + allowed, left, filled_at: now });
         } else if let Some(ration) = &mut self.ration {
-            ration.bytes_per_s *= GROWTH.powi(((now - last.start) / PERIOD).min(100) as i32);
+            let growth = if 2 * finished > last.begun { GROWTH_WITHOUT_WASTE } else { GROWTH };
+            ration.bytes_per_s *= growth.powi(((now - last.start) / PERIOD).min(100) as i32);
             // No worker signs so fast.
             self.ration.take_if(|ration| ration.bytes_per_s > 1e9);
         }
