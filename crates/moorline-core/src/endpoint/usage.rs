@@ -2,6 +2,8 @@
 //!
 //! Metrics repeat some of this, but any program can write to those, so no decision reads them.
 
+use crate::memory::Network;
+use crate::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A figure that one partition writes and any thread reads.
@@ -28,6 +30,10 @@ pub(crate) struct Usage {
     overlap: Gauge,
     /// The part of `held` that has long been unread, beyond one stream window for each connection.
     pub hoarded: Gauge,
+    /// The part of `held` that waits for the partition itself, and for which no stream is ended.
+    pub own_backlog: Gauge,
+    /// The networks that hold much of `held`, while memory is short.
+    pub networks: Mutex<Vec<(Network, u64)>>,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
     /// The instant at which its last stall ended.
@@ -42,6 +48,11 @@ impl Usage {
     pub fn distinct(&self) -> u64 {
         let held = self.held.get();
         held - ((u128::from(held) * u128::from(self.overlap.get())) >> 32) as u64
+    }
+
+    /// Those for which streams may be ended.
+    pub fn blamed(&self) -> u64 {
+        self.distinct().saturating_sub(self.own_backlog.get())
     }
 
     /// The overlap is kept as a fraction of `held`, so that both shrink together until the next measurement.

@@ -2,6 +2,7 @@
 
 use crate::crowd::*;
 use crate::harness::*;
+use moorline_sim::world::Bottleneck;
 
 #[test]
 fn the_datagrams_of_a_mass_move_are_counted_and_stay_within_a_quarter_of_the_budget() {
@@ -51,7 +52,6 @@ fn a_backlog_that_short_turns_have_left_ends_no_connection() {
 }
 
 #[test]
-#[should_panic(expected = "streams were stopped")]
 fn a_surge_that_fills_the_budget_stops_no_stream_and_is_all_answered() {
     for budget in [1 << 20, 2 << 20, 4 << 20] {
         let mut world = gateway_with_setup(40, |setup| setup.config.memory_budget = budget);
@@ -66,6 +66,82 @@ fn a_surge_that_fills_the_budget_stops_no_stream_and_is_all_answered() {
         talkers.record().per_second = 0.0;
         world.expect(120 * SECOND, |_| talkers.record().unanswered == 0);
     }
+}
+
+#[test]
+fn a_surge_ends_no_connection_whose_whole_window_waits_for_its_turns() {
+    for (workers, shuffle_per_s) in [(1, 0), (2, 20)] {
+        let mut world = gateway_with_setup(40 * workers, |setup| {
+            (setup.partitions, setup.config.shuffle_per_s) = (workers as usize, shuffle_per_s);
+            setup.config.memory_budget = 2 << 20;
+        });
+        let crowds = [(400, 40.0), (20, 400.0)].map(|(phones, rate)| (dial_crowd(&mut world, phones, 0.0), rate));
+        crowds.iter().for_each(|(crowd, rate)| crowd.record().per_second = *rate);
+        world.run_for(15 * SECOND);
+        crowds.iter().for_each(|(crowd, _)| crowd.record().per_second = 0.0);
+        assert!(world[SERVER].count(Metric::HeldBytes) > 2 << 20);
+        let newcomer = world.dial();
+        world.expect(120 * SECOND, |_| {
+            crowds.iter().all(|(it, _)| it.record().unanswered == 0 || it.record().ended > 0)
+        });
+        assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0);
+        assert_eq!(newcomer.peer_failure(), Some(Code::CONNECTION_REFUSED));
+    }
+}
+
+#[test]
+fn posts_that_pile_up_in_our_pause_reset_no_stream_and_end_no_paused_reader() {
+    let (mut world, uploader, paused) = World::connected(|config| config.memory_budget = 1 << 20);
+    paused.log().paused = true;
+    let upload = world.upload(&uploader, 30_000);
+    let pairs: Vec<_> = (0..20).map(|_| world.connect()).collect();
+    let streams: Vec<_> = pairs.iter().map(|(_, server)| world.open(server)).collect();
+    world[SERVER].paused = true;
+    for ((_, server), &stream) in pairs.iter().zip(&streams) {
+        server.connection.post(stream, pattern(70_000).into()).unwrap();
+    }
+    world.run_for(SECOND / 2);
+    world[SERVER].paused = false;
+    world.run_for(SECOND);
+    assert_eq!(world[SERVER].count(Metric::StreamOverflows), 0);
+    assert!(pairs.iter().zip(&streams).all(|((client, _), &stream)| client.read_len(stream) == 70_000));
+    world.resume(&paused, upload);
+    world.expect_whole(SECOND, &paused, upload, 30_000);
+}
+
+/// Their gaps could be our doing, but are not.
+#[test]
+fn peers_that_leave_gaps_on_a_late_worker_pass_the_budget_by_half_at_most_and_only_while_it_is_late() {
+    const BUDGET: u64 = 2 << 20;
+    let mut world = World::pair(|config| config.memory_budget = BUDGET);
+    let (peers, mut most): (Vec<_>, _) = ((0..10).map(|_| world.connect_raw(|_| {})).collect(), 0);
+    let (_, bystander) = world.connect();
+    for stream in (0..20).map(client_stream) {
+        world.turn(&bystander, |turn| turn.set_timer(Some(turn.now() + MS)));
+        world[SERVER].paused = true;
+        world.run_for(60 * MS);
+        world[SERVER].paused = false;
+        for (raw, _) in &peers {
+            for offset in (1000..32_000).step_by(1000) {
+                world[*raw].send(&[Frame::Stream { stream, offset, data: &[0; 1000], fin: false }]);
+            }
+            world.run_for(3 * MS);
+            most = most.max(world[SERVER].count(Metric::HeldBytes));
+        }
+    }
+    // Their floors, and what comes between two checks.
+    let slack = 10 * (16 << 10) + 5 * 33_000;
+    assert!((BUDGET + slack..=BUDGET / 2 * 3 + slack).contains(&most), "{most} bytes");
+    world.expect(11 * SECOND, |world| world[SERVER].count(Metric::HeldBytes) <= BUDGET / 8 * 5);
+}
+
+#[test]
+fn bytes_that_wait_for_a_receive_rate_stay_within_the_budget() {
+    let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
+    world.turn(&server, |turn| turn.set_receive_rate(Some(1000)));
+    (0..8).for_each(|_| _ = world.upload(&client, 30_000));
+    world.run_for(SECOND);
+    assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
 }
 
 fn expect_no_stall_on_a_tiny_budget(per_second: f64) {
@@ -115,4 +191,24 @@ fn packets_that_were_opened_ahead_are_left_out_of_a_freezes_spool() {
             world.run_for(100 * MS);
         }
     });
+}
+
+/// Its downlink slows suddenly, so far more is in flight than its share of the budget.
+#[test]
+fn a_reader_that_acknowledges_steadily_is_not_reset_while_the_budget_holds_new_bytes_back() {
+    let (mut world, client, server) =
+        World::connected(|config| (config.memory_budget, config.transport.stream_window) = (64 << 20, 4 << 20));
+    let first = world.upload(&server, 4 << 20);
+    world.expect_whole(5 * SECOND, &client, first, 4 << 20);
+    let (phone, mut link) = (world[CLIENT].address, Bottleneck::new(30_000, 4 << 20));
+    world.set_link(move |datagram| match datagram.to == phone {
+        true => link.enter(datagram.sent, datagram.bytes.len()).map_or(Fate::Lose, Fate::Delay),
+        false => Fate::Pass,
+    });
+    let download = world.upload(&server, 2 << 20);
+    world.run_for(RTT);
+    let _charge = world.turn(&server, |turn| turn.charge(42 << 20));
+    assert!(world.stats(&server).held_bytes > 400_000, "{}", world.stats(&server).held_bytes);
+    world.expect(100 * SECOND, |_| server.send_end(download).is_some());
+    assert_eq!(server.send_end(download), Some(Ok(())));
 }

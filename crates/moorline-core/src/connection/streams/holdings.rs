@@ -17,18 +17,40 @@ pub(crate) enum Held {
     WithoutCredit { for_ms: u32 },
     /// One gap has been open for this long.
     BehindOldGap { for_ms: u32 },
-    /// Slower admission does not shrink it: backlogs, and all that was received.
-    BeyondAdmission,
+    /// Slower admission does not shrink it: backlogs, and all that was received, less what waits for us.
+    BeyondAdmission(OwnLag),
+}
+
+/// In what this end may be keeping a connection waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OwnLag {
+    /// Nothing but its turns keeps bytes from being offered to the application.
+    pub in_offers: bool,
+    /// Its turns have lately been late, or datagrams dropped. That holds its sends back, and leaves gaps.
+    pub in_turns: bool,
 }
 
 impl Stream {
+    /// The memory of its sending half and of its receiving half that waits for us.
+    fn held_for_us(&self, lag: OwnLag, has_connection_credit: bool) -> (u64, u64) {
+        let Self { send, receive, .. } = self;
+        // An application that cannot send its answer leaves the next request unread.
+        if lag.in_turns && self.is_waiting() && has_connection_credit && !send.is_out_of_credit() {
+            return (send.footprint(), receive.footprint());
+        }
+        let is_due = lag.in_offers && receive.has_event();
+        let unoffered = receive.assembler().filter(|_| is_due).map_or(0, |it| it.unoffered_before(u64::MAX));
+        let waiting = unoffered + if lag.in_turns { receive.held_behind_gap() } else { 0 };
+        (0, receive.footprint() * waiting / receive.held().max(1))
+    }
+
     fn is_without_credit(&self, for_ms: u32, now_ms: u32) -> bool {
         let has_stopped = self.send.is_out_of_credit() && self.send.held() == self.send.backlog();
         has_stopped && now_ms.wrapping_sub(self.waiting_since) >= for_ms
     }
 
     /// The bytes of its sending half and of its receiving half.
-    fn held(&self, why: Held, now_ms: u32) -> (u64, u64) {
+    fn held(&self, why: Held, now_ms: u32, has_connection_credit: bool) -> (u64, u64) {
         let Self { send, receive, .. } = self;
         let is_older = |since: u32, for_ms| now_ms.wrapping_sub(since) >= for_ms;
         match why {
@@ -37,13 +59,16 @@ impl Stream {
             Held::BehindGaps => (0, receive.held_behind_gap()),
             Held::Unread => (0, receive.unread().0.len() as u64),
             Held::WithoutCredit { for_ms } if self.is_without_credit(for_ms, now_ms) => {
-                self.held(Held::ForReader, now_ms)
+                self.held(Held::ForReader, now_ms, has_connection_credit)
             }
             Held::WithoutCredit { .. } => (0, 0),
             Held::BehindOldGap { for_ms } => {
                 (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
             }
-            Held::BeyondAdmission => (send.backlog(), receive.footprint()),
+            Held::BeyondAdmission(lag) => {
+                let ours = self.held_for_us(lag, has_connection_credit);
+                (send.backlog().saturating_sub(ours.0), receive.footprint() - ours.1)
+            }
         }
     }
 }
@@ -61,7 +86,20 @@ impl Streams {
     }
 
     pub fn held_for(&self, why: Held, now_ms: u32) -> u64 {
-        self.table.streams().iter().map(|stream| stream.held(why, now_ms)).map(|(send, receive)| send + receive).sum()
+        let has_credit = self.has_connection_credit();
+        let halves = self.table.streams().iter().map(|stream| stream.held(why, now_ms, has_credit));
+        halves.map(|(send, receive)| send + receive).sum()
+    }
+
+    /// The memory of the sending halves and of the receiving halves that waits for us.
+    pub fn held_for_us(&self, lag: OwnLag) -> (u64, u64) {
+        let has_credit = self.has_connection_credit();
+        let halves = self.table.streams().iter().map(|stream| stream.held_for_us(lag, has_credit));
+        halves.fold((0, 0), |sum, (send, receive)| (sum.0 + send, sum.1 + receive))
+    }
+
+    fn has_connection_credit(&self) -> bool {
+        self.sent < self.send_limit
     }
 
     /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.
@@ -98,7 +136,8 @@ impl Streams {
     /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
     /// must end instead, since the application could read some of the bytes, and only that leaves them readable.
     pub fn evict_largest(&mut self, why: Held, code: u64, spared: &[StreamId]) -> bool {
-        let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, self.growth.now_ms)) {
+        let (now_ms, has_credit) = (self.growth.now_ms, self.has_connection_credit());
+        let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, now_ms, has_credit)) {
             // The application decides what becomes of the requests that it can no longer answer.
             (Held::ForReader | Held::WithoutCredit { .. }, (send, receive)) => {
                 [(0, false, stream.id), (send + receive, true, stream.id)]

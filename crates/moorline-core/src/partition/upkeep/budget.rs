@@ -1,16 +1,19 @@
 //! Keeping to the endpoint's memory budget (Rule 3).
 //!
 //! First windows stop growing and senders are held to even shares. Then peers that have stopped lose their largest
-//! streams, then incoming connections are refused, and last the largest holders go. Peers that have stopped go before
-//! the refusals, or they could keep everybody out for good. Bytes that an application could read are never discarded: if
-//! they must go, their connection ends, and that offers them once more.
+//! streams, then incoming connections are refused, and last the largest holders go, though not for our own backlog.
+//! Peers that have stopped go before the refusals, or they could keep everybody out for good. Bytes that an application
+//! could read are never discarded: if they must go, their connection ends, and that offers them once more.
 
+use super::networks::LargeNetworks;
+use super::own_backlog::OwnBacklog;
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
-use crate::connection::{Connection, Held};
+use crate::connection::{Connection, Held, OwnLag};
 use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
 use std::collections::{BTreeSet, BinaryHeap};
+use std::net::IpAddr;
 use std::num::NonZeroU16;
 
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
@@ -57,6 +60,10 @@ struct Watch {
     is_still: bool,
     /// Whether the last check found the endpoint past [`Mark::EvictStopped`].
     evicts_stopped: bool,
+    /// Whether it left the endpoint past [`Mark::EvictAnyone`], without our own backlog.
+    evicts_anyone: bool,
+    own_backlog: OwnBacklog,
+    large_networks: LargeNetworks,
 }
 
 fn in_kib(share: u64) -> NonZeroU16 {
@@ -70,6 +77,19 @@ impl Partition {
 
     fn excess_over(&self, mark: Mark) -> u64 {
         self.endpoint.held().saturating_sub(self.level(mark))
+    }
+
+    /// What this partition holds that counts towards ending streams at `mark`, and by how much the endpoint is past it.
+    fn blamed_over(&self, mark: Mark) -> (u64, u64) {
+        if !matches!(mark, Mark::EvictAnyone) {
+            return (self.held_here(), self.excess_over(mark));
+        }
+        let all: u64 = (0..self.cx.partitions).map(|index| self.endpoint.usage(index).blamed()).sum();
+        (self.cx.usage().blamed(), all.saturating_add(self.endpoint.charged()).saturating_sub(self.level(mark)))
+    }
+
+    fn must_evict_anyone(&self) -> bool {
+        self.blamed_over(Mark::EvictAnyone).1 > 0
     }
 
     /// What this partition may hold whatever the others do. Charges cannot be evicted, so they come off the top. But
@@ -88,8 +108,9 @@ impl Partition {
     }
 
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
-    pub(in crate::partition) fn memory_is_short(&self) -> bool {
-        self.endpoint.is_short_of_memory()
+    pub(in crate::partition) fn memory_is_short_for(&self, newcomer: IpAddr) -> bool {
+        let surplus = || self.upkeep.budget.watch.as_ref().map_or(0, |it| it.large_networks.surplus_for(newcomer));
+        self.endpoint.is_short_of_memory() && self.excess_over(Mark::Refuse) > surplus()
     }
 
     pub(in crate::partition) fn keep_to_budget(&mut self) {
@@ -105,6 +126,10 @@ impl Partition {
         } else if self.cx.now >= self.upkeep.budget.watch_until {
             self.cx.usage().set_overlap(0);
             self.cx.usage().hoarded.set(0);
+            self.cx.usage().own_backlog.set(0);
+            if last.is_some() {
+                self.measure_networks(&[]);
+            }
             (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
@@ -118,6 +143,10 @@ impl Partition {
             self.cx.usage().set_overlap(sharing::overlap(&sharers));
             watch.measured_at = charged;
         }
+        self.note_lateness(&mut watch.own_backlog);
+        if is_review || has_jumped || (!watch.evicts_anyone && self.must_evict_anyone()) {
+            self.apportion(&mut watch);
+        }
         self.refuse_long_handshakes(&watch.holders);
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
         self.cx.send_max_kib = (!self.cx.windows_may_grow).then(|| self.senders_share(watch.holders.len()));
@@ -130,13 +159,26 @@ impl Partition {
         if watch.evicts_stopped {
             (0..checks).for_each(|_| self.watch_some_groups());
         }
-        if is_review || self.excess_over(Mark::EvictAnyone) > 0 {
+        watch.large_networks = if watch.evicts_stopped { self.find_large_networks() } else { LargeNetworks::default() };
+        if is_review || self.must_evict_anyone() {
             self.review_unread(&watch);
         }
-        self.evict_above(Mark::EvictAnyone, &watch.holders, |_| [Some(Held::BeyondAdmission)]);
+        let (backlog, now) = (watch.own_backlog, self.cx.now);
+        self.evict_above(Mark::EvictAnyone, &watch.holders, |connection| {
+            let lag = if backlog.is_too_large { OwnLag::default() } else { backlog.lag_of(connection, now) };
+            [Some(Held::BeyondAdmission(lag))]
+        });
+        watch.evicts_anyone = self.must_evict_anyone();
         let held = self.holdings();
         watch.is_still = std::mem::replace(&mut watch.held, held) == held;
         self.upkeep.budget.watch = Some(watch);
+    }
+
+    /// Finds whose the memory is, once that may soon decide who is refused or ended.
+    fn apportion(&self, watch: &mut Watch) {
+        let past = |mark| if self.excess_over(mark) > 0 { &watch.sharers[..] } else { &[] };
+        self.measure_networks(past(Mark::EvictStopped));
+        self.measure_own_backlog(&mut watch.own_backlog, past(Mark::Refuse));
     }
 
     /// Anybody can begin them, so they go before anything of an established connection's.
@@ -237,8 +279,15 @@ impl Partition {
 
     fn review_unread(&mut self, watch: &Watch) {
         let (endpoint, why) = (self.endpoint.clone(), Held::Unread);
-        // What a relay has left unread for want of room waits for us.
-        let has_stopped = |it: &Connection| watch.slow_peers.has_stopped(it, why) && !endpoint.is_held_by_group(it.key);
+        let now = self.cx.now;
+        let waits_for_us = |it: &Connection| {
+            let (_, received) = it.streams.held_for_us(watch.own_backlog.lag_of(it, now));
+            it.streams.held_for(why, 0) <= received + FLOOR
+        };
+        // What a relay has left unread for want of room waits for us too.
+        let has_stopped = |it: &Connection| {
+            watch.slow_peers.has_stopped(it, why) && !waits_for_us(it) && !endpoint.is_held_by_group(it.key)
+        };
         self.evict_above(Mark::EvictAnyone, &watch.holders, |it| [has_stopped(it).then_some(why)]);
         let left = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).filter(|it| has_stopped(it));
         let window = self.cx.config.transport.stream_window.into();
@@ -253,12 +302,12 @@ impl Partition {
         holders: &[u32],
         reasons: impl Fn(&Connection) -> [Option<Held>; N],
     ) {
-        let (excess, share) = (self.excess_over(mark), self.share(mark));
+        let ((blamed, excess), share) = (self.blamed_over(mark), self.share(mark));
         // Only a partition that holds more than its share gives any up, and enough to last a while.
-        if excess == 0 || self.held_here() <= share {
+        if excess == 0 || blamed <= share {
             return;
         }
-        let target = self.held_here().saturating_sub(excess).max(share) / 16 * 15;
+        let target = blamed.saturating_sub(excess).max(share) / 16 * 15 + (self.held_here() - blamed);
         let now_ms = (self.cx.now.0 / MILLISECOND) as u32;
         let holding = |partition: &Self, slot| {
             let connection = partition.connections.get(slot)?;
