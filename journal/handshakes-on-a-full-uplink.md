@@ -14,8 +14,8 @@ Each handshake has a congestion window of its own, so a flood of them never slow
 | **A ration that begins only on evidence** | Kept. It is in the core, so the simulator plays it on every datapath's behalf. |
 
 The evidence has two parts. Established connections, on all workers together, have had a loss or a probe timeout for every eight acknowledged packets, in some quarter of the last second.
-And over 16 of this worker's handshakes have stayed unfinished for a second, and [waste more than its part of 4 Mbit/s](bugs/budgets-2-idle-gateway-refused-dials.md). The ration is then what the handshakes that finished have used, and 4 Mbit/s more for the endpoint. Without evidence it grows by an eighth in each 250 ms.
-As it runs low, newcomers get a Retry and then a refusal. Last, the repeats of handshakes that have begun are dropped.
+And over 16 of this worker's handshakes have stayed unfinished for a second, and [waste more than its part of 4 Mbit/s](bugs/budgets-2-idle-gateway-refused-dials.md). The ration is then what the handshakes that finished have used, and 4 Mbit/s more for the endpoint. Without evidence it grows by an eighth in each 250 ms, or doubles if most handshakes finish.
+As it runs low, newcomers get a Retry and then a refusal, which is put off while the harm is fresh. Last, the repeats of handshakes that have begun are dropped.
 
 ## Figures
 
@@ -30,7 +30,7 @@ As it runs low, newcomers get a Retry and then a refusal. Last, the repeats of h
 | 20, and the flood also overfills a downlink of 20 (four runs) | 0.6 s each way | **3.5 to 3.8** | 2.6 to 3.3 | 17 to 19 |
 | The same with junk, which draws no answers | | 2.5 | 2.6 | 12 |
 
-We take the misses for the flood's first second, a probe interval of 1.5 s and the queue. That was not traced.
+We take the misses for the flood's first second, a probe interval of 1.5 s and the queue. That was not traced. `nor_do_they_behind_a_deep_queue` is expected to fail: with a queue of 2 s a stream waits 4.1 s, and with 1.2 s it waited 2.8.
 
 ## Wrong guesses
 

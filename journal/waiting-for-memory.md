@@ -21,7 +21,7 @@ A model that tested the budget from outside found all five. The design's last fo
 "Keep the scripts that broke waiting for memory".
 
 40 phones with three half messages of up to 64 KB each need several times 1 MiB, so most must wait or end. A next try needs a bound on every wait, with an error behind it, and so must
-ask the application whether it has paused. Our own backlog needs no such question, and could be made to wait by itself. We would use credit alone, with no refusals, and keep each debt in its connection. The rest of this entry describes the design as it was.
+ask the application whether it has paused. Our own backlog needs no such question, and could be made to wait by itself. We would use credit alone, with no refusals, and keep each debt in its connection. [That was built](our-own-backlog.md), and needed no debts. The rest of this entry describes the design as it was.
 
 ## The options
 

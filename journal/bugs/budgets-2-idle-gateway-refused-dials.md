@@ -13,5 +13,9 @@ One timeout still counts, since a lone quiet phone gives no more. So a real floo
 
 **Cost.** A flood is rationed some 125 handshakes later.
 
-**What is open.** An outage strands handshakes and phones together, which looks like a flood. One of 2 s now costs no refusal at 500 dials a second, but 13,213 at 1,500.
-`an_outage_in_a_rush_has_nobody_refused` is expected to fail. An untried cure is to lift the ration once most new handshakes finish.
+**The rest: an outage in a rush.** It strands handshakes and phones together, which looks like a flood. Lifting the ration once handshakes finish could not cure it alone: the first dials after the outage come a round trip
+before any evidence, and the stranded handshakes' repeats overdraw the ration. So for 2 s after the last harm, a dial that the ration has no room for goes unanswered, as in the rush after a restart. And the ration doubles in
+each period without harm in which most handshakes finish.
+
+`an_outage_in_a_rush_has_nobody_refused` failed before, and now also demands that all 4,000 dials connect. On real processes, with 1,500 dials a second and an outage of 2 s, 12,760 and 1,845 were refused for the uplink
+before, and none in two runs after. The cost is that in a real flood an honest dial may be refused only after about 7 s, where it was at once.

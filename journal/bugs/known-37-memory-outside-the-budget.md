@@ -11,6 +11,6 @@ handshakes are refused, before anything else goes. Ordinary ones stay uncounted,
 
 We first charged the links' streams, which do not hold those parts, and took that back. They and a move's pieces are still not counted.
 
-**Tests.** `long_unfinished_handshakes_count_against_the_budget_and_make_way_for_newcomers` and `its_home_counts_the_part_that_has_arrived`. Both failed before.
+**Tests.** `long_unfinished_handshakes_count_against_the_budget_and_make_way_for_newcomers` and `its_home_counts_the_part_that_has_arrived`. Both failed before. `abandoned_handshakes_count_against_the_memory_budget` is expected to fail.
 
 **Cost.** Past five eighths, a client with a certificate chain of over about 4 KB may be refused. Not timed.

@@ -8,6 +8,6 @@
 
 **Fix.** Acknowledged bytes count too.
 
-**Test.** That seed failed without the fix and passed with it, but only with that cure's timing. No test fails without it today.
+**Test.** `a_reader_that_acknowledges_steadily_is_not_reset_while_the_budget_holds_new_bytes_back` fails without the fix. The seed needed that cure's timing.
 
 **Cost.** None is expected. Not timed.

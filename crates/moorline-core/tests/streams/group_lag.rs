@@ -322,6 +322,12 @@ fn an_eager_member_that_needs_a_tenth_of_the_budget_in_flight_is_not_reset() {
     keeps_up(1 << 20, 60, 100 * MS, SECOND);
 }
 
+#[test]
+#[should_panic(expected = "it held its room up")]
+fn nor_does_that_member_hold_its_room_up() {
+    keeps_up(1 << 20, 60, 100 * MS, 0);
+}
+
 /// Nothing can send it more than one window in a round trip, and it gives credit for half a window at a time.
 #[test]
 fn a_member_keeps_up_with_two_fifths_of_its_window_in_each_round_trip_and_is_reset_at_more_than_all() {

@@ -152,3 +152,14 @@ fn a_log_takes_only_what_it_has_earned_once_the_budget_is_nearly_spent() {
         world.run_for(10 * MS);
     }
 }
+
+#[test]
+#[should_panic(expected = "the room stood still")]
+fn a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent() {
+    let (mut world, _, phones, _charge) = long_log(95);
+    for _ in 0..300 {
+        _ = phones[1].member().publish(&vec![0; 512 << 10]);
+        world.run_for(10 * MS);
+    }
+    assert!(phones[0].read_len() > 0, "the room stood still");
+}

@@ -86,20 +86,16 @@ impl Streams {
     }
 
     pub fn held_for(&self, why: Held, now_ms: u32) -> u64 {
-        let has_credit = self.has_connection_credit();
+        let has_credit = !self.is_short_of_credit();
         let halves = self.table.streams().iter().map(|stream| stream.held(why, now_ms, has_credit));
         halves.map(|(send, receive)| send + receive).sum()
     }
 
     /// The memory of the sending halves and of the receiving halves that waits for us.
     pub fn held_for_us(&self, lag: OwnLag) -> (u64, u64) {
-        let has_credit = self.has_connection_credit();
+        let has_credit = !self.is_short_of_credit();
         let halves = self.table.streams().iter().map(|stream| stream.held_for_us(lag, has_credit));
         halves.fold((0, 0), |sum, (send, receive)| (sum.0 + send, sum.1 + receive))
-    }
-
-    fn has_connection_credit(&self) -> bool {
-        self.sent < self.send_limit
     }
 
     /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.
@@ -136,7 +132,7 @@ impl Streams {
     /// Ends the half that holds the most for that reason, with an error at both ends. Returns false if the connection
     /// must end instead, since the application could read some of the bytes, and only that leaves them readable.
     pub fn evict_largest(&mut self, why: Held, code: u64, spared: &[StreamId]) -> bool {
-        let (now_ms, has_credit) = (self.growth.now_ms, self.has_connection_credit());
+        let (now_ms, has_credit) = (self.growth.now_ms, !self.is_short_of_credit());
         let halves = self.table.streams().iter().flat_map(|stream| match (why, stream.held(why, now_ms, has_credit)) {
             // The application decides what becomes of the requests that it can no longer answer.
             (Held::ForReader | Held::WithoutCredit { .. }, (send, receive)) => {

@@ -1,0 +1,27 @@
+# Whose memory keeps newcomers out
+
+## The problem
+
+Each of a stranger's connections can look honest, while together they fill three quarters of the budget ([known-31](bugs/known-31-one-network-keeps-newcomers-out.md)). Only their addresses set them apart, and
+a carrier's NAT has thousands of honest phones behind a few.
+
+## The options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse a network once it holds some part of the budget | It refuses a carrier's phones sooner than before, and everybody behind a balancer that rewrites addresses. A stranger dials first and fills afterwards. |
+| End the largest network's connections for newcomers | They may be a paused application's honest peers. |
+| Count each network for at most a part of the budget | Four equal carriers would be admitted up to one and a half budgets, and then lose streams. |
+| Leave out whichever eight are largest | Nine equal ones take turns at being the ninth, and are never refused. |
+| **Count the eight largest for five eighths, and only against networks that hold next to nothing** | Kept. [The rules](../crates/moorline-core/src/memory/README.md#large-networks). |
+
+Nobody is refused who was admitted before, and nothing changes until a few networks hold five eighths of the budget. The others get an eighth and not a quarter, so that admission alone does not take the budget to where streams end.
+
+## What it leaves
+
+- A stranger keeps out newcomers from its own /24 or /48, and from any other that holds a sixty-fourth of the budget.
+- One with 16 networks keeps out everybody. By the arithmetic, about ten are enough. So is one, if the others already hold an eighth.
+- Connections that hold under 2 KiB are charged to nobody. It takes 65,536 of them to fill that eighth of the default budget.
+- Moves between gateways are refused by the whole, as before.
