@@ -290,9 +290,8 @@ fn a_far_member_does_not_hold_its_room_back_for_good_while_memory_is_short() {
     assert!(witnessed[2] - witnessed[1] > 5_000_000, "{witnessed:?}");
 }
 
-/// A room says 500 KB a second for 20 s, which is 50 KB or more in each round trip of one member. By the end it may
-/// have been `held_up` for so long.
-fn keeps_up(budget: u64, percent_held: u64, one_way: Micros, held_up: Micros) {
+/// A room says 500 KB a second for 20 s, which is 50 KB or more in each round trip of one member.
+fn keeps_up(budget: u64, percent_held: u64, one_way: Micros) {
     let (mut world, group, phones) = room(2, |config| config.memory_budget = budget);
     let far = join_far(&mut world, &group, one_way, 10_000_000);
     far.server.connection.move_to(0).unwrap();
@@ -306,26 +305,20 @@ fn keeps_up(budget: u64, percent_held: u64, one_way: Micros, held_up: Micros) {
         assert!(held(&world) as u64 <= budget / 16 * 15);
     }
     assert_eq!(far.server.send_end(far.stream), None, "the eager member was reset with {percent_held}% held");
-    assert!(published as u64 >= (4000 - held_up / (5 * MS)) * 2500, "it held its room up");
+    assert_eq!(published, 4000 * 2500, "it held its room up");
     world.expect(2 * SECOND, |_| far.read_len() == published);
 }
 
 #[test]
 fn a_far_member_keeps_up_with_its_room_although_charges_leave_senders_nothing() {
     for percent_held in [60, 70, 80, 90] {
-        [50 * MS, 100 * MS].into_iter().for_each(|one_way| keeps_up(100 << 20, percent_held, one_way, 0));
+        [50 * MS, 100 * MS].into_iter().for_each(|one_way| keeps_up(100 << 20, percent_held, one_way));
     }
 }
 
 #[test]
 fn an_eager_member_that_needs_a_tenth_of_the_budget_in_flight_is_not_reset() {
-    keeps_up(1 << 20, 60, 100 * MS, SECOND);
-}
-
-#[test]
-#[should_panic(expected = "it held its room up")]
-fn nor_does_that_member_hold_its_room_up() {
-    keeps_up(1 << 20, 60, 100 * MS, 0);
+    keeps_up(1 << 20, 60, 100 * MS);
 }
 
 /// Nothing can send it more than one window in a round trip, and it gives credit for half a window at a time.
