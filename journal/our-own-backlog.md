@@ -56,3 +56,4 @@ The five scripts that broke waiting for memory give what they gave before, in on
 - What waits in the queues from other threads counts in full.
 - While memory is short, a post behind `backlog_max` resets its stream, however late we are.
 - A reader that gives no credit for a second is reset at five eighths, even if our backlog took the budget there. Otherwise a stranger's gaps could keep newcomers out of a worker that is only a little late.
+- Phones that never read (known-58) are not helped or harmed: 5,000 grew the process by 354 MiB before and 355 after, on a budget of 256, in one run each.

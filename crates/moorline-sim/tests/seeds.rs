@@ -56,6 +56,13 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
     }
 }
 
+/// A full socket drops the phone's message, and the one probe that gets through does not repeat it.
+#[test]
+#[should_panic(expected = "P5 starved")]
+fn a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds() {
+    run_crowd(179952400100795).violation.inspect(|violation| panic!("{violation}"));
+}
+
 #[test]
 fn crowds_of_each_kind_keep_the_bounds_on_overload() {
     let reports: Vec<_> = (0..12).into_par_iter().map(run_crowd).collect();
