@@ -376,3 +376,16 @@ fn a_frame_cut_short_or_unknown_closes_only_its_connection() {
     }
     world.expect_working(&client, &server);
 }
+
+#[test]
+fn a_loss_early_in_a_chain_of_60_kb_fails_no_dial() {
+    let mut world = World::new();
+    world.credentials = Credentials::new(2000);
+    let mut world = world.with_pair(|_| {});
+    let (server, until) = (world[SERVER].address, world.now + 10 * RTT);
+    let is_early = |frame: Frame<'_>| matches!(frame, Frame::Crypto { offset: 2000..3500, .. });
+    world.lose(move |it| it.from == server && it.sent < until && it.has(is_early));
+    let client = world.dial();
+    world.run_for(3 * SECOND);
+    assert_eq!((client.error(), client.log().established), (None, true));
+}
