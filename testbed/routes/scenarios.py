@@ -92,8 +92,7 @@ async def dead_wifi_unwatched(stage: Stage, count: int) -> None:
 
 
 async def dead_way_up(stage: Stage, count: int) -> None:
-    """The manual's gap is missed here now and then, which is a known issue. So this asks only that the watch helps."""
-    await fail(stage, count, f"{NETWORKS} {WATCH}", replace(WIFI, drops=("up",)), by_udp_on("cell"), 2 * WATCHED_MS)
+    await fail(stage, count, f"{NETWORKS} {WATCH}", replace(WIFI, drops=("up",)), by_udp_on("cell"), WATCHED_MS)
 
 
 async def other_ip_version(stage: Stage, count: int) -> None:

@@ -100,6 +100,18 @@ fn a_watched_match_leaves_dead_wifi_with_a_gap_under_200_ms_and_returns_with_non
     }
 }
 
+/// The manual's gap is the watch's silence and two round trips. It counts from the first lost tick.
+#[test]
+fn a_watched_match_leaves_a_dead_way_up_within_the_manuals_gap() {
+    for phase in 0..25 {
+        let mut game = Match::new(Some(WATCH));
+        game.play(2 * phase * MS);
+        set_wifi(&mut game.world, |it| if is_up(it) { Fate::Lose } else { Fate::Pass });
+        let gap = game.play(2 * SECOND);
+        assert!(gap <= TICK + 165 * MS, "{gap} µs in phase {phase}");
+    }
+}
+
 #[test]
 fn wifi_that_fails_in_either_direction_is_left_with_or_without_a_watch() {
     for (watch, limit) in [(Some(WATCH), 300 * MS), (None, SECOND)] {

@@ -38,6 +38,8 @@ pub(super) struct Hearing {
     heard_at: Instant,
     /// No silence counts from before this.
     settled_at: Instant,
+    /// When an answer was due to the first packet that the last ACK has left open.
+    ack_due: Option<Instant>,
     /// The packets that have come since the last search.
     unasked: u8,
     /// The route that was left last, and when that was heard.
@@ -153,6 +155,9 @@ impl Connection {
     #[inline(never)]
     pub(in crate::connection) fn on_server_acknowledged(&mut self, cx: &mut Context, sent: Option<Instant>) {
         self.note_in_touch(sent.unwrap_or_default());
+        if self.routes().is_some_and(|routes| sent.is_some() || routes.hearing.ack_due.is_none()) {
+            self.note_ack_due(cx.now);
+        }
         if self.cold.path.former_socket.is_none() && !self.cold.path.route.has_via() {
             cx.acknowledged_at = cx.now;
         }
@@ -160,6 +165,14 @@ impl Connection {
         if is_news && let Some(search) = self.routes_mut().and_then(|routes| routes.search.as_mut()) {
             search.unacknowledged_since = Instant::NEVER;
         }
+    }
+
+    /// Recovery counts only from the next packet after an ACK, which in a match is a tick later.
+    fn note_ack_due(&mut self, now: Instant) {
+        let (sent, has_watch) = (&self.space.sent, self.routes().is_some_and(|routes| routes.watch.is_some()));
+        let first = has_watch.then(|| sent.iter().find(|packet| Some(packet.number) > sent.largest_acked())).flatten();
+        let due = first.map(|packet| now.max(packet.time + self.recovery.rtt.smoothed()));
+        self.routes_mut().into_iter().for_each(|routes| routes.hearing.ack_due = due);
     }
 
     fn ack_missing_since(&self, routes: &Routes) -> Instant {
@@ -170,8 +183,9 @@ impl Connection {
     /// Since when something has been missing on the route in use.
     fn missing_since(&self, routes: &Routes) -> Instant {
         let unacknowledged = self.ack_missing_since(routes);
+        let ack_due = routes.hearing.ack_due.unwrap_or(Instant::NEVER);
         routes.unlisted_since.unwrap_or_else(|| match routes.watch {
-            Some(_) => routes.hearing.heard_at.min(unacknowledged + self.recovery.rtt.smoothed()),
+            Some(_) => routes.hearing.heard_at.min(ack_due).min(unacknowledged + self.recovery.rtt.smoothed()),
             None => unacknowledged,
         })
     }
