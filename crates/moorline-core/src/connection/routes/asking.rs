@@ -133,17 +133,32 @@ impl Connection {
     fn is_next(&self, now: Instant, routes: &Routes, other: &Other) -> bool {
         // Guesses leave the last ID for a route that is known to lead to this server.
         let leaves_last = |route: Route| routes.is_guess(route) || !route.is_tcp() && routes.awaits_tcp(now);
-        let has_id = |it: &Other| it.id.is_some() || self.cold.ids.peer.unused() > leaves_last(it.route).into();
+        let has_own = |it: &Other| it.id.is_some() || self.cold.ids.peer.unused() > leaves_last(it.route).into();
+        let has_id = |it: &Other| has_own(it) || self.id_lender(routes, it.route) != it.route;
         let may_go = |it: &Other| it.answers > 0 && has_id(it);
         may_go(other) && routes.others.iter().all(|it| !may_go(it) || it.challenged_at >= other.challenged_at)
     }
 
+    /// The route whose ID this one goes by. With no spare left, a tunnel has that of UDP between the same two hosts: its
+    /// TLS hides the ID, and the two have no other address to link (RFC 9000 9.5).
+    pub(super) fn id_lender(&self, routes: &Routes, route: Route) -> Route {
+        let (peer, path) = (&self.cold.ids.peer, &self.cold.path);
+        let holders = || routes.others.iter().filter(|it| it.id.is_some_and(|id| peer.spare(id).is_some()));
+        if !route.is_tcp() || peer.unused() > 0 || holders().any(|it| it.route == route) {
+            return route;
+        }
+        let mut lenders = holders().map(|it| it.route).chain(path.former_socket.is_none().then_some(path.route));
+        lenders.find(|it| !it.is_tcp() && (it.remote, it.network()) == (route.remote, route.network())).unwrap_or(route)
+    }
+
     pub(super) fn challenge_route(&mut self, cx: &mut Context, routes: &mut Routes, at: usize, is_return: bool) {
-        let Other { route, id, challenged_at, .. } = &mut routes.others[at];
-        *challenged_at = cx.now;
-        if let Some(token) = self.with_path(cx, |path, cx| path.challenge_once(cx, *route, id)) {
+        let route = routes.others[at].route;
+        routes.others[at].challenged_at = cx.now;
+        let lender = self.id_lender(routes, route);
+        let id = routes.other_mut(lender).map(|other| &mut other.id);
+        if let Some(token) = self.with_path(cx, |path, cx| path.challenge_once(cx, route, id)) {
             routes.challenges.truncate(CHALLENGES_MAX - 1);
-            routes.challenges.insert(0, Challenge { route: *route, token, sent: cx.now, is_return });
+            routes.challenges.insert(0, Challenge { route, token, sent: cx.now, is_return });
         }
     }
 

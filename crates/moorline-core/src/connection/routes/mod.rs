@@ -279,8 +279,9 @@ impl Connection {
 
     fn move_to_route(&mut self, cx: &mut Context, routes: &mut Routes, Found { route, rtt, is_return, .. }: Found) {
         let left = self.cold.path.route;
-        let mut id = routes.other_mut(route).and_then(|other| other.id.take());
-        if self.with_path(cx, |path, cx| path.migrate_to(cx, route, &mut id)) {
+        let lender = self.id_lender(routes, route);
+        let mut id = routes.other_mut(lender).and_then(|other| other.id.take());
+        if self.with_path(cx, |path, cx| path.migrate_to(cx, route, &mut id, lender != route && lender == left)) {
             tracing::debug!(remote = %route.remote, network = ?route.network(), tcp = route.is_tcp(), "changing route");
             // The challenges looked like reordering, for which the next ACK would hide what the server has lost.
             self.space.received.report_all(cx.now);

@@ -1,6 +1,6 @@
 //! Routes that drop large datagrams answer every probe, so each takes an ID for its challenge.
 
-use super::ferry::{Ferry, trust_ferry};
+use super::ferry::{Ferry, pass_udp, trust_ferry};
 use super::*;
 
 /// Both networks reach the server by either IP version, unless a datagram `is_lost`. IPv6 shows as another port.
@@ -77,4 +77,36 @@ fn expect_move_to_tcp(is_lost: fn(&Datagram) -> bool) {
         play(&mut world, 2 * SECOND + 6 * one_way);
         assert!(client.read_len(download) > read + 4000, "{one_way} µs each way, and an outage of {outage} µs");
     }
+}
+
+/// Wi-Fi is dead, while the cellular network comes and goes, answers probes, and so takes an ID at each visit.
+fn reaches_tcp_without_a_spare_id(visits: usize, refuge: Network) -> bool {
+    let mut world = World::pair(trust_ferry);
+    let ferry = Ferry::new(&mut world);
+    world[CLIENT].endpoint.set_networks(&[WIFI]).unwrap();
+    pass_udp(&mut world, |_| true);
+    let (client, server) = ferry.connect(&mut world);
+    world.turn(&client, |turn| turn.allow_metered(true));
+    ferry.state().is_cut_off = true;
+    pass_udp(&mut world, |it| is_on(it, CELLULAR) && it.is_long());
+    world.upload(&client, 100);
+    for listed in [&[WIFI][..], &[WIFI, CELLULAR]].repeat(visits) {
+        world[CLIENT].endpoint.set_networks(listed).unwrap();
+        ferry.run_for(&mut world, SECOND);
+    }
+    ferry.state().is_cut_off = false;
+    ferry.state().dead_network = Some(if refuge == WIFI { CELLULAR } else { WIFI });
+    let works = ferry.works_within(&mut world, 2 * SECOND + 7 * RTT, &client, &server);
+    assert!(!works || world.turn(&client, |turn| turn.route().network()) == Some(refuge));
+    works
+}
+
+#[test]
+fn a_tunnel_takes_the_id_that_udp_has_spent_on_its_network() {
+    assert_eq!(Vec::from_iter((1..=4).filter(|&visits| !reaches_tcp_without_a_spare_id(visits, CELLULAR))), []);
+}
+
+#[test]
+fn it_may_be_the_id_in_use() {
+    assert_eq!(Vec::from_iter((1..=7).filter(|&visits| !reaches_tcp_without_a_spare_id(visits, WIFI))), []);
 }
