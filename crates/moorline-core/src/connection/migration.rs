@@ -198,7 +198,6 @@ impl Connection {
         }
         if self.cold.path.owes_response() {
             self.idle.on_path_response_sent();
-            self.note_response(cx.now);
         }
         self.with_path(cx, |path, cx| path.write_frames(cx, packet, sink))
     }

@@ -9,7 +9,7 @@ use crate::{Instant, MILLISECOND, Micros};
 const EARLY_REPEAT_GAP: Micros = 25 * MILLISECOND;
 
 impl Retransmission<'_> {
-    pub fn probe(&mut self, now: Instant, level: Level, count: u8) {
+    pub(super) fn probe(&mut self, now: Instant, level: Level, count: u8) {
         // The ACKs may only be late. Repeats in every probe would then take the window from accepted bytes (P1).
         // So the lone probe of the first PTO carries those, and later ones repeat one packet.
         let is_first = level == Level::OneRtt && count == 1 && self.recovery.is_in_first_short_backoff();

@@ -85,8 +85,6 @@ pub(super) struct Routes {
     hurried_at: Instant,
     /// When the two ends were last in touch. A packet that has lain in the socket does not show that.
     in_touch_at: Instant,
-    /// When it last answered a challenge.
-    responded_at: Instant,
     hearing: Hearing,
     width: Width,
     search: Option<Search>,
@@ -164,18 +162,6 @@ impl Connection {
 
     fn note_in_touch(&mut self, time: Instant) {
         self.routes_mut().into_iter().for_each(|routes| routes.in_touch_at = routes.in_touch_at.max(time));
-    }
-
-    pub(super) fn note_response(&mut self, now: Instant) {
-        self.routes_mut().into_iter().for_each(|routes| routes.responded_at = now);
-    }
-
-    /// Follows a probe timeout. A server that is validating this client may send only three times what it gets from a new
-    /// port (RFC 9000 8), and that may close before its challenge is answered. A full datagram pays for data at once.
-    pub(super) fn pay_for_unproved_port(&mut self, cx: &mut Context) {
-        if self.routes().is_some_and(|routes| self.unacknowledged_since() <= routes.responded_at + MILLISECOND) {
-            self.with_path(cx, super::path::PathManager::challenge_route_in_use);
-        }
     }
 
     pub(super) fn has_route_to(&self, remote: SocketAddr) -> bool {
