@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The steps that are taken at once. A resolver mostly waits, so there can be more than there are cores.
+/// The steps of each kind that are taken at once. A resolver mostly waits, so there can be more than there are cores.
 const TURNS: usize = 32;
 /// One address leaves most of them to the others.
 const TURNS_PER_ADDRESS: usize = TURNS / 8;
@@ -16,14 +16,15 @@ pub struct Places(Arc<Mutex<HashMap<Option<IpAddr>, Owner>>>);
 
 struct Owner {
     places: usize,
-    turns: Arc<Semaphore>,
+    /// For the handshakes that have yet to be answered, and for the others.
+    turns: [Arc<Semaphore>; 2],
 }
 
 /// It is given back when it is dropped.
 pub struct Place {
     places: Places,
     owner: Option<IpAddr>,
-    turns: Arc<Semaphore>,
+    turns: [Arc<Semaphore>; 2],
 }
 
 impl Places {
@@ -38,7 +39,9 @@ impl Places {
             address => address,
         });
         let (mut owners, turns) = (self.owners(), if owner.is_some() { TURNS_PER_ADDRESS } else { TURNS });
-        let entry = owners.entry(owner).or_insert_with(|| Owner { places: 0, turns: Semaphore::new(turns).into() });
+        let entry = owners
+            .entry(owner)
+            .or_insert_with(|| Owner { places: 0, turns: [turns; 2].map(|it| Semaphore::new(it).into()) });
         (entry.places < most).then(|| {
             entry.places += 1;
             Place { places: self.clone(), owner, turns: entry.turns.clone() }
@@ -51,9 +54,10 @@ impl Places {
 }
 
 impl Place {
-    /// Those that wait get their turns in order.
-    pub async fn turn(&self) -> OwnedSemaphorePermit {
-        self.turns.clone().acquire_owned().await.expect("it is never closed")
+    /// Those that wait get their turns in order. A handshake that `is_answered` has had its signature, which would be
+    /// wasted if its last step waited behind all the others'.
+    pub async fn turn(&self, is_answered: bool) -> OwnedSemaphorePermit {
+        self.turns[usize::from(is_answered)].clone().acquire_owned().await.expect("it is never closed")
     }
 }
 

@@ -1,11 +1,12 @@
 //! A tunnel's rate. Its messages count, and so do bytes that bring none, such as empty fragments and records.
 
+use futures_util::FutureExt;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -66,11 +67,17 @@ pub struct Metered {
     stream: TcpStream,
     rate: Rate,
     rest: Option<Pin<Box<Sleep>>>,
+    pub is_answered: bool,
 }
 
 impl Metered {
     pub fn new(stream: TcpStream, rate: Rate) -> Self {
-        Self { stream, rate, rest: None }
+        Self { stream, rate, rest: None, is_answered: false }
+    }
+
+    /// Whether the phone has hung up, even if what it sent before that is unread.
+    pub fn is_hung_up(&self) -> bool {
+        self.stream.ready(Interest::READABLE).now_or_never().is_some_and(|ready| ready.is_ok_and(Ready::is_read_closed))
     }
 }
 
@@ -93,6 +100,7 @@ impl AsyncRead for Metered {
 
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.is_answered = true;
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 

@@ -13,8 +13,9 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request};
@@ -107,6 +108,8 @@ impl Tunnel {
         // A phone that only listens cannot know that it misses something, so it dials no other tunnel.
         #[cfg(target_os = "linux")]
         moorline_io::limit_tcp_backoff(&SockRef::from(&stream), self.shared.config.idle_timeout);
+        // A turn without the ClientHello would only lead to the back of the line.
+        stream.readable().await?;
         let stream = self.shake_hands(Metered::new(stream, self.rate.clone())).await?;
         let config = WebSocketConfig::default()
             .read_buffer_size(2048)
@@ -129,7 +132,11 @@ impl Tunnel {
     async fn shake_hands(&self, stream: Metered) -> io::Result<TlsStream<Metered>> {
         let (mut handshake, news) = (Box::pin(self.shared.tls.borrow().accept(stream)), Arc::<News>::default());
         loop {
-            let turns = (OptionFuture::from(self.place.as_ref().map(Place::turn)).await, self.seat.turn().await);
+            let is_answered = handshake.get_ref().is_none_or(|stream| stream.is_answered);
+            let turns = self.take_turns(is_answered).await?;
+            if !is_answered && handshake.get_ref().is_some_and(Metered::is_hung_up) {
+                return Err(ErrorKind::ConnectionAborted.into());
+            }
             let waker = Waker::from(news.clone());
             let step = move || {
                 let _turns = turns;
@@ -141,6 +148,13 @@ impl Tunnel {
             };
             news.0.notified().await;
         }
+    }
+
+    /// A busy ferry signs only while there is time left to finish. The phone of one that it turns away dials again.
+    async fn take_turns(&self, is_answered: bool) -> io::Result<(Option<OwnedSemaphorePermit>, OwnedSemaphorePermit)> {
+        let players = OptionFuture::from(self.place.as_ref().map(|place| place.turn(is_answered)));
+        let kept = if is_answered { Duration::ZERO } else { self.shared.config.handshake_timeout / 4 };
+        Ok(timeout_at(self.opens_by - kept, async { (players.await, self.seat.turn(is_answered).await) }).await?)
     }
 
     fn judge(&mut self, request: &Request) -> Result<(), StatusCode> {

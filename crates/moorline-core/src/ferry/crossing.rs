@@ -80,8 +80,13 @@ impl Crossing {
 
     /// From when on one more tunnel may be dialled beside those that it has.
     pub fn retry_at(&self) -> Instant {
-        let is_cut_off = self.attempts.last().is_some_and(|newest| !newest.is_connected);
-        self.stepped_at + if is_cut_off { RETRY } else { (RETRY << self.handshakes.min(3)).min(PATIENCE) }
+        self.stepped_at
+            + match self.attempts.last() {
+                // A ferry that has not got round to this handshake is not helped by another.
+                Some(newest) if newest.is_connected => PATIENCE,
+                Some(_) => RETRY,
+                None => (RETRY << self.handshakes.min(3)).min(PATIENCE),
+            }
     }
 
     /// Returns an attempt that has had to make room.

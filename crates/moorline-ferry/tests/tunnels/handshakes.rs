@@ -18,6 +18,7 @@ use std::time::Instant;
 #[derive(Debug, Default)]
 struct Hook {
     is_slow: AtomicBool,
+    calls: AtomicUsize,
     waiting: AtomicUsize,
     gave_up: AtomicBool,
 }
@@ -25,6 +26,7 @@ struct Hook {
 impl Hook {
     fn wait(&self) {
         let began = Instant::now();
+        self.calls.fetch_add(1, SeqCst);
         self.waiting.fetch_add(1, SeqCst);
         while self.is_slow.load(SeqCst) && !self.gave_up.fetch_or(began.elapsed().as_secs() >= 20, SeqCst) {
             std::thread::sleep(Duration::from_millis(5));
@@ -217,5 +219,53 @@ fn an_address_past_its_limit_is_refused_although_no_tunnels_task_has_run() {
         let mut serving = std::pin::pin!(ferry.serve(listener));
         futures_util::FutureExt::now_or_never(&mut serving);
         assert!(ferry.prometheus().contains("refused_for_address_total 8\n"), "{}", ferry.prometheus());
+    });
+}
+
+/// Strangers from the phones' address, who have sent their ClientHello and take all its turns in the resolver.
+async fn queue_strangers(running: &Running, hook: &Hook) -> Vec<std::net::TcpStream> {
+    let (session, mut hello) = (rustls::ClientConnection::new(own_config().into(), "a".try_into().unwrap()), vec![]);
+    session.unwrap().write_tls(&mut hello).unwrap();
+    let mut strangers = Vec::from_iter((0..20).map(|_| std::net::TcpStream::connect(running.address).unwrap()));
+    strangers.iter_mut().for_each(|stranger| stranger.write_all(&hello).unwrap());
+    while hook.waiting.load(SeqCst) < 4 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    strangers
+}
+
+#[test]
+fn a_handshake_that_has_been_signed_ends_ahead_of_those_that_wait_for_that() {
+    block_on(async {
+        let (gateway, hook) = (gateway(), Arc::new(Hook { is_slow: true.into(), ..Hook::default() }));
+        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        running.ferry.set_tls(&resolving(hook.clone())).unwrap();
+        let mut session = rustls::ClientConnection::new(own_config().into(), "localhost".try_into().unwrap()).unwrap();
+        let mut stream = std::net::TcpStream::connect(running.address).unwrap();
+        session.write_tls(&mut stream).unwrap();
+        stream.peek(&mut [0]).unwrap();
+        let _strangers = queue_strangers(&running, &hook).await;
+        let opened = tokio_tungstenite::tungstenite::client(
+            format!("wss://localhost{}", moorline_ferry::PATH),
+            rustls::Stream::new(&mut session, &mut stream),
+        );
+        hook.is_slow.store(false, SeqCst);
+        assert!(opened.is_ok(), "it waited behind them");
+    });
+}
+
+#[test]
+fn nothing_is_signed_for_a_phone_that_has_hung_up_while_it_waited() {
+    block_on(async {
+        let (gateway, hook) = (gateway(), Arc::new(Hook { is_slow: true.into(), ..Hook::default() }));
+        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
+        running.ferry.set_tls(&resolving(hook.clone())).unwrap();
+        drop(queue_strangers(&running, &hook).await);
+        // The ferry learns of those closes before it has answered a later tunnel.
+        let phone = phone(&running);
+        let _first = connect(&phone, &gateway).await;
+        hook.is_slow.store(false, SeqCst);
+        running.await_metric("handshakes_failed_total", 20).await;
+        assert_eq!(hook.calls.load(SeqCst), 4);
     });
 }

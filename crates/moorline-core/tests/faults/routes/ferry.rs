@@ -25,6 +25,8 @@ pub struct State {
     pub is_cut_off: bool,
     pub dead_network: Option<Network>,
     pub refuses: bool,
+    /// How long a tunnel that has connected waits for its handshake.
+    pub queue: Micros,
     /// Each tunnel ends once it has passed on its first datagrams.
     pub is_short_lived: bool,
     /// Tunnels up to this one carry nothing upwards.
@@ -147,7 +149,7 @@ impl Tunnels for Ferry {
         let after = |round_trips: u64| state.now + round_trips * 2 * state.one_way;
         let down = match state.refuses {
             true => [(after(1), TunnelEvent::Ended("refused".into()))].into(),
-            false => [(after(1), TunnelEvent::Connected), (after(3), TunnelEvent::Opened)].into(),
+            false => [(after(1), TunnelEvent::Connected), (after(3) + state.queue, TunnelEvent::Opened)].into(),
         };
         state.tunnels.insert(id, Tunnel { route, up: VecDeque::new(), down, repeat_at: state.now, backoff: SECOND });
         state.dials += 1;

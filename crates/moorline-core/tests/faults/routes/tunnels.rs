@@ -113,6 +113,18 @@ fn a_paused_gateway_costs_its_ferry_few_handshakes() {
     assert!(ferry.state().dials <= 7);
 }
 
+#[test]
+fn a_phone_that_waits_at_a_busy_ferry_dials_once_in_five_seconds() {
+    for (queue, most) in [(4500 * MS, 1), (9 * SECOND, 2)] {
+        let (mut world, ferry, client, server) = on_tcp();
+        let dials = std::mem::take(&mut ferry.state().dials);
+        ferry.state().queue = queue;
+        ferry.end_tunnels();
+        assert!(ferry.works_within(&mut world, queue + SECOND, &client, &server));
+        assert_eq!((dials, ferry.state().dials), (1, most));
+    }
+}
+
 fn dial_any(world: &mut World) {
     let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
     world[CLIENT].endpoint.dial_any(vec![dial], FailoverConfig::default(), world[CLIENT].service.clone()).unwrap();
