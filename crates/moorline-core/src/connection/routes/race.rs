@@ -223,6 +223,17 @@ impl Connection {
         true
     }
 
+    /// The server sees another address now, and would go on answering this handshake at the old one (RFC 9000 9).
+    pub(super) fn dial_again_if_half_answered(&mut self, cx: &mut Context) {
+        let is_waiting = !self.established && self.cold.handshake.as_ref().is_some_and(|it| !it.tls.is_at_pool());
+        self.with_routes(|connection, routes| {
+            if let Some(race) = routes.race.as_mut().filter(|race| is_waiting && race.is_decided) {
+                (race.is_decided, race.has_gap, race.tried_at) = (false, false, cx.now);
+                connection.dial_again(cx);
+            }
+        });
+    }
+
     /// The server's Initial or Retry has come by this route.
     pub(in crate::connection) fn on_dial_answered(&mut self, cx: &Context, route: Route) {
         // Our own stall is no part of the round trip.
@@ -256,6 +267,10 @@ impl Connection {
         let Some(race) = race.filter(|race| !race.is_decided) else { return };
         let Some(at) = race.position(route) else { return };
         race.entrants[at].refusal = Some(reason);
+        // A ferry that has opened a tunnel for this dial is most likely being restarted.
+        if race.entrants.iter().any(|it| it.steps == STEPS_MAX) {
+            return;
+        }
         let entrants = race.entrants.iter().filter(|it| !race.is_spare(it));
         if let Some(mut reasons) = entrants.map(|it| it.refusal.as_deref()).collect::<Option<Vec<_>>>() {
             reasons.dedup();

@@ -1,7 +1,7 @@
 //! What a connection and the carrier of its tunnels tell each other.
 
 use super::asking::SERVERS_SPARES;
-use crate::connection::{Connection, Dial};
+use crate::connection::{Connection, Context, Dial};
 use crate::wire::Level;
 use crate::{Instant, Micros};
 
@@ -35,7 +35,9 @@ impl Connection {
     }
 
     /// The route in use has a new tunnel, after so many that the server has not answered.
-    pub fn on_tunnel_reopened(&mut self, now: Instant, unanswered: u32) {
+    pub fn on_tunnel_reopened(&mut self, cx: &mut Context, unanswered: u32) {
+        let now = cx.now;
+        self.dial_again_if_half_answered(cx);
         // Each may have cost the server one of our IDs, whose retirement went to a tunnel that had ended.
         if self.may_migrate() && unanswered % SERVERS_SPARES == SERVERS_SPARES - 1 {
             self.cold.ids.local.rescue();

@@ -137,7 +137,7 @@ impl Carriers {
                 connections.with(cx, route.via().port, |connection, cx| match notice {
                     Notice::Progress(answer_due) => connection.on_entrant_progress(cx, route, answer_due),
                     Notice::Reopened(unanswered) if connection.route() == route => {
-                        connection.on_tunnel_reopened(cx.now, unanswered);
+                        connection.on_tunnel_reopened(cx, unanswered);
                     }
                     Notice::Reopened(_) => {}
                     Notice::Unreachable(reason) => connection.on_initial_refused(cx, route, reason),

@@ -44,9 +44,7 @@ fn a_run_of_short_lived_tunnels_does_not_leave_the_gateway_without_ids() {
 
 #[test]
 fn a_dial_sends_its_hello_by_each_new_tunnel() {
-    let mut world = World::pair(trust_ferry);
-    let (ferry, now) = (Ferry::new(&mut world), world.now);
-    world[CLIENT].configure_workers(now, |worker| worker.with_tunnels(Box::new(ferry.clone()), false));
+    let (mut world, ferry) = without_udp();
     ferry.state().deaf_up_to = usize::MAX;
     let client = world.dial();
     // Its next probe timeout would come after the handshake's.
@@ -54,6 +52,44 @@ fn a_dial_sends_its_hello_by_each_new_tunnel() {
     ferry.state().deaf_up_to = 0;
     ferry.end_tunnels();
     assert!(ferry.run_until(&mut world, 3 * SECOND, || client.log().established), "{:?}", client.error());
+}
+
+fn without_udp() -> (World, Ferry) {
+    let mut world = World::pair(trust_ferry);
+    let (ferry, now) = (Ferry::new(&mut world), world.now);
+    world[CLIENT].configure_workers(now, |worker| worker.with_tunnels(Box::new(ferry.clone()), false));
+    (world, ferry)
+}
+
+/// The server answers a handshake only by the tunnel that began it.
+#[test]
+fn a_dial_whose_tunnel_ends_halfway_through_the_answer_begins_anew() {
+    let (mut world, ferry) = without_udp();
+    let tls = world.credentials.client().post_quantum(true).build().unwrap();
+    world.set_link(|it| if it.has_level(Level::Handshake) { Fate::Lose } else { Fate::Hold });
+    let (dial, service) = (Dial::new(tls, world[SERVER].address, NAME), world[CLIENT].service.clone());
+    let mut config = FailoverConfig::default();
+    config.dial_timeout = Duration::from_secs(10);
+    world[CLIENT].endpoint.dial_any(vec![dial], config, service).unwrap();
+    ferry.run_for(&mut world, 500 * MS);
+    assert!(world.wire.iter().any(|it| it.from == world[SERVER].address && !it.has_level(Level::Handshake)));
+    pass_udp(&mut world, |_| false);
+    ferry.end_tunnels();
+    ferry.run_for(&mut world, SECOND);
+    assert_eq!(world[CLIENT].accepted().len(), 1);
+}
+
+#[test]
+fn a_dial_whose_tunnel_had_opened_waits_for_its_ferrys_restart() {
+    let (mut world, ferry) = without_udp();
+    ferry.state().deaf_up_to = 1;
+    let client = world.dial();
+    ferry.run_for(&mut world, 200 * MS);
+    ferry.state().refuses = true;
+    ferry.end_tunnels();
+    ferry.run_for(&mut world, SECOND);
+    ferry.state().refuses = false;
+    assert!(ferry.run_until(&mut world, 2 * SECOND, || client.log().established), "{:?}", client.error());
 }
 
 #[test]
