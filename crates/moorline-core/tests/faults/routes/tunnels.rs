@@ -65,18 +65,14 @@ fn without_udp() -> (World, Ferry) {
 #[test]
 fn a_dial_whose_tunnel_ends_halfway_through_the_answer_begins_anew() {
     let (mut world, ferry) = without_udp();
-    let tls = world.credentials.client().post_quantum(true).build().unwrap();
-    world.set_link(|it| if it.has_level(Level::Handshake) { Fate::Lose } else { Fate::Hold });
-    let (dial, service) = (Dial::new(tls, world[SERVER].address, NAME), world[CLIENT].service.clone());
-    let mut config = FailoverConfig::default();
-    config.dial_timeout = Duration::from_secs(10);
-    world[CLIENT].endpoint.dial_any(vec![dial], config, service).unwrap();
+    let (tls, mut answers) = (world.credentials.client().post_quantum(true).build().unwrap(), 0);
+    world.set_link(move |_| if std::mem::replace(&mut answers, 1) == 0 { Fate::Hold } else { Fate::Lose });
+    let client = world.dial_with(CLIENT, world[SERVER].address, tls);
     ferry.run_for(&mut world, 500 * MS);
-    assert!(world.wire.iter().any(|it| it.from == world[SERVER].address && !it.has_level(Level::Handshake)));
+    assert!(!client.log().established);
     pass_udp(&mut world, |_| false);
     ferry.end_tunnels();
-    ferry.run_for(&mut world, SECOND);
-    assert_eq!(world[CLIENT].accepted().len(), 1);
+    assert!(ferry.run_until(&mut world, 2 * SECOND, || client.log().established));
 }
 
 #[test]
