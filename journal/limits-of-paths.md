@@ -25,4 +25,15 @@ In one run of the three cases, with 150 phones of each stack, none that was serv
 **The ports, traced.** We had guessed that the server does not follow a late answer's own packet. It does, and that padded packet pays for one full packet of ticks to the unproved port.
 The long waits are runs of answers that leave by a port just before it closes. The server then knows of no other until the phone's next probe, whose 39 bytes pay for no tick of 100.
 Over eight seeds the longest wait was 3.8 to 8.0 s at a round trip of 500 ms, 4.3 to 9.9 s at 600 ms, and 5.3 to 12.6 s at 666 ms.
-Untried: a phone whose answer is unacknowledged could pad its probes, so that each pays for data. They must stay small on a narrow path.
+
+**Full probes, tried and withdrawn** ("Try full probes behind a port that keeps changing"). A phone's probe timeout, the small challenge and the answer take a little over a second, so they meet each port of 1 s at about the same age, and stay late for many rounds.
+
+| Longest wait of eight seeds, at a round trip of | 500 ms | 600 ms | 666 ms |
+|---|---|---|---|
+| P5's bound | 3.5 s | 3.8 s | 4.0 s |
+| As it is | 7.3 s | 9.9 s | 12.6 s |
+| A phone whose answer is unacknowledged sends a padded challenge with each probe | 7.3 s | 13.5 s | 12.7 s |
+| And the server spends that budget on two probes | 6.7 s | 10.5 s | 11.9 s |
+
+With the first alone the server sent no data to the new port, most likely since its window was full of packets to the old one. With both, a packet of data arrived in each round, and the ticks still did not move.
+So the next step is in the order of repairs: that one packet must hold each stream's lowest missing bytes.

@@ -72,6 +72,14 @@ A route that drops full datagrams answers every probe, and so takes an ID ([dial
 
 The lone frames were withdrawn. They lost the roaming phone of seed 7177, and `a_limit_that_new_ids_keep_off_a_narrow_path_ends_the_connection` failed. Neither was traced.
 
+## A tunnel borrows
+
+A wait only moved the shortage: in [frames-3](bugs/frames-3-narrow-route-after-new-addresses.md) the IDs were gone before the route was found narrow. But RFC 9000 9.5 is there to keep an observer from linking two addresses,
+and a tunnel's TLS hides the ID. Between the ferry and the gateway it shows, beside the player's address. So a tunnel with no ID of its own takes that of UDP on the same network to the same server, which links that address only with itself.
+A dial's race has always shared its ID so.
+
+Letting such a tunnel's first challenge skip the search's backoff was tried, and not kept. It cut 13 of 20 waits from 2.6 to 1.4 s, but six grew to 4.6 s and two scripted tests failed. That was not traced.
+
 ## What no rule can mend
 
 A probe cannot tell a network that will last from one that is about to go, nor this server from another of the same name. Only a challenge can, and each address takes an ID (RFC 9000 9.5).

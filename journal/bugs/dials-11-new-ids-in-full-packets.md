@@ -12,6 +12,7 @@ The server's replacements shared every packet with repairs, so the route dropped
 **Tests.** `a_phone_that_was_rebound_in_an_outage_leaves_four_narrow_routes_for_tcp` waited up to 6.4 s without the fix, and
 `it_does_so_although_no_new_id_reaches_it` over 20 s. Both now keep P5's bound.
 
-**What is left.** The replacements are still lost, and the finder's script still showed waits of 13 s for 2 of 12 phones against a gateway of 0.2.0.
+**What is left.** The replacements are still lost. Against a gateway of 0.2.0, 2 of 12 phones still waited 13 s, until [a tunnel could borrow an ID](../scarce-ids.md#a-tunnel-borrows).
+The longest wait there is now 2.0 s, in one run.
 
 **Cost.** A phone with one ID left reaches a wide UDP route about 750 ms later if TCP is blocked. It was not timed.

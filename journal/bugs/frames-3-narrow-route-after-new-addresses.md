@@ -1,9 +1,15 @@
 # frames-3: after new addresses, a phone times out beside a route by TCP that works
 
-**Found by** a model that tested the fixes of clients and closes. **It is open**, and no fix was tried. The code before dials-11's fix has it too.
+**Found by** a model that tested the fixes of clients and closes. The code before dials-11's fix has it too.
 
 **How it shows.** After a narrow Wi-Fi, a flap, a suspend of 2 s and new addresses, only the cellular network's TCP carries full datagrams. 19 of 20 phones timed out, and none in the control.
 
-**Cause.** Untraced. It may be that [no ID is left](../scarce-ids.md).
+**Cause.** The qlog shows four challenges and moves that took the four spare IDs, all by routes that answer probes and lose padded responses. The tunnel that worked opened last, and found none.
 
-**Test.** `testbed/known/cases/run frames-3`.
+**Fix.** With no spare left, a tunnel goes by the ID of UDP on the same network to the same address. [Why that links nothing](../scarce-ids.md#a-tunnel-borrows).
+
+**Tests.** `a_tunnel_takes_the_id_that_udp_has_spent_on_its_network` and `it_may_be_the_id_in_use` failed without it. The finder's script passed three runs of 20 phones, and its control one.
+
+**What is left.** Those phones waited up to 2.7 s, where P5 gives 2 s and three round trips, since the challenges have backed off by the time that the tunnel answers.
+
+**Cost.** None measured.
