@@ -1,5 +1,6 @@
 //! Members and publishers of a cluster's group, in scripted scenes.
 
+mod closes;
 mod full_uplink;
 mod kept_messages;
 mod long_messages;

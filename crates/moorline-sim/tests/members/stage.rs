@@ -30,6 +30,7 @@ pub struct Ends {
     /// How the connection ended at its gateway.
     pub closed: Option<ConnectionError>,
     server: Option<ConnectionRef>,
+    phone: Option<ConnectionRef>,
     charge: Option<Charge>,
 }
 
@@ -60,9 +61,17 @@ impl Player {
         self.ends().member.take().unwrap().finish();
     }
 
+    pub fn server(&self) -> ConnectionRef {
+        self.ends().server.clone().unwrap()
+    }
+
+    pub fn phone(&self) -> ConnectionRef {
+        self.ends().phone.clone().unwrap()
+    }
+
     /// As a task would.
     pub fn close(&self) {
-        self.ends().server.as_ref().unwrap().close(0, "").unwrap();
+        self.server().close_with_members(0, "").unwrap();
     }
 
     pub fn heard(&self) -> String {
@@ -82,6 +91,7 @@ struct Phone {
 impl Handler for Phone {
     fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], fin: bool) -> usize {
         let mut ends = self.player.ends();
+        ends.phone.get_or_insert_with(|| turn.handle());
         let len = if ends.pace.is_some() { data.len().min(self.may_read) } else { data.len() };
         self.may_read = self.may_read.saturating_sub(len);
         ends.heard.extend_from_slice(&data[..len]);

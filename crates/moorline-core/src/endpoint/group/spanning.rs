@@ -149,6 +149,11 @@ impl Member {
         self.group().change(|roster, _| roster.set_awaits_end(self.index, true));
     }
 
+    /// The wait for that end is then no loss, even if its stream has been stopped.
+    pub(crate) fn doubt_debt(&self) {
+        self.group().change(|roster, _| roster.doubt_debt(self.index));
+    }
+
     pub(crate) fn end_now(&self) {
         self.group().change(|roster, effects| {
             roster.set_awaits_end(self.index, false);

@@ -6,7 +6,7 @@
 
 use super::queue::Serial;
 use super::{Cx, Replica, Tie};
-use crate::cluster::groups::seat::{End, Handle, Position, SeatIndex};
+use crate::cluster::groups::seat::{End, Feed, Handle, Position, SeatIndex};
 
 /// A replica that begins at a mover's place reads entries that this gateway may have published long ago.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,10 +47,13 @@ impl Replica {
     /// Its stream gets what has been published here so far, and no FIN. If its connection `can_wait`, it also gets what
     /// has been confirmed anywhere.
     pub fn end_behind_queue(&mut self, index: SeatIndex, can_wait: bool) {
-        let seat = self.seat(index);
+        let seat = &self.seats[index as usize];
         let serial = match seat.end {
             // Only an entry of its own is sure to follow other gateways' messages.
             End::Open if seat.is_fed() && (can_wait || seat.source.is_some()) => {
+                if let (Feed::Shared(member), None) = (&seat.feed, self.queue.latest_for(seat.sender)) {
+                    member.doubt_debt();
+                }
                 self.publish(index, &[]);
                 self.seat(index).serials.back().copied().inspect(|&serial| _ = self.bounds.insert((serial, index)))
             }
