@@ -15,6 +15,7 @@ mod groups;
 mod late_leaves;
 mod memory;
 mod mixes;
+mod pollers;
 mod posts;
 mod pressure;
 mod priority;
