@@ -8,6 +8,8 @@
 | partings-2 | A close said undelivered in a silent room, if the phone had stopped its stream | The wait for the empty entry counted as a debt | It does only if a message is known to come |
 | partings-3 | With 0.2 s of loss, a closed member heard what another gateway published afterwards | The empty entry lands behind all that reaches the home first | **Open** |
 
+A scripted test showed a fourth: in a second take-over's freeze, the close passed an older process's late publication. The ends are now fixed ahead only once those have been read.
+
 No gateway can tell a message that was confirmed just before the close, behind a slow link, from one that was published just after it. Losing the first is worse, so the cure stays.
 `Member::reset` cuts a member off at once.
 

@@ -105,7 +105,8 @@ impl Ending {
         }
         match self {
             Self::Finish => serving.finish(STREAM).unwrap(),
-            Self::Close | Self::MembersClose => serving.close(0, "").unwrap(),
+            Self::Close => serving.close(0, "").unwrap(),
+            Self::MembersClose => serving.close_with_members(0, "").unwrap(),
             Self::TurnsFinish => serving.run(|turn| turn.finish(STREAM).unwrap()).unwrap(),
             Self::TurnsClose => serving.run(|turn| turn.close(0, "")).unwrap(),
             Self::MembersFinish => member().finish(),
