@@ -2,8 +2,6 @@
 //!
 //! Metrics repeat some of this, but any program can write to those, so no decision reads them.
 
-use crate::memory::Network;
-use crate::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A figure that one partition writes and any thread reads.
@@ -32,8 +30,6 @@ pub(crate) struct Usage {
     pub hoarded: Gauge,
     /// The part of `held` that waits for the partition itself, and for which no stream is ended.
     pub own_backlog: Gauge,
-    /// The networks that hold much of `held`, while memory is short.
-    pub networks: Mutex<Vec<(Network, u64)>>,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
     /// The instant at which its last stall ended.

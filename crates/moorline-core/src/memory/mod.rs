@@ -2,8 +2,6 @@
 
 pub(crate) mod budget;
 mod charge;
-mod network;
 pub(crate) mod spares;
 
 pub use charge::Charge;
-pub(crate) use network::Network;

@@ -330,31 +330,10 @@ fn uploads_to_a_paused_application_keep_newcomers_out_and_none_is_ended() {
     assert!(admitted.len() < 20 && ended == 0, "{ended} of {} were ended", admitted.len());
 }
 
-/// A host in a /24 of its own.
-fn add_network(world: &mut World) -> HostId {
-    (0..256).for_each(|_| _ = world.new_address());
-    world.add_client(|_| {})
-}
-
-fn dial_from(world: &mut World, host: HostId) -> App {
-    world.dial_with(host, world[SERVER].address, world.client_tls())
-}
-
-#[test]
-fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
-    let mut world = World::pair(|config| config.memory_budget = 200_000);
-    let elsewhere = add_network(&mut world);
-    assert_eq!(admitted_beside_a_peer_that_reconnects(world, elsewhere), 10);
-}
-
 #[test]
 #[should_panic(expected = "every newcomer was refused")]
-fn nor_can_it_keep_out_those_of_its_own_network() {
-    let world = World::pair(|config| config.memory_budget = 200_000);
-    assert!(admitted_beside_a_peer_that_reconnects(world, CLIENT) > 0, "every newcomer was refused");
-}
-
-fn admitted_beside_a_peer_that_reconnects(mut world: World, newcomers: HostId) -> usize {
+fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
+    let mut world = World::pair(|config| config.memory_budget = 200_000);
     let mut admitted = 0;
     for _ in 0..10 {
         let dodger = world.connect().0;
@@ -365,60 +344,19 @@ fn admitted_beside_a_peer_that_reconnects(mut world: World, newcomers: HostId) -
             world.write(&dodger, stream, pattern(32_000), false);
         }
         world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 150_000);
-        let newcomer = dial_from(&mut world, newcomers);
+        let newcomer = world.dial();
         world.run_for(5 * RTT);
         admitted += usize::from(newcomer.log().confirmed);
         assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
         world.turn(&dodger, |turn| turn.abort(0, ""));
         world.run_for(RTT);
     }
-    admitted
-}
-
-/// Dials, and leaves 12,000 bytes unread if it is admitted.
-fn leave_half_message(world: &mut World, host: HostId) -> Option<App> {
-    let client = dial_from(world, host);
-    world.run_until(SECOND, |_| client.log().confirmed).then(|| {
-        world[SERVER].accepted().pop().unwrap().log().paused = true;
-        let stream = world.open(&client);
-        world.write(&client, stream, pattern(12_000), false);
-        world.run_for(SECOND);
-        client
-    })
-}
-
-fn fill_from_networks(count: usize) -> (World, Vec<App>) {
-    let mut world = World::pair(|config| config.memory_budget = 2 << 20);
-    let hosts: Vec<_> = (0..count).map(|_| add_network(&mut world)).collect();
-    let admitted = hosts.iter().cycle().take(200).filter_map(|&host| leave_half_message(&mut world, host)).collect();
-    (world, admitted)
+    assert!(admitted > 0, "every newcomer was refused");
 }
 
 #[test]
+#[should_panic(expected = "the newcomer was refused")]
 fn small_half_messages_on_many_connections_cannot_keep_incoming_connections_out() {
-    for networks in [1, 8] {
-        let (mut world, mut admitted) = fill_from_networks(networks);
-        assert_eq!(admitted.len(), 96, "they take three quarters, and are then refused");
-        for _ in 0..30 {
-            let elsewhere = add_network(&mut world);
-            admitted.extend(leave_half_message(&mut world, elsewhere));
-        }
-        assert!((96 + 15..=96 + 17).contains(&admitted.len()), "the others get an eighth: {}", admitted.len());
-        assert!(admitted.iter().all(|it| it.error().is_none()));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the newcomer was refused")]
-fn nor_can_those_from_many_networks() {
-    let (mut world, _) = fill_from_networks(16);
-    let elsewhere = add_network(&mut world);
-    assert!(leave_half_message(&mut world, elsewhere).is_some(), "the newcomer was refused");
-}
-
-#[test]
-#[should_panic(expected = "the newcomer was refused")]
-fn nor_can_they_keep_out_those_of_their_own_network() {
     let mut world = World::pair(|config| config.memory_budget = 200_000);
     for _ in 0..20 {
         let client = world.dial();

@@ -98,10 +98,8 @@ impl Partition {
         }
         match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
-            Admission::Refuse if !self.refuses_all(route) => {
-                self.turn_away(route, &initial, Refused::Other.into(), out)
-            }
-            Admission::Refuse => self.turn_away(route, &initial, self.refusal(route), out),
+            Admission::Refuse if !self.refuses_all() => self.turn_away(route, &initial, Refused::Other.into(), out),
+            Admission::Refuse => self.turn_away(route, &initial, self.refusal(), out),
             Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
                 let owned = OwnedDatagram { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
@@ -205,9 +203,9 @@ impl Partition {
         self.intake.uplink.verdict(self.cx.now) == Admission::Refuse
     }
 
-    /// Whether it refuses everybody from there, whatever the service's `admit` would say.
-    fn refuses_all(&self, route: Route) -> bool {
-        let strained = self.is_out_of_time() || self.memory_is_short_for(route.remote.ip()) || self.has_no_free_place();
+    /// Whether it refuses everybody, whatever the service's `admit` would say.
+    fn refuses_all(&self) -> bool {
+        let strained = self.is_out_of_time() || self.memory_is_short() || self.has_no_free_place();
         let ask = |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.is_overloaded()));
         strained
             || self.is_uplink_full()
@@ -216,11 +214,11 @@ impl Partition {
     }
 
     /// What to tell a client that the partition itself refuses. The cause is counted.
-    fn refusal(&self, route: Route) -> TransportError {
+    fn refusal(&self) -> TransportError {
         let (refused, cause) = match () {
             () if !self.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
             () if self.has_no_free_place() => (Refused::Overloaded, Metric::RefusedForConnections),
-            () if self.memory_is_short_for(route.remote.ip()) => (Refused::Overloaded, Metric::RefusedForMemory),
+            () if self.memory_is_short() => (Refused::Overloaded, Metric::RefusedForMemory),
             () if self.is_uplink_full() => (Refused::Overloaded, Metric::RefusedForUplink),
             () => (Refused::Overloaded, Metric::RefusedForTime),
         };
@@ -235,7 +233,7 @@ impl Partition {
     }
 
     fn decide(&self, route: Route, validated: bool) -> Admission {
-        if self.refuses_all(route) {
+        if self.refuses_all() {
             return Admission::Refuse;
         }
         let (waited, patience) = (self.expected_wait(), self.patience());
@@ -290,7 +288,7 @@ impl Partition {
             if let Some((initial, owned)) =
                 flight.first().filter(|it| !self.cx.handshakes.contains_key(&(it.1.route.remote, it.0.destination)))
             {
-                self.turn_away(owned.route, initial, self.refusal(owned.route), out);
+                self.turn_away(owned.route, initial, self.refusal(), out);
             }
             return true;
         }
@@ -316,7 +314,7 @@ impl Partition {
         let (has_room, cx) = (self.has_room() && !self.has_no_free_place(), &mut self.cx);
         let key = has_room.then(|| self.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
-            self.turn_away(route, initial, self.refusal(route), out);
+            self.turn_away(route, initial, self.refusal(), out);
             return None;
         };
         let InitialHeader { destination, source, before_retry, validated, .. } = *initial;

@@ -5,7 +5,6 @@
 //! Peers that have stopped go before the refusals, or they could keep everybody out for good. Bytes that an application
 //! could read are never discarded: if they must go, their connection ends, and that offers them once more.
 
-use super::networks::LargeNetworks;
 use super::own_backlog::OwnBacklog;
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
@@ -13,7 +12,6 @@ use crate::connection::{Connection, Held, OwnLag};
 use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
 use std::collections::{BTreeSet, BinaryHeap};
-use std::net::IpAddr;
 use std::num::NonZeroU16;
 
 const CHECK_EVERY: Micros = 10 * MILLISECOND;
@@ -63,7 +61,6 @@ struct Watch {
     /// Whether it left the endpoint past [`Mark::EvictAnyone`], without our own backlog.
     evicts_anyone: bool,
     own_backlog: OwnBacklog,
-    large_networks: LargeNetworks,
 }
 
 fn in_kib(share: u64) -> NonZeroU16 {
@@ -108,9 +105,8 @@ impl Partition {
     }
 
     /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
-    pub(in crate::partition) fn memory_is_short_for(&self, newcomer: IpAddr) -> bool {
-        let surplus = || self.upkeep.budget.watch.as_ref().map_or(0, |it| it.large_networks.surplus_for(newcomer));
-        self.endpoint.is_short_of_memory() && self.excess_over(Mark::Refuse) > surplus()
+    pub(in crate::partition) fn memory_is_short(&self) -> bool {
+        self.endpoint.is_short_of_memory()
     }
 
     pub(in crate::partition) fn keep_to_budget(&mut self) {
@@ -127,9 +123,6 @@ impl Partition {
             self.cx.usage().set_overlap(0);
             self.cx.usage().hoarded.set(0);
             self.cx.usage().own_backlog.set(0);
-            if last.is_some() {
-                self.measure_networks(&[]);
-            }
             (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
@@ -159,7 +152,6 @@ impl Partition {
         if watch.evicts_stopped {
             (0..checks).for_each(|_| self.watch_some_groups());
         }
-        watch.large_networks = if watch.evicts_stopped { self.find_large_networks() } else { LargeNetworks::default() };
         if is_review || self.must_evict_anyone() {
             self.review_unread(&watch);
         }
@@ -174,11 +166,10 @@ impl Partition {
         self.upkeep.budget.watch = Some(watch);
     }
 
-    /// Finds whose the memory is, once that may soon decide who is refused or ended.
+    /// Finds whose the memory is, once that may soon decide who is ended.
     fn apportion(&self, watch: &mut Watch) {
-        let past = |mark| if self.excess_over(mark) > 0 { &watch.sharers[..] } else { &[] };
-        self.measure_networks(past(Mark::EvictStopped));
-        self.measure_own_backlog(&mut watch.own_backlog, past(Mark::Refuse));
+        let slots = if self.excess_over(Mark::Refuse) > 0 { &watch.sharers[..] } else { &[] };
+        self.measure_own_backlog(&mut watch.own_backlog, slots);
     }
 
     /// Anybody can begin them, so they go before anything of an established connection's.
