@@ -123,9 +123,11 @@ impl Connection {
         self.idle.last_received()
     }
 
-    /// Whether this end was away for so long that either end may have timed out.
-    pub fn has_overslept(&self, cx: &Context) -> bool {
+    /// Whether this end was away for so long that either end may have timed out. A server that has not confirmed the
+    /// handshake may still have been waiting for its end.
+    pub fn has_overslept(&self, cx: &Context, is_confirmed: bool) -> bool {
         let (since, timeout) = (self.in_touch_at(), self.idle.timeout(self.idle_context()));
+        let timeout = if is_confirmed { timeout } else { timeout.min(crate::micros(self.config.handshake_timeout)) };
         cx.resumed_at.max(since) - since >= timeout / 2 && cx.now + self.closing_period() - since >= timeout
     }
 

@@ -352,7 +352,9 @@ impl Member {
         }
         self.role = Role::Ended;
         let mut state = self.failover.state();
-        state.current = None;
+        if state.current.take().is_some_and(|current| !current.has_yielded) && *error == ConnectionError::TimedOut {
+            state.order.on_timed_out();
+        }
         match &state.candidate {
             _ if !redials || *error == ConnectionError::EndpointStopped => self.failover.finish(state, error),
             // A candidate was dialled over the silence that the same absence has caused.
@@ -406,10 +408,11 @@ impl Application for Member {
         }
         let Role::InUse { application: Some(application), is_confirmed, .. } = &mut self.role else { return 0 };
         *is_confirmed |= matches!(event, Event::Confirmed);
+        let is_confirmed = *is_confirmed;
         let taken = application.on_event(connection, cx, event);
         self.note_close(connection);
         if let Some(error) = ending {
-            self.on_ended(cx.now, error, connection.has_overslept(cx));
+            self.on_ended(cx.now, error, connection.has_overslept(cx, is_confirmed));
         }
         taken
     }

@@ -22,7 +22,7 @@ pub(super) struct Order {
     /// The list has been replaced since the last dial was made, so that dial says nothing about this round.
     is_dial_outdated: bool,
     rounds_failed: u64,
-    /// No address at all has answered in some round, so the fault was probably this end's network.
+    /// No address at all has answered in some round, or this end has slept, so the fault was probably this end's network.
     was_cut_off: bool,
     backoff: Micros,
     backoff_min: Micros,
@@ -115,9 +115,15 @@ impl Order {
         if age >= LASTING { 0 } else { wait }
     }
 
-    /// The loss was this end's doing, so the client's partners are still there.
+    /// The loss was this end's doing, so the client's partners are still there. Its network may not be back yet.
     pub fn begin_at_home(&mut self) {
         self.begin_at(self.home().unwrap_or(0));
+        self.was_cut_off = true;
+    }
+
+    /// The silent connection has timed out. If no server has answered meanwhile, that counts as a whole round would.
+    pub fn on_timed_out(&mut self) {
+        self.was_cut_off |= self.round.failed > 1 && self.round.unanswered == self.round.failed;
     }
 
     /// True once for each address in a round, so that a client whose every frame is long still gets past a dead server.

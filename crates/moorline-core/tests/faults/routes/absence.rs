@@ -136,6 +136,33 @@ fn so_does_a_listener_whose_radio_wakes_late() {
 }
 
 #[test]
+fn so_does_one_whose_first_dial_after_waking_had_no_network() {
+    let mut world = World::pair(|_| {});
+    let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    dial_first_of_two(&mut world, first);
+    world.run_for(2 * SECOND);
+    world.lose(|_| true);
+    suspend(&mut world, 35 * SECOND);
+    world.run_for(3 * SECOND);
+    world.heal();
+    assert!(is_at_first(&mut world));
+}
+
+#[test]
+fn so_does_one_that_slept_until_its_server_gave_up_waiting_for_the_handshakes_end() {
+    let mut world = World::pair(|_| {});
+    let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    dial_first_of_two(&mut world, first);
+    let server = world[SERVER].address;
+    world.lose(move |it| it.to == server && it.has_level(Level::Handshake));
+    world.run_for(RTT + 5 * MS);
+    assert_eq!(world[CLIENT].accepted().len(), 1);
+    suspend(&mut world, 12 * SECOND);
+    world.heal();
+    assert!(is_at_first(&mut world));
+}
+
+#[test]
 fn a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure() {
     for (span, is_owed_an_ack) in [8, 18, 25].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         assert!(!returns_to_a_server_that_failed(span, is_owed_an_ack), "{span} s, {is_owed_an_ack}");
