@@ -171,6 +171,9 @@ impl Carrier {
                     (attempt.since, attempt.is_connected) = (now, true);
                     (crossing.stepped_at, crossing.handshakes) = (now, crossing.handshakes + 1);
                     self.notices.extend((crossing.failures == 0).then_some((route, Notice::Progress(answer_due))));
+                    // A full backlog drops SYNs for a while, and would then let them all in.
+                    let others = Vec::from_iter(crossing.attempts.extract_if(.., |it| !it.is_connected));
+                    self.hang_up(others.iter().map(|it| it.tunnel));
                 }
             }
             TunnelEvent::Opened => self.on_opened(now, route, tunnel),

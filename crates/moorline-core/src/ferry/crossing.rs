@@ -15,6 +15,8 @@ const DOUBLINGS_MAX: u32 = 4;
 pub(super) const RETRY: Micros = SECOND;
 /// A dial that reaches a ferry costs it a handshake, so the wait after one of those doubles up to this.
 pub(super) const PATIENCE: Micros = 5 * SECOND;
+/// TCP's own repeats end a shorter outage in a tunnel's handshake in time (P5). One more dial tells a longer from a queue.
+const FIRST_HANDSHAKE_WAIT: Micros = 3 * SECOND;
 const ATTEMPTS_MAX: usize = 4;
 
 /// A tunnel that has not opened yet.
@@ -83,7 +85,8 @@ impl Crossing {
         self.stepped_at
             + match self.attempts.last() {
                 // A ferry that has not got round to this handshake is not helped by another.
-                Some(newest) if newest.is_connected => PATIENCE,
+                Some(newest) if newest.is_connected && self.attempts.len() > 1 => 2 * PATIENCE,
+                Some(newest) if newest.is_connected => FIRST_HANDSHAKE_WAIT,
                 Some(_) => RETRY,
                 None => (RETRY << self.handshakes.min(3)).min(PATIENCE),
             }

@@ -146,8 +146,8 @@ fn a_paused_gateway_costs_its_ferry_few_handshakes() {
 }
 
 #[test]
-fn a_phone_that_waits_at_a_busy_ferry_dials_once_in_five_seconds() {
-    for (queue, most) in [(4500 * MS, 1), (9 * SECOND, 2)] {
+fn a_phone_that_waits_at_a_busy_ferry_dials_once_more_after_three_seconds() {
+    for (queue, most) in [(2500 * MS, 1), (4 * SECOND, 2), (12 * SECOND, 2)] {
         let (mut world, ferry, client, server) = on_tcp();
         let dials = std::mem::take(&mut ferry.state().dials);
         ferry.state().queue = queue;
