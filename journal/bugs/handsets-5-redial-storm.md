@@ -12,3 +12,5 @@
 failed without it. The last quarter has no test of its own. In two runs of the finder's script none was lost. The longest waits were 10.5 and 11.1 s, for 10.4 and 9.4 s of signatures. Its control passed.
 
 **Cost.** A tunnel that connects and then hangs is replaced after 3 s and the next after 10, where it was 2 and 4. A ferry can run 64 steps at once in place of 32, and 8 for one address.
+
+**What is left.** The ferry's half matters most. The same phones on a ferry of 0.2.0 still lost 1,193 and 1,144 of 3,600, so ferries should be upgraded first. 0.2.0's own phones were not run on that ferry.
