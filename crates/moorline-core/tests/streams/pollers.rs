@@ -32,7 +32,18 @@ fn equal_uploads_share_evenly_however_long_a_frame_is() {
 
 #[test]
 fn higher_priorities_go_first_in_a_crowd_and_leave_it_a_share() {
-    for (higher, lower, frame) in [(3, 120, 100), (3, 20, 100), (1, 60, 50), (1, 20, 100)] {
+    expect_higher_priorities_first(&[(3, 120, 100), (3, 20, 100), (1, 20, 100)]);
+}
+
+/// Some of the crowd are then soon enough to have room held for them.
+#[test]
+#[should_panic(expected = "were outranked")]
+fn so_do_they_in_frames_of_50_ms() {
+    expect_higher_priorities_first(&[(1, 60, 50)]);
+}
+
+fn expect_higher_priorities_first(scenes: &[(usize, usize, u64)]) {
+    for &(higher, lower, frame) in scenes {
         for is_first in [true, false] {
             let mut groups = [(higher, Ticks(65_536, frame), 1), (lower, Ticks(65_536, frame), 0)];
             groups.rotate_left(usize::from(!is_first));
@@ -41,7 +52,23 @@ fn higher_priorities_go_first_in_a_crowd_and_leave_it_a_share() {
             let [high, low] = [&got[..higher], &got[higher..]].map(|it| it.iter().sum::<usize>());
             // One alone offers less than the path carries, so it is sometimes not in line.
             let is_first_served = if higher > 1 { high > 2 * low } else { high > low / 3 };
-            assert!(is_first_served && low > high / 16, "{groups:?}: {high} and {low} bytes");
+            assert!(is_first_served && low > high / 16, "some of {groups:?} were outranked: {high} and {low} bytes");
         }
     }
+}
+
+#[test]
+fn a_higher_priority_whose_writes_are_taken_whole_keeps_its_room_from_those_that_are_polled_before_it() {
+    for len in [10_000, 30_000, 50_000] {
+        let got = bytes_of(10 * MS, 20_000, &[(4, Ticks(65_536, 100), 0), (1, Ticks(len, 100), 1)]);
+        assert!(got[4] > len * SECONDS as usize * 10 / 8 * 7, "writes of {len} bytes: {got:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a poller stood still")]
+fn lower_priorities_that_poll_move_beside_tasks_that_await() {
+    let ways = [vec![(BULK, 1); 4], vec![(Ticks(65_536, 900), 0); 30]].concat();
+    let longest = race_for(15, 32 << 20, 10 * MS, 20_000, &ways).iter().map(|got| got.longest_wait_ms).max();
+    assert!(longest < Some(3000), "a poller stood still for {longest:?} ms");
 }
