@@ -96,10 +96,6 @@ impl Place {
         matches!(self.state, State::Called { .. })
     }
 
-    pub fn is_away(&self) -> bool {
-        self.state == State::Absent && self.is_late
-    }
-
     /// The room that it needs for what it is owed.
     pub fn debt(&self) -> u64 {
         if self.owed > 0 { self.owed + FRAME_HEADER_LEN } else { 0 }
