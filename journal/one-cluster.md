@@ -21,7 +21,7 @@ Two sets merge into their union, less what is older than the oldest of either. S
 1. A process starts with a bench of no judges, so it is out, and gives no lease. It learns only from gateways on its list, and from judges in force.
 2. Once a judge of a list has heard **every** gateway on it with that list, it adds that bench. This only asks more of everybody, so it is always safe.
 3. Once all of them have had that bench at one instant, and 1.3 s more have passed, it retires the older ones. A beat returns the judge's clock, which shows the instant.
-4. It refuses step 3 while a majority of an older bench is off the list and has not been heard with the new one, unless all the new judges were *started* with the list.
+4. It refuses step 3 while a majority of an older bench is off the list and has not been heard with the new one, unless each new judge has [the operator's word](bugs/stewards-3-recovery-restart-never-ends.md). At first that was a start with the list.
 
 After the instant, each listed process needs the new judges, and so does any later one, since it learns from those. A gateway off the list may know only the old bench.
 But half of that bench knows the new one, and each lease comes with the set, which is merged first. Leases from before have run out. So any two that are in share a bench.

@@ -15,6 +15,6 @@ If it waits for a majority of the others, one of those may still have the old li
 
 **Test.** `a_judge_that_is_replaced_while_it_is_only_cut_off_gives_no_second_cluster`, and two of `membership/replacements.rs`, one of them random, gave two homes before.
 
-**Cost.** A replacement counts only once its list is in force, so a second dead judge of three must be taken off the list, and the rest restarted:
+**Cost.** A replacement counts only once its list is in force, so a second dead judge of three must be taken off the list, and that list vouched for:
 `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back` is expected to fail. It hears the same as the first test. Lists that give one gateway different addresses never come into force.
 Beats and answers are 39 bytes longer with eight judges, and a page of the roll has 28 entries for 30. Not timed. A 0.2.0 judge counts at any address.

@@ -147,3 +147,25 @@ fn a_second_signal_that_drops_unread_messages_says_so() {
         assert_eq!(gateway.await_exit().code(), Some(1));
     });
 }
+
+#[test]
+fn a_gateway_that_has_lost_its_majority_confirms_its_messages_and_exits_on_the_operators_word() {
+    let site = Site::new();
+    let (addresses, client) = (list::<3>(&site), site.client());
+    let [mut kept, lost @ ..] = [0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster --drain-timeout 1s"));
+    await_members(&[&kept, &lost[0], &lost[1]], 3);
+    block_on(async {
+        let connection = kept.connect(&client).await;
+        let (mut speaker, _room) = join(&connection, 7).await;
+        drop(lost);
+        speaker.send_all(b"\0\x02hi").await.unwrap();
+        site.write("list", format!("0 {}\n", addresses[0]));
+        kept.signal(Signal::HUP);
+        kept.await_log("the list is refused");
+        assert!(kept.metric("cluster_unconfirmed_bytes") > 0);
+        kept.signal(Signal::TERM);
+        kept.await_log("evacuating");
+        kept.signal(Signal::USR2);
+        assert_eq!(kept.await_exit().code(), Some(0));
+    });
+}

@@ -66,8 +66,8 @@ pub(super) struct Summary {
     pub in_force: InForce,
     /// It would not go out if its list's judges came into force.
     pub is_ready: bool,
-    /// Its process has had no other list.
-    pub has_first_list: bool,
+    /// Its operator has said that the gateways which its list lacks are stopped.
+    pub has_word: bool,
     /// The first few that its census has not heard.
     pub unheard: Judges,
     /// The first few judges in force whose addresses it lacks.
@@ -195,14 +195,14 @@ impl Message {
 /// It begins with all that 0.2.0 reads: whether these judges are the only ones and may let anybody in, how many of them
 /// everybody has, the judges, and those before them.
 fn put_summary(out: &mut Vec<u8>, summary: &Summary) {
-    let Summary { judges, list, locations, in_force, is_ready, has_first_list, unheard, unseated, seats } = summary;
+    let Summary { judges, list, locations, in_force, is_ready, has_word, unheard, unseated, seats } = summary;
     let other = in_force.benches().iter().find(|it| it.judges != *judges);
     out.put_slice(&if other.is_none() { [3, judges.len() as u8] } else { [0, 0] });
     put_numbers(out, judges);
     put_numbers(out, other.map_or(&[], |it| &it.judges));
     let Some(list) = list else { return };
     out.put_u64(*list);
-    out.put_slice(&[u8::from(*is_ready) | u8::from(*has_first_list) << 1, in_force.benches().len() as u8]);
+    out.put_slice(&[u8::from(*is_ready) | u8::from(*has_word) << 1, in_force.benches().len() as u8]);
     for bench in in_force.benches() {
         out.put_u64(bench.generation);
         put_numbers(out, &bench.judges);
@@ -241,7 +241,7 @@ fn summary(from: &mut Reader<'_>, entries: &[Entry]) -> Option<Summary> {
         locations,
         in_force,
         is_ready: flags & 1 != 0,
-        has_first_list: flags & 2 != 0,
+        has_word: flags & 2 != 0,
         unheard,
         unseated,
         seats,

@@ -18,7 +18,7 @@ struct Witness {
     since: Instant,
     /// Its last beat was sent after this.
     until: Instant,
-    has_first_list: bool,
+    has_word: bool,
     locations: Locations,
 }
 
@@ -28,7 +28,7 @@ pub(super) struct Census {
     /// The list's judges. It has no generation yet.
     pub bench: Bench,
     pub digest: u64,
-    pub has_first_list: bool,
+    pub has_word: bool,
     /// By number and incarnation.
     witnesses: BTreeMap<(u16, u64), Witness>,
     /// When judges that are off the list were first known to have its bench.
@@ -50,7 +50,6 @@ impl Census {
             *self = Self {
                 bench: Bench { generation: 0, judges, locations },
                 digest: listed.iter().fold(0, |digest, (&number, &at)| digest ^ digest_of(number, at)),
-                has_first_list: self.listed.is_empty(),
                 listed,
                 ..Self::default()
             };
@@ -88,9 +87,10 @@ impl Census {
             (Some(list), Some(bench)) => covers(list) && said.in_force.benches().contains(bench),
         };
         if agrees {
-            let has_first_list = said.has_first_list && said.judges == self.bench.judges;
-            let new = Witness { since: now, until: stamp.at, has_first_list, locations: said.locations.clone() };
-            self.witnesses.entry(process).or_insert(new).until = stamp.at;
+            let has_word = said.has_word && said.judges == self.bench.judges;
+            let new = Witness { since: now, until: stamp.at, has_word, locations: said.locations.clone() };
+            let witness = self.witnesses.entry(process).or_insert(new);
+            (witness.until, witness.has_word) = (stamp.at, has_word);
         } else {
             self.witnesses.remove(&process);
         }
@@ -122,9 +122,9 @@ impl Census {
     }
 
     /// A majority of an older bench that is off the list and silent. It may be cut off and still a cluster, so the list
-    /// is refused. Starting its judges with it is the operator's word that they have stopped, as a first start is.
+    /// is refused, until each of its judges has the operator's word that they have stopped.
     pub fn silent_majority(&self, in_force: &InForce) -> Option<Judges> {
-        let has_word = self.bench.judges.iter().all(|&judge| self.witnesses_of(judge).any(|it| it.has_first_list));
+        let has_word = self.bench.judges.iter().all(|&judge| self.witnesses_of(judge).any(|it| it.has_word));
         let is_silent = |&(judge, at): &(u16, Location)| {
             let witnessed =
                 self.witnesses_of(judge).filter(|_| self.listed.contains_key(&judge)).map(|it| &it.locations);

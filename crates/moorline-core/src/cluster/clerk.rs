@@ -68,6 +68,9 @@ impl Clerk {
             self.standing.set_list(cx.siblings.clone());
             self.next_reminder = now + REMIND_EVERY;
         }
+        if lock(&self.cluster.0.vouched).take_if(|list| Arc::ptr_eq(list, &cx.siblings)).is_some() {
+            self.standing.take_word();
+        }
         self.own_judge(now);
         for (message, lane) in messages {
             match message {

@@ -38,7 +38,9 @@ pub use view::{Peer, Term, View};
 use crate::keys::{FleetKeys, Lane};
 use crate::tls::ClientTls;
 use crate::{Endpoint, Instant, MILLISECOND, Micros};
+use std::collections::HashMap;
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 /// How long a lease lasts for its holder, from when it asked. A pause of this less one beat puts nobody out.
@@ -96,6 +98,8 @@ struct Shared {
     view: Mutex<Option<(Arc<View>, Instant)>>,
     /// Authentic beats and answers, which wait for the clerk.
     inbox: Mutex<Vec<(beat::Message, Lane)>>,
+    /// A list for which the operator's word has yet to reach the clerk.
+    vouched: Mutex<Option<Arc<HashMap<u16, SocketAddr>>>>,
     keys: Mutex<Arc<FleetKeys>>,
     links: Mutex<link::Links>,
     groups: groups::Groups,
@@ -135,6 +139,16 @@ impl Cluster {
 
     fn keys(&self) -> Arc<FleetKeys> {
         lock(&self.0.keys).clone()
+    }
+}
+
+impl Endpoint {
+    /// Gives the operator's word that every gateway which the present [list](Self::set_siblings) lacks is stopped. A list that
+    /// drops a silent majority of the judges is refused until each of its own judges has that. It holds for this list only.
+    ///
+    /// If those gateways are only cut off, there will be two clusters.
+    pub fn vouch_for_list(&self) {
+        self.cluster().inspect(|cluster| *lock(&cluster.0.vouched) = Some(self.settings().siblings));
     }
 }
 

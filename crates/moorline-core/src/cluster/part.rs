@@ -175,6 +175,7 @@ impl Share {
             incarnation: rng.random_range(1..=u64::MAX),
             users: users.iter().map(Arc::downgrade).collect(),
             view: Mutex::default(),
+            vouched: Default::default(),
             inbox: Mutex::default(),
             moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses, shared_port, is_local)),
             evacuation: OnceLock::new(),

@@ -288,6 +288,10 @@ impl Standing {
         self.hurry();
     }
 
+    pub fn take_word(&mut self) {
+        self.census.has_word = true;
+    }
+
     pub fn is_list_pending(&self) -> bool {
         !self.in_force.is_only(&self.census.bench)
     }
@@ -300,6 +304,7 @@ impl Standing {
     pub fn take_census(&mut self, now: Instant) {
         if !self.takes_census() {
             self.unheard.clear();
+            self.census.has_word = false;
         } else if let Some(next) = self.census.step(now, &self.in_force) {
             self.enforce(next);
         } else if self.is_beat_due(now) {
@@ -501,7 +506,7 @@ impl Standing {
     }
 
     pub fn summary(&self, now: Instant) -> Summary {
-        let Census { bench, digest, has_first_list, .. } = &self.census;
+        let Census { bench, digest, has_word, .. } = &self.census;
         let (present, judges) = (self.address.map(Location::of), self.in_force.benches().iter());
         let named = judges.flat_map(Bench::located_judges).filter(|it| it.0 == self.own.gateway).map(|it| it.1);
         let former = named.filter(|at| Some(*at) != present && self.locations.contains(at));
@@ -511,7 +516,7 @@ impl Standing {
             locations: present.into_iter().chain(former).collect(),
             in_force: self.in_force.clone(),
             is_ready: self.phase != Phase::In || now < bench.majority_until(self.latest(|it| it.leased_until)),
-            has_first_list: *has_first_list,
+            has_word: *has_word,
             unheard: self.unheard.clone(),
             unseated: self.unseated().take(JUDGES_MAX).collect(),
             seats: Vec::new(),

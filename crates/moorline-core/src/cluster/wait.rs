@@ -26,7 +26,7 @@ impl Wait {
                 "the earlier judges stay in force until these gateways run with this list; reload or start them, or take them off it"
             }
             Cause::RefusedList => {
-                "the list is refused: it drops these silent judges, which may be cut off and still a cluster; if they are stopped, restart each of this list's judges"
+                "the list is refused: it drops these silent judges, which may be cut off and still a cluster; if they are stopped, send SIGUSR2 to each of this list's judges, or call vouch_for_list"
             }
             Cause::NoMajority => "this gateway is out of the cluster until more of these judges answer it",
             Cause::Twin => "this gateway is out of the cluster while another process has its number",

@@ -242,10 +242,10 @@ impl Run {
 
     /// What docs/cluster.md says to do about a list that is refused.
     pub(super) fn vouch_for_the_list(&mut self) -> Verdict {
-        self.note("the judges restart with one list");
+        self.note("the judges get one list, and the word that the rest are stopped");
         let hosts = self.hosts();
         hosts.iter().for_each(|&host| self.site.set_list(host, &hosts));
-        self.judges_of(&hosts).into_iter().for_each(|host| self.site.restart(host, |_| {}));
+        self.judges_of(&hosts).into_iter().for_each(|host| self.site.world[host].endpoint.vouch_for_list());
         *self.reached.entry("excused: a list that drops a silent majority").or_default() += 1;
         self.site.run_for(IN_WITHIN)
     }

@@ -55,7 +55,6 @@ const WEIGHTS: [(Step, usize); 13] = [
 ];
 
 struct Process {
-    has_first_list: bool,
     has_been_in: bool,
 }
 
@@ -105,8 +104,11 @@ impl<'a> Operator<'a> {
             2 * list.iter().take(JUDGES).filter(|judge| !self.newest.contains(judge)).count() > list.len().min(JUDGES)
         });
         for (index, host) in self.newest.clone().into_iter().enumerate() {
-            if !self.running.contains_key(&host) || may_be_refused && index < JUDGES {
+            if !self.running.contains_key(&host) {
                 self.give(host, self.newest.clone(), true);
+            }
+            if may_be_refused && index < JUDGES {
+                self.site.world[host].endpoint.vouch_for_list();
             }
         }
         self.site.run_for(IN_WITHIN)?;
@@ -213,12 +215,10 @@ impl<'a> Operator<'a> {
     fn give(&mut self, host: HostId, list: Hosts, starts: bool) {
         self.note((if starts { "starts" } else { "reloads" }, host));
         self.site.set_list(host, &Vec::from_iter(list.clone()));
-        let is_same = self.lists.insert(host, list.clone()).as_ref() == Some(&list);
+        self.lists.insert(host, list);
         if starts {
             self.site.restart(host, |_| {});
-            self.running.insert(host, Process { has_first_list: true, has_been_in: false });
-        } else {
-            self.running.entry(host).and_modify(|it| it.has_first_list &= is_same);
+            self.running.insert(host, Process { has_been_in: false });
         }
         for list in BTreeSet::from_iter(self.lists.values().cloned()) {
             if self.is_fresh_start(&list) {
@@ -230,8 +230,6 @@ impl<'a> Operator<'a> {
     /// That is the operator's word that no gateway runs which is on none of their lists.
     fn is_fresh_start(&self, list: &Hosts) -> bool {
         let is_near = |host: &HostId| self.running.contains_key(host) && (&self.lists[host] ^ list).len() <= 1;
-        list.iter().all(is_near)
-            && (list.iter().all(|host| !self.running[host].has_been_in)
-                || *list == self.newest && list.iter().take(JUDGES).all(|host| self.running[host].has_first_list))
+        list.iter().all(is_near) && list.iter().all(|host| !self.running[host].has_been_in)
     }
 }

@@ -304,7 +304,7 @@ fn going_back_from_a_change_that_dead_judges_held_up_puts_nobody_out() {
 }
 
 #[test]
-fn a_list_that_drops_a_silent_majority_is_refused_until_its_judges_start_with_it() {
+fn a_list_that_drops_a_silent_majority_is_refused_until_each_of_its_judges_has_the_operators_word() {
     let (mut site, hosts) = site_of(1, 5);
     let (kept, dropped) = hosts.split_at(2);
     split_anew(&mut site, &hosts, 2);
@@ -314,10 +314,37 @@ fn a_list_that_drops_a_silent_majority_is_refused_until_its_judges_start_with_it
     dropped.iter().for_each(|&host| site.kill(host));
     for &host in kept {
         assert_eq!(site.view(host), None);
-        site.restart(host, |_| {});
+        site.world[host].endpoint.vouch_for_list();
         run(&mut site, 3 * SECOND);
     }
     assert!(site.are_the_cluster(kept));
+}
+
+#[test]
+fn a_deploy_of_such_a_list_in_a_split_founds_no_second_cluster() {
+    let (mut site, hosts) = site_of(1, 5);
+    let (kept, dropped) = hosts.split_at(2);
+    split_anew(&mut site, &hosts, 2);
+    for &host in kept {
+        site.set_list(host, kept);
+        site.restart(host, |_| {});
+        run(&mut site, 5 * SECOND);
+    }
+    assert!(site.are_the_cluster(dropped));
+}
+
+#[test]
+fn the_operators_word_is_for_one_list_and_one_change() {
+    let (mut site, hosts) = site_of(1, 5);
+    split_anew(&mut site, &hosts, 2);
+    for (list, is_then_changed) in [(&hosts[..], false), (&hosts[..3], true), (&hosts[..4], true)] {
+        reload(&mut site, &hosts[..2], list);
+        hosts[..2].iter().for_each(|&host| site.world[host].endpoint.vouch_for_list());
+        run(&mut site, if is_then_changed { 100 * MS } else { SECOND });
+        reload(&mut site, &hosts[..2], &hosts[..2]);
+        run(&mut site, 5 * SECOND);
+        assert!(site.are_the_cluster(&hosts[2..]));
+    }
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn a_judge_of_one_or_two_is_replaced_too() {
 }
 
 #[test]
-fn a_list_that_replaces_a_silent_majority_is_refused_until_its_judges_have_started_with_it() {
+fn a_list_that_replaces_a_silent_majority_is_refused_until_the_operator_vouches_for_it() {
     let (mut site, [one, other, kept]) = cluster();
     let hosts = [site.add(0), site.add(1), kept];
     site.wires.borrow_mut().cut(&[one, other], &hosts);
@@ -46,33 +46,25 @@ fn a_list_that_replaces_a_silent_majority_is_refused_until_its_judges_have_start
     assert!(site.are_the_cluster(&[one, other]));
     assert_eq!(site.world[kept].count(Metric::ClusterAwaited), 2);
     [one, other].into_iter().for_each(|host| site.kill(host));
-    site.restart(kept, |_| {});
+    hosts.iter().for_each(|&host| site.world[host].endpoint.vouch_for_list());
     within(&mut site, 5 * SECOND, |site| is_in_force(site, &hosts));
 }
 
-/// The replaced run on, but for a start of all the list's judges.
+/// The replaced run on, but for a first start.
 #[test]
 fn random_replacements_reloads_and_restarts_amid_splits_give_one_cluster() {
     fn play<const COUNT: usize>(seed: u64) {
         let (mut rng, (mut site, mut hosts)) = (StdRng::seed_from_u64(seed), cluster::<COUNT>());
-        let (mut replaced, mut has_newest, mut has_first_list) = (Vec::new(), [true; COUNT], [false; COUNT]);
+        let mut replaced = Vec::new();
         for _ in 0..40 {
             let number = rng.random_range(0..COUNT);
             match rng.random_range(0..12) {
                 0 | 1 if replaced.len() < 8 => {
                     replaced.push(std::mem::replace(&mut hosts[number], site.add(number as u16)));
                     site.set_list(hosts[number], &hosts);
-                    has_newest = std::array::from_fn(|it| it == number);
-                    has_first_list[number] = true;
                 }
-                2..=5 => (0..COUNT).filter(|_| rng.random_ratio(2, 3)).for_each(|it| {
-                    site.set_list(hosts[it], &hosts);
-                    has_first_list[it] &= std::mem::replace(&mut has_newest[it], true);
-                }),
-                6 => {
-                    site.restart(hosts[number], |_| {});
-                    has_first_list[number] = true;
-                }
+                2..=5 => hosts.iter().filter(|_| rng.random_ratio(2, 3)).for_each(|&it| site.set_list(it, &hosts)),
+                6 => site.restart(hosts[number], |_| {}),
                 7..=9 => {
                     let is_apart = |it: &HostId| rng.random_ratio(if replaced.contains(it) { 5 } else { 1 }, 6);
                     let (one, other): (Vec<_>, Vec<_>) = hosts.iter().chain(&replaced).copied().partition(is_apart);
@@ -81,9 +73,7 @@ fn random_replacements_reloads_and_restarts_amid_splits_give_one_cluster() {
                 }
                 _ => site.wires.borrow_mut().faults.clear(),
             }
-            let is_fresh =
-                |it: usize| has_first_list[it] || site.terms_ended(hosts[it]) == 0 && site.view(hosts[it]).is_none();
-            if (0..COUNT).all(is_fresh) {
+            if hosts.iter().all(|&it| events(&site, it, "in") == 0) {
                 replaced.iter().for_each(|&host| site.kill(host));
             }
             let span = if rng.random() { 300 * MS } else { 4 * SECOND };
@@ -93,8 +83,7 @@ fn random_replacements_reloads_and_restarts_amid_splits_give_one_cluster() {
         replaced.iter().for_each(|&host| site.kill(host));
         for host in hosts {
             site.set_list(host, &hosts);
-            site.restart(host, |_| {});
-            run(&mut site, 100 * MS);
+            site.world[host].endpoint.vouch_for_list();
         }
         within(&mut site, 5 * SECOND, |site| is_in_force(site, &hosts));
     }
