@@ -6,7 +6,7 @@
 
 **Cause.** A bench named its judges by number. So an edit of an address changed the judges at once, with no census.
 
-**Fix.** A bench has a digest of each judge's address, and a lease counts only from a process that has had that address. A list's digest covers addresses too. A replacement is then
+**Fix.** A bench has a digest of each judge's address, and a lease counts only from a process that [has been reached](benches-1-replacement-with-the-old-list.md) at that address. A list's digest covers addresses too. A replacement is then
 a change of the list like any other, and [the same argument](../one-cluster.md#the-design) holds with *number and address* for *number*. A process that knows no bench learns none from a replaced gateway's beats.
 A process that changes address by a reload is one judge under both.
 

@@ -61,7 +61,7 @@ pub(super) struct Summary {
     pub judges: Judges,
     /// A digest of the list. 0.2.0 sends none.
     pub list: Option<u64>,
-    /// Where its process is, and where it was while a bench in force has it there.
+    /// Those that the benches in force have for its number, and at which its process has had answers.
     pub locations: Locations,
     pub in_force: InForce,
     /// It would not go out if its list's judges came into force.

@@ -55,6 +55,11 @@ impl Bench {
         (&self.judges, &self.locations) == (&other.judges, &other.locations)
     }
 
+    /// The same, or 0.2.0's word of those judges.
+    pub fn may_have_judges_of(&self, other: &Self) -> bool {
+        self.has_judges_of(other) || self.judges == other.judges && self.locations.contains(&Location::ANY)
+    }
+
     /// The time that more than half of its judges reach.
     pub fn majority_until(&self, until: impl Fn(u16, Location) -> Instant) -> Instant {
         let mut times = SmallVec::<[_; JUDGES_MAX]>::from_iter(self.located_judges().map(|it| until(it.0, it.1)));
@@ -77,9 +82,11 @@ impl Default for InForce {
 
 impl FromIterator<Bench> for InForce {
     fn from_iter<I: IntoIterator<Item = Bench>>(benches: I) -> Self {
-        let mut benches = SmallVec::from_iter(benches);
-        benches.sort_unstable();
-        benches.dedup();
+        let mut benches = SmallVec::<[Bench; 2]>::from_iter(benches);
+        // One with locations stands for 0.2.0's word of it too.
+        benches.sort_unstable_by(|one, other| other.cmp(one));
+        benches.dedup_by(|it, kept| it.generation == kept.generation && it.may_have_judges_of(kept));
+        benches.reverse();
         if benches.is_empty() { Self::default() } else { Self(benches) }
     }
 }
@@ -119,12 +126,6 @@ impl InForce {
 
     pub fn with(&self, bench: Bench) -> Self {
         self.0.iter().cloned().chain([bench]).collect()
-    }
-
-    /// For what 0.2.0 has told of.
-    pub fn located(&self, location_of: impl Fn(u16) -> Location) -> Self {
-        let locations = |bench: &Bench| bench.judges.iter().copied().map(&location_of).collect();
-        self.0.iter().map(|bench| Bench { locations: locations(bench), ..bench.clone() }).collect()
     }
 
     pub fn retiring_before(&self, bench: &Bench) -> Self {

@@ -19,6 +19,7 @@ struct Witness {
     /// Its last beat was sent after this.
     until: Instant,
     has_word: bool,
+    /// The present one first.
     locations: Locations,
 }
 
@@ -61,6 +62,11 @@ impl Census {
         self.listed.get(&gateway).copied()
     }
 
+    /// Judges that 0.2.0 has told of serve meanwhile as the list's. They get their locations once every gateway can agree.
+    pub fn is_pending(&self, in_force: &InForce) -> bool {
+        !in_force.benches().iter().all(|bench| bench.may_have_judges_of(&self.bench))
+    }
+
     /// For when the benches in force have changed.
     pub fn begin_again(&mut self) {
         (self.witnesses, self.informed) = Default::default();
@@ -82,13 +88,14 @@ impl Census {
         let covers = |list| list == self.digest || is_stranded && self.hears_the_difference(list, beat, in_force);
         let process = (entry.peer.gateway, entry.peer.term.incarnation);
         let agrees = match (said.list, in_force.newest_with(&self.bench)) {
-            (None, _) => said.judges == self.bench.judges && said.is_ready,
+            (None, _) => self.is_pending(in_force) && said.judges == self.bench.judges && said.is_ready,
             (Some(list), None) => covers(list) && said.is_ready,
             (Some(list), Some(bench)) => covers(list) && said.in_force.benches().contains(bench),
         };
         if agrees {
             let has_word = said.has_word && said.judges == self.bench.judges;
-            let new = Witness { since: now, until: stamp.at, has_word, locations: said.locations.clone() };
+            let locations = [Location::of(entry.address)].into_iter().chain(said.locations.clone()).collect();
+            let new = Witness { since: now, until: stamp.at, has_word, locations };
             let witness = self.witnesses.entry(process).or_insert(new);
             (witness.until, witness.has_word) = (stamp.at, has_word);
         } else {
@@ -100,15 +107,15 @@ impl Census {
     /// At a first start it may have none but that gateway, to which the others do not beat.
     fn hears_the_difference(&self, list: u64, Beat { entry, summary: said, .. }: &Beat, in_force: &InForce) -> bool {
         let may_be_sender = said.judges == self.bench.judges || !in_force.is_known();
-        let sender = may_be_sender.then_some((entry.peer.gateway, &said.locations));
-        let mut heard = self.witnesses.iter().map(|(&(gateway, _), it)| (gateway, &it.locations)).chain(sender);
-        heard.any(|(gateway, at)| at.first().is_some_and(|&at| list ^ self.digest == digest_of(gateway, at)))
+        let sender = may_be_sender.then(|| (entry.peer.gateway, Location::of(entry.address)));
+        let mut heard = self.witnesses.iter().map(|(&(gateway, _), it)| (gateway, it.locations[0])).chain(sender);
+        heard.any(|(gateway, at)| list ^ self.digest == digest_of(gateway, at))
     }
 
-    pub fn on_answer(&mut self, now: Instant, judge: u16, said: &Summary, in_force: &InForce) {
+    pub fn on_answer(&mut self, now: Instant, judge: u16, at: &Locations, said: &Summary, in_force: &InForce) {
         let knows = in_force.newest_with(&self.bench).is_some_and(|bench| said.in_force.benches().contains(bench));
         if knows && !self.listed.contains_key(&judge) {
-            self.informed.entry(judge).or_insert((now, said.locations.clone()));
+            self.informed.entry(judge).or_insert((now, at.clone()));
         }
     }
 

@@ -22,7 +22,7 @@ pub(super) struct Clerk {
     judge: Option<Judge>,
     enrolled: Vec<Peer>,
     view: Option<Arc<View>>,
-    /// Until when a beat from a gateway with other judges is remembered.
+    /// Until when a beat from a gateway with other judges, or another address, is remembered.
     lists_differ_until: Instant,
     /// When the last regular beats left.
     beat_at: Instant,
@@ -65,7 +65,8 @@ impl Clerk {
         let now = clock.now();
         self.standing.review(now);
         if is_new_list {
-            self.standing.set_list(cx.siblings.clone());
+            self.cluster.note_last_list(self.view.as_deref(), |it| self.standing.list().contains_key(&it));
+            self.standing.set_list(now, cx.siblings.clone());
             self.next_reminder = now + REMIND_EVERY;
         }
         if lock(&self.cluster.0.vouched).take_if(|list| Arc::ptr_eq(list, &cx.siblings)).is_some() {
@@ -166,7 +167,8 @@ impl Clerk {
 
     fn judge(&mut self, cx: &Context, now: Instant, beat: &Beat, lane: Lane, out: &mut Outbox) {
         let answer = self.answer(now, beat);
-        if beat.summary.judges != answer.summary.judges && answer.verdict != Verdict::Stale {
+        let do_differ = beat.summary.judges != answer.summary.judges || self.standing.lists_elsewhere(beat.entry);
+        if do_differ && answer.verdict != Verdict::Stale {
             self.lists_differ_until = now + HOLD;
         }
         send(

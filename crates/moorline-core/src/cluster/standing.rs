@@ -34,7 +34,7 @@ struct Hearing {
     roll: BTreeMap<u16, Entry>,
     /// Whom its census waited for, in its latest answer.
     unheard: Judges,
-    /// It is a bench's judge only if the bench has one of these for it.
+    /// Where it is known to have been. It is a bench's judge only if the bench has one of these for it.
     locations: Locations,
     heard_until: Instant,
     leased_until: Instant,
@@ -53,6 +53,8 @@ impl Hearing {
 
 struct Seat {
     address: SocketAddr,
+    /// Later beats have gone to that.
+    moved_at: Instant,
     current: Hearing,
     /// Those of the judge's earlier processes, while their leases last.
     former: Vec<Hearing>,
@@ -66,9 +68,10 @@ struct Seat {
 
 impl Seat {
     fn new(address: SocketAddr) -> Self {
-        let (sent_at, answered) = Default::default();
+        let (moved_at, sent_at, answered) = Default::default();
         Self {
             address,
+            moved_at,
             current: Hearing::default(),
             former: Vec::new(),
             sent_at,
@@ -112,7 +115,9 @@ pub(super) struct Standing {
     own: Peer,
     /// `None` until a list has had it.
     address: Option<SocketAddr>,
-    /// Those of all its addresses so far.
+    /// When its list last changed that.
+    moved_at: Instant,
+    /// Where answers have reached it. A list proves nothing: a replacement may start with its predecessor's.
     locations: BTreeSet<Location>,
     phase: Phase,
     is_large: bool,
@@ -136,6 +141,7 @@ impl Standing {
         Self {
             own: Peer { gateway, term: Term { incarnation, count: 0 } },
             address: None,
+            moved_at: Instant::default(),
             locations: BTreeSet::new(),
             phase: Phase::Out,
             is_large: false,
@@ -155,14 +161,19 @@ impl Standing {
         &self.list
     }
 
-    pub fn set_list(&mut self, list: Arc<HashMap<u16, SocketAddr>>) {
-        self.address = list.get(&self.own.gateway).copied().or(self.address);
+    pub fn set_list(&mut self, now: Instant, list: Arc<HashMap<u16, SocketAddr>>) {
+        if let Some(&address) = list.get(&self.own.gateway).filter(|&&it| Some(it) != self.address) {
+            (self.address, self.moved_at) = (Some(address), now);
+        }
         self.is_large = list.len() > SMALL_MAX;
-        self.locations.extend(self.address.map(Location::of));
         if self.census.set_list(list.iter().map(|(&gateway, &address)| (gateway, Location::of(address))).collect()) {
             self.hurry();
         }
-        self.seats.iter_mut().for_each(|(judge, seat)| seat.address = *list.get(judge).unwrap_or(&seat.address));
+        for (judge, seat) in &mut self.seats {
+            if let Some(&address) = list.get(judge).filter(|&&it| it != seat.address) {
+                (seat.address, seat.moved_at) = (address, seat.sent_at);
+            }
+        }
         self.list = list;
         self.seat_judges();
     }
@@ -255,7 +266,7 @@ impl Standing {
         // A gateway that has been replaced at another address is off the list too.
         let Entry { peer, address, .. } = beat.entry;
         if self.in_force.is_known() || self.census.location_of(peer.gateway) == Some(Location::of(address)) {
-            self.learn(peer.gateway, &beat.summary);
+            self.learn(peer.gateway, &beat.summary.in_force);
         } else {
             self.census.overhear(&beat.summary.in_force, &self.in_force);
         }
@@ -265,12 +276,9 @@ impl Standing {
     }
 
     /// No census has heard a gateway that is off the list, so all that it knows may have been retired.
-    fn learn(&mut self, gateway: u16, Summary { in_force: theirs, list, .. }: &Summary) {
+    fn learn(&mut self, gateway: u16, theirs: &InForce) {
         if !self.list.contains_key(&gateway) && !self.seats.contains_key(&gateway) {
             self.census.overhear(theirs, &self.in_force);
-        } else if list.is_none() {
-            let theirs = theirs.located(|judge| self.census.location_of(judge).unwrap_or(Location::ANY));
-            self.enforce(self.in_force.merged(&theirs));
         } else if *theirs != self.in_force {
             self.enforce(self.in_force.merged(theirs));
         }
@@ -288,23 +296,28 @@ impl Standing {
         self.hurry();
     }
 
+    /// Whether its list has that gateway at another address than its own.
+    pub fn lists_elsewhere(&self, Entry { peer, address, .. }: Entry) -> bool {
+        self.census.location_of(peer.gateway).is_some_and(|listed| listed != Location::of(address))
+    }
+
     pub fn take_word(&mut self) {
         self.census.has_word = true;
     }
 
     pub fn is_list_pending(&self) -> bool {
-        !self.in_force.is_only(&self.census.bench)
+        self.census.is_pending(&self.in_force)
     }
 
     fn takes_census(&self) -> bool {
-        self.is_list_pending() && self.census.bench.judges.contains(&self.own.gateway)
+        !self.in_force.is_only(&self.census.bench) && self.census.bench.judges.contains(&self.own.gateway)
     }
 
     /// Brings the list a step nearer to being in force, if this is one of its judges and that is due.
     pub fn take_census(&mut self, now: Instant) {
+        self.census.has_word &= self.is_list_pending();
         if !self.takes_census() {
             self.unheard.clear();
-            self.census.has_word = false;
         } else if let Some(next) = self.census.step(now, &self.in_force) {
             self.enforce(next);
         } else if self.is_beat_due(now) {
@@ -388,15 +401,18 @@ impl Standing {
             return;
         }
         // Before its lease, which must not count for the older benches alone.
-        self.learn(answer.judge, &answer.summary);
+        self.learn(answer.judge, &answer.summary.in_force);
         for &Entry { peer, address, .. } in &answer.summary.seats {
             if self.unseated().any(|judge| judge == peer.gateway) {
                 self.seats.insert(peer.gateway, Seat::new(address));
             }
         }
-        self.census.on_answer(now, answer.judge, &answer.summary, &self.in_force);
+        if answer.judge != self.own.gateway && answer.sent_at > self.moved_at {
+            self.locations.extend(self.address.map(Location::of));
+        }
         let Some(seat) = self.seats.get_mut(&answer.judge) else { return };
         let may_second = answer.verdict == Verdict::Early
+            && answer.judge != self.own.gateway
             && answer.summary.list.is_some()
             && answer.summary.in_force.is_known()
             && self.phase == Phase::In;
@@ -411,9 +427,18 @@ impl Standing {
         seat.is_hurried |= is_first_to_last_beat && matches!(answer.verdict, Verdict::Stale | Verdict::Partial);
         seat.answered = seat.answered.max(answer.sent_at);
         let hearing = &mut seat.current;
+        // Its beats to itself pass no network.
+        if answer.judge == self.own.gateway {
+            hearing.locations.clear();
+        }
+        let asked_at = (answer.sent_at > seat.moved_at).then(|| Location::of(seat.address));
+        hearing.locations.extend(answer.summary.locations.iter().copied().chain(asked_at));
+        hearing.locations.sort_unstable();
+        hearing.locations.dedup();
+        self.census.on_answer(now, answer.judge, &hearing.locations, &answer.summary, &self.in_force);
         hearing.stamp.at = hearing.stamp.at.max(answer.stamp.at);
         if answer.stamp.at == hearing.stamp.at {
-            (hearing.unheard, hearing.locations) = (answer.summary.unheard, answer.summary.locations);
+            hearing.unheard = answer.summary.unheard;
         }
         if answer.verdict == Verdict::Stale || answer.versions.0 > hearing.version {
             return;
@@ -507,13 +532,12 @@ impl Standing {
 
     pub fn summary(&self, now: Instant) -> Summary {
         let Census { bench, digest, has_word, .. } = &self.census;
-        let (present, judges) = (self.address.map(Location::of), self.in_force.benches().iter());
-        let named = judges.flat_map(Bench::located_judges).filter(|it| it.0 == self.own.gateway).map(|it| it.1);
-        let former = named.filter(|at| Some(*at) != present && self.locations.contains(at));
+        let judges = self.in_force.benches().iter().flat_map(Bench::located_judges);
+        let named = judges.filter(|it| it.0 == self.own.gateway).map(|it| it.1);
         Summary {
             judges: bench.judges.clone(),
             list: Some(*digest),
-            locations: present.into_iter().chain(former).collect(),
+            locations: named.filter(|at| self.locations.contains(at)).collect(),
             in_force: self.in_force.clone(),
             is_ready: self.phase != Phase::In || now < bench.majority_until(self.latest(|it| it.leased_until)),
             has_word: *has_word,
@@ -543,3 +567,6 @@ impl Standing {
             .unwrap_or_else(|| count(&self.census.bench))
     }
 }
+
+#[cfg(test)]
+mod tests;

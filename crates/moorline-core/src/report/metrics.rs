@@ -109,7 +109,7 @@ metrics! {
     ClusterMembers "cluster_members" "Gateways in the cluster, this one included. 0 while it is out.",
     ClusterJudges "cluster_judges" "Gateways that this one asks for leases. 0 without a cluster.",
     ClusterLeases "cluster_leases" "Judges whose leases it holds. It is in while they are a majority.",
-    ClusterListsDiffer "cluster_lists_differ" "1 while it judges a gateway whose list names other judges than its own.",
+    ClusterListsDiffer "cluster_lists_differ" "1 while it judges a gateway whose list names other judges than its own, or another address for that gateway.",
     ClusterListPending "cluster_list_pending" "1 until the judges of its list are the only ones in force.",
     ClusterAwaited "cluster_awaited" "Gateways that it waits for, to be in or to have its list in force. Its log names them.",
     ClusterAwaitedLowest "cluster_awaited_lowest" "The lowest number among those, if there are any.",

@@ -1,7 +1,7 @@
 //! Which gateways may come back. One that has been taken off the list will not. But one that was added runs for any time
 //! before this gateway's list has it.
 
-use crate::cluster::View;
+use crate::cluster::{Cluster, View, lock};
 use std::collections::BTreeMap;
 
 /// By gateway: the incarnation of its latest process in a view, and whether the list has had it since.
@@ -23,5 +23,14 @@ impl Newcomers {
 
     pub fn never_listed(&self) -> impl Iterator<Item = u16> {
         self.0.iter().filter(|(_, (_, was_listed))| !was_listed).map(|(&gateway, _)| gateway)
+    }
+}
+
+impl Cluster {
+    /// For a list that is being replaced, which a member may have been on for only a moment.
+    pub(in crate::cluster) fn note_last_list(&self, view: Option<&View>, is_listed: impl Fn(u16) -> bool) {
+        let newcomers = &mut lock(&self.groups().siblings).newcomers;
+        view.into_iter().for_each(|view| newcomers.follow(view));
+        newcomers.note_list(is_listed);
     }
 }

@@ -114,3 +114,19 @@ fn newcomers_enter_although_their_list_has_none_of_the_judges_in_force() {
         assert_eq!(terms_ended(&site, &list), 0);
     }
 }
+
+#[test]
+fn a_replacement_that_starts_with_the_old_list_is_not_taken_for_the_judge_that_is_cut_off() {
+    for is_reloaded_first in [false, true] {
+        let (mut site, old @ [replaced, one, other]) = cluster();
+        let new = site.add(0);
+        site.wires.borrow_mut().cut(&[replaced, one], &[new, other]);
+        site.set_list(new, &old);
+        for host in if is_reloaded_first { [new, other] } else { [other, new] } {
+            run(&mut site, 3 * SECOND);
+            site.set_list(host, &[new, one, other]);
+        }
+        run(&mut site, 5 * SECOND);
+        assert!(site.are_the_cluster(&[replaced, one]));
+    }
+}
