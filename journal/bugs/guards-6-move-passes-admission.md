@@ -20,4 +20,4 @@ which rustls judges before any proof of the key. Its resolver and key log are re
 
 **Cost.** A chain is verified at each move, and a client whose certificate has expired since its handshake is drained. Not timed.
 A slow verifier delays that gateway's relayed packets too. The record has one more field, which 0.2.0 skips and does not write: its clients are drained once if their own verifier needs their issuers.
-With `from_rustls` every move costs a key exchange on the pool. Not timed. The second at first [included the wait for the pool](pairs-2-verifier-waits-for-a-thread.md).
+With `from_rustls` the move of a client [with a certificate](benches-4-busy-pool-drains-moves.md) costs a key exchange on the pool. Not timed. The second at first [included the wait for the pool](pairs-2-verifier-waits-for-a-thread.md).

@@ -40,6 +40,8 @@ struct Hearing {
     leased_until: Instant,
     /// What its leases would be, but that it has just started and cannot know whom its predecessor gave any.
     seconded_until: Instant,
+    /// It gives no leases yet.
+    is_early: bool,
     /// Whether its roll is among [`Standing::enrolled`].
     counts: bool,
 }
@@ -296,6 +298,13 @@ impl Standing {
         self.hurry();
     }
 
+    /// Whether a change of the judges waits for its beats.
+    fn is_changing(&self) -> bool {
+        let is_early = |judge| self.seats.get(judge).is_some_and(|it| it.current.counts && it.current.is_early);
+        self.in_force.is_changing()
+            || self.phase == Phase::In && self.is_list_pending() && self.census.bench.judges.iter().any(is_early)
+    }
+
     /// Whether its list has that gateway at another address than its own.
     pub fn lists_elsewhere(&self, Entry { peer, address, .. }: Entry) -> bool {
         self.census.location_of(peer.gateway).is_some_and(|listed| listed != Location::of(address))
@@ -451,6 +460,8 @@ impl Standing {
             hearing.roll.extend(answer.entries.iter().map(|entry| (entry.peer.gateway, *entry)));
         }
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
+        let has_matured =
+            std::mem::replace(&mut hearing.is_early, answer.verdict == Verdict::Early) && !hearing.is_early;
         if answer.verdict == Verdict::Leased && answer.term == self.own.term {
             hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
         }
@@ -458,6 +469,10 @@ impl Standing {
             || hearing.roll.get(&self.own.gateway).is_some_and(|it| it.is_enrolled && it.peer == self.own);
         if may_second && answer.term == self.own.term && is_on_its_roll() {
             hearing.seconded_until = hearing.seconded_until.max(answer.sent_at + LEASE);
+        }
+        // It may now be ready for its list's judges.
+        if has_matured && self.phase == Phase::In && self.is_list_pending() {
+            self.hurry();
         }
     }
 
@@ -498,7 +513,7 @@ impl Standing {
         let Some(address) = self.address else { return Vec::new() };
         let is_enrolled = matches!(self.phase, Phase::Entering | Phase::In);
         let (entry, summary, phase) = (Entry { peer: self.own, address, is_enrolled }, self.summary(now), self.phase);
-        let (is_large, is_changing) = (self.is_large, self.in_force.is_changing());
+        let (is_large, is_changing) = (self.is_large, self.is_changing());
         let is_due = |seat: &Seat| {
             now >= seat.due(phase, is_large, is_changing)
                 || now > seat.sent_at && (is_regular || phase == Phase::Retired && seat.is_hurried)
@@ -520,11 +535,12 @@ impl Standing {
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
+        let is_changing = self.is_changing();
         let beats = self
             .seats
             .values()
             .filter(|_| self.address.is_some())
-            .map(|seat| seat.due(self.phase, self.is_large, self.in_force.is_changing()));
+            .map(|seat| seat.due(self.phase, self.is_large, is_changing));
         let silences = self.seats.values().flat_map(Seat::hearings).map(|hearing| hearing.heard_until);
         let ends = silences.chain(self.lease().map(|(_, until)| until)).filter(|&end| end > now);
         beats.chain(ends).fold(self.next_beat, Instant::min)

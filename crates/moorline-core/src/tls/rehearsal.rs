@@ -7,19 +7,43 @@ use super::anonymous::Anybody;
 use super::path_search;
 use bytes::BufMut;
 use rustls::client::{ResolvesClientCert, Resumption};
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::quic::{ClientConnection, ServerConnection, Space, Version};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{ClientConfig, Error, HandshakeType, NoKeyLog, ServerConfig, SignatureAlgorithm, SignatureScheme};
 use std::net::{IpAddr, Ipv4Addr};
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, PoisonError};
+
+/// What a verifier wants of clients. It says so without judging a certificate, and so without blocking.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Demand {
+    Nothing,
+    Optional,
+    Mandatory,
+}
+
+/// The last answer, and the second in which it was given. A verifier may change its mind.
+#[derive(Default)]
+pub(super) struct KnownDemand(Mutex<Option<(UnixTime, Demand)>>);
+
+impl KnownDemand {
+    pub fn of(&self, config: &ServerConfig, now: UnixTime) -> Demand {
+        let ask = || match begin(config) {
+            Some((_, false)) => Demand::Nothing,
+            _ if admits(config, &[]) => Demand::Optional,
+            _ => Demand::Mandatory,
+        };
+        let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        known.take_if(|(at, _)| *at != now);
+        known.get_or_insert_with(|| (now, catch_unwind(AssertUnwindSafe(ask)).unwrap_or(Demand::Mandatory))).1
+    }
+}
 
 /// Whether a client with that chain, which may be empty, would get past the verifier.
 pub(super) fn admits(config: &ServerConfig, chain: &[CertificateDer<'_>]) -> bool {
-    // A verifier takes either certificates or raw keys, and refuses a hello that offers the other.
-    let begun = [false, true].into_iter().find_map(|has_raw_key| begin(config, has_raw_key).ok());
-    begun.is_some_and(|(mut server, asks)| {
+    begin(config).is_some_and(|(mut server, asks)| {
         !asks
             || !path_search::is_too_long(chain)
                 && server.read_hs_in_space(&certificate_message(chain), Space::Handshake).is_ok()
@@ -27,7 +51,12 @@ pub(super) fn admits(config: &ServerConfig, chain: &[CertificateDer<'_>]) -> boo
 }
 
 /// A server that has sent its flight, and whether that asks for a certificate.
-fn begin(config: &ServerConfig, has_raw_key: bool) -> Result<(ServerConnection, bool), Error> {
+fn begin(config: &ServerConfig) -> Option<(ServerConnection, bool)> {
+    // A verifier takes either certificates or raw keys, and refuses a hello that offers the other.
+    [false, true].into_iter().find_map(|has_raw_key| begin_with(config, has_raw_key).ok())
+}
+
+fn begin_with(config: &ServerConfig, has_raw_key: bool) -> Result<(ServerConnection, bool), Error> {
     let (mut config, prop) = (config.clone(), Arc::new(Prop { has_raw_key }));
     let mut client = ClientConfig::builder_with_details(config.crypto_provider().clone(), config.time_provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?

@@ -4,6 +4,7 @@ use super::chain::{self, Dated};
 use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
 use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
+use super::rehearsal::{Demand, KnownDemand};
 use super::tickets::{Asking, IssuingOnly, Tickets};
 use super::{Protocols, rehearsal, unusable};
 use crate::ConfigError;
@@ -34,6 +35,8 @@ pub struct ServerTls {
     asking: Option<Asking>,
     pub(super) checks: Arc<PeerChecks>,
     pub(super) has_slow_verifier: bool,
+    /// Only for a configuration whose verifier is hidden in it.
+    demand: Option<Arc<KnownDemand>>,
     has_resolver: bool,
     expiry: Option<UnixTime>,
 }
@@ -72,6 +75,7 @@ impl ServerTls {
             ticket_policy: None,
             asking: None,
             has_slow_verifier: true,
+            demand: Some(Arc::default()),
             has_resolver: true,
             expiry: None,
         }
@@ -93,6 +97,11 @@ impl ServerTls {
         let chain = peer.certificates.as_deref().unwrap_or_default();
         peer.alpn.as_deref().is_none_or(|agreed| self.config.alpn_protocols.iter().any(|it| it == agreed))
             && (self.has_slow_verifier && !chain.is_empty() || self.checks.verify_resumed(chain).is_ok())
+            && !(chain.is_empty() && self.hidden_demand() == Some(Demand::Mandatory))
+    }
+
+    fn hidden_demand(&self) -> Option<Demand> {
+        Some(self.demand.as_ref()?.of(&self.config, self.checks.now()))
     }
 
     /// The call that asks the application's verifier about a client's chain, if it must be asked. It may block, or panic.
@@ -100,13 +109,13 @@ impl ServerTls {
         &self,
         chain: impl FnOnce() -> Option<Vec<CertificateDer<'static>>>,
     ) -> Option<Box<dyn FnOnce() -> bool + Send>> {
-        let chain = self.has_slow_verifier.then(chain)??;
-        if self.checks.verifier.is_none() {
-            let config = self.config.clone();
-            return Some(Box::new(move || rehearsal::admits(&config, &chain)));
+        let chain = self.has_slow_verifier.then(chain)?.filter(|chain| !chain.is_empty())?;
+        let (checks, config) = (self.checks.clone(), self.config.clone());
+        match self.hidden_demand() {
+            None => Some(Box::new(move || checks.verify_resumed(&chain).is_ok())),
+            Some(Demand::Nothing) => None,
+            Some(Demand::Optional | Demand::Mandatory) => Some(Box::new(move || rehearsal::admits(&config, &chain))),
         }
-        let checks = self.checks.clone();
-        (!chain.is_empty()).then(|| Box::new(move || checks.verify_resumed(&chain).is_ok()) as _)
     }
 
     /// The same settings with further application protocols, which are the least preferred.
@@ -330,6 +339,7 @@ impl ServerTlsBuilder {
                 allows_tickets: self.resumption == Some(true),
             }),
             has_slow_verifier,
+            demand: None,
             has_resolver,
             expiry,
         };

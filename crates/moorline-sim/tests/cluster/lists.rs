@@ -468,3 +468,15 @@ fn one_of_two_that_restarts_with_a_list_of_itself_is_the_only_cluster_in_a_split
     run(&mut site, 5 * SECOND);
     assert!(site.are_the_cluster(&[kept]));
 }
+
+#[test]
+fn a_list_that_grows_a_cluster_of_one_is_in_force_within_three_seconds_wherever_it_falls_between_beats() {
+    for step in 0..15 {
+        let (mut site, old) = site_of(1, 1);
+        run(&mut site, step * 20 * MS);
+        let all = start_newcomers(&mut site, &old, 1..2);
+        reload(&mut site, &old, &all);
+        run(&mut site, 3 * SECOND);
+        assert!(all.iter().all(|&host| awaited(&site, host) == [0; 3]), "step {step}");
+    }
+}

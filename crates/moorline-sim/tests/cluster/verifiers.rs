@@ -136,6 +136,17 @@ impl TlsPool for BusyPool {
     }
 }
 
+#[test]
+fn a_busy_pool_holds_up_no_client_that_a_rustls_configuration_has_no_certificate_to_judge_of() {
+    let root = certify("root", None);
+    let optional = || trusting(&root).allow_unauthenticated().build().unwrap();
+    let none = WebPkiClientVerifier::no_client_auth;
+    for (verifier, phones_root) in [(none(), None), (none(), Some(&root)), (optional(), None)] {
+        let servers = [optional(), verifier].map(from_rustls);
+        assert!(Move::begin(servers, phones_root, 0, |_| Arc::new(BusyPool::default())).has_arrived_after(1100 * MS));
+    }
+}
+
 /// Meets the test as it begins, and again before it passes the client.
 #[derive(Debug)]
 struct Slow(Barrier);

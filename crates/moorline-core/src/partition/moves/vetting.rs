@@ -1,4 +1,4 @@
-//! A record waits for the application's verifier, which runs on the TLS pool.
+//! A record whose client has a certificate waits for the application's verifier, which runs on the TLS pool.
 //!
 //! All that follows it from that gateway waits too. So to the rest of the moves, the link has only been slower.
 
