@@ -62,7 +62,7 @@ impl Census {
         self.listed.get(&gateway).copied()
     }
 
-    /// Judges that 0.2.0 has told of serve meanwhile as the list's. They get their locations once every gateway can agree.
+    /// Judges that 0.2.0 has told of serve meanwhile as the list's. They get their locations once most of them agree.
     pub fn is_pending(&self, in_force: &InForce) -> bool {
         !in_force.benches().iter().all(|bench| bench.may_have_judges_of(&self.bench))
     }
@@ -146,6 +146,12 @@ impl Census {
     /// What is in force after the next step, if that is due.
     pub fn step(&mut self, now: Instant, in_force: &InForce) -> Option<InForce> {
         self.witnesses.retain(|_, witness| now - witness.until < FORGET_AFTER);
+        if !self.is_pending(in_force) && !in_force.is_changing() {
+            // The same judges with locations only ask more of everybody, so a dead gateway need not hold that up.
+            let agreeing = self.bench.judges.iter().filter(|&&it| self.witnesses_of(it).next().is_some()).count();
+            let generation = in_force.generation().filter(|_| 2 * agreeing > self.bench.judges.len())?;
+            return Some(in_force.with(Bench { generation, ..self.bench.clone() }));
+        }
         if self.unheard().next().is_some() {
             return None;
         }

@@ -416,7 +416,8 @@ impl Standing {
                 self.seats.insert(peer.gateway, Seat::new(address));
             }
         }
-        if answer.judge != self.own.gateway && answer.sent_at > self.moved_at {
+        let is_only_judge = || self.phase == Phase::In && self.in_force.judges().all(|it| it == self.own.gateway);
+        if (answer.judge != self.own.gateway || is_only_judge()) && answer.sent_at > self.moved_at {
             self.locations.extend(self.address.map(Location::of));
         }
         let Some(seat) = self.seats.get_mut(&answer.judge) else { return };

@@ -22,3 +22,17 @@ fn gateways_whose_lists_name_other_addresses_take_the_same_judges_from_the_last_
     assert!(one.in_force.is_known() && !one.is_list_pending() && one.takes_census());
     assert_eq!(one.in_force, other.in_force);
 }
+
+#[test]
+fn they_get_their_locations_once_most_of_them_agree_although_one_is_down() {
+    let address_of = |it: u16| SocketAddr::from(([10, 0, 0, it as u8], 443));
+    let mut standing = upgraded(address_of);
+    for (gateway, are_most) in [(1, false), (2, true)] {
+        let (now, peer) = (Instant(10), Peer { gateway, ..standing.own });
+        let (entry, stamp) = (Entry { peer, address: address_of(gateway), is_enrolled: true }, Stamp::default());
+        let summary = standing.summary(now);
+        standing.on_beat(now, &Beat { entry, sent_at: now, stamp, version: 0, summary, is_padded: false });
+        standing.take_census(now);
+        assert_eq!(standing.in_force.is_only(&standing.census.bench), are_most);
+    }
+}

@@ -130,3 +130,11 @@ fn a_replacement_that_starts_with_the_old_list_is_not_taken_for_the_judge_that_i
         assert!(site.are_the_cluster(&[replaced, one]));
     }
 }
+
+#[test]
+fn the_only_judge_changes_its_address_by_a_reload_and_stays_in() {
+    let (mut site, [host]) = cluster();
+    site.world[host].endpoint.set_siblings([(0, (host.ip(1, 1), HostId::PORT).into())].into());
+    run(&mut site, 3 * SECOND);
+    assert!(is_in_force(&site, &[host]) && site.terms_ended(host) == 0);
+}
