@@ -27,3 +27,7 @@ In the simulator, one of 40 gateways was 200, 400 or 800 times as slow. Each cel
 A longer dial would break "`GroupLost` within 7 s of a cut". With 600 ms, two lost packets would fail a dial. I had expected the refusals to be all of it, but the repeats weigh more.
 
 **Tests.** `a_slow_gateway_that_everybody_dials_at_once_gets_its_links_and_costs_no_member` and `a_sibling_that_is_too_busy_for_a_handshake_fails_no_dial`.
+
+**The first of those passed by luck.** A change to beats made its cluster form 90 ms sooner, and 17 dials failed. Of ten seeds, six failed before that change too, and eight after it, with 130 failed dials.
+With the first repeat after up to 390 ms, two dials failed in those ten, and 450 to 600 ms did no better. So it now waits that long, and reaches it at 44 gateways. A dial still outlasts two lost packets.
+A lost Initial costs a list of seven or more up to half as long again.

@@ -15,9 +15,9 @@ use std::sync::{Arc, Mutex};
 /// What may wait in a channel before it takes no more.
 pub(super) const QUEUED_MAX: usize = 256 << 10;
 /// Gateways are near each other, so a lost Initial need not cost a second.
-const INITIAL_RTT: RangeInclusive<Micros> = 20 * MILLISECOND..=100 * MILLISECOND;
+const INITIAL_RTT: RangeInclusive<Micros> = 20 * MILLISECOND..=130 * MILLISECOND;
 /// But the whole list may be dialling that sibling, and early repeats would bury it (journal/bugs/dials-bury-a-slow-gateway.md).
-const INITIAL_RTT_PER_GATEWAY: Micros = 2 * MILLISECOND;
+const INITIAL_RTT_PER_GATEWAY: Micros = 3 * MILLISECOND;
 /// About so many dials are under way in the whole cluster, which may be on one machine. If all of a large one dialled
 /// everybody at once, its beats would wait behind the handshakes, and each pair would get two links.
 const DIALS_AT_ONCE: usize = 800;
