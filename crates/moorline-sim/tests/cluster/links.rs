@@ -230,3 +230,8 @@ fn an_idle_link_outlasts_its_siblings_term() {
     run(&mut site, 5 * SECOND);
     assert_eq!((site.terms_ended(paused), events(&site, one, "a link went down")), (1, 0));
 }
+
+#[test]
+fn a_dial_that_begins_after_a_long_pause_fails_in_its_usual_time() {
+    assert_eq!([7_200_000_821, 7_300_000_167].map(|seed| run_cluster(seed).violation), [None, None]);
+}

@@ -197,7 +197,8 @@ impl Connection {
     fn on_entrant_step(&mut self, cx: &Context, race: &mut Race, at: usize) {
         if let Some(handshake) = self.cold.handshake.as_mut().filter(|_| race.entrants[at].steps < STEPS_MAX) {
             race.entrants[at].steps += 1;
-            handshake.deadline = handshake.deadline + race.note_step(cx);
+            // A dial that began after the absence has lost no time in it.
+            handshake.deadline = handshake.deadline + race.note_step(cx).min(cx.now - handshake.start);
         }
     }
 
