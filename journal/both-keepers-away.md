@@ -23,6 +23,25 @@ the third option is the second.
 
 `a_partition_that_takes_both_keepers_loses_no_message` asks for game servers' messages too, so it is still expected to fail.
 
+### No other protocol does better
+
+Let fewer than half of the judges hold an entry before a member hears it. Then one partition can put all its holders on the side that goes out, with a member. Take the run in which that member hears *a*, and the run
+in which the last packet that it needed was lost on that side, so that nobody has heard *a* and no holder knows it to be safe. The survivors see the same in both, for as long as the fault lasts, and the same again if that side is dead.
+
+- If they give *a* a place of their own, the first run has it in two places, and a phone that dials again hears it twice.
+- If they drop it, the second run loses it.
+- If they keep it back, *b* either waits for as long, or passes it.
+
+Having *a*'s own gateway acknowledge its place first only moves the doubt to that acknowledgment, for two more hops. The one way out is a majority of the judges as every room's keepers, so that eight machines would carry all of a cluster's messages.
+
+Once *a* is late, a phone that has joined again is a member at *a*'s place. To leave *a* out for it would be a gap in the one order. Nor can a gateway know a phone that has dialled again.
+
+### Nor is every message heard
+
+A member that is cut off from its room gets code 3, since its gateway cannot know whether the log lives, and silence would be a stall. From then on the room has no such member, and a new one is owed nothing from before its greeting.
+To give it those messages, the room would need a history and a phone a place to ask from, which the calls do not have. The message is in the order, and a FIN confirms only that.
+`a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` is expected to fail.
+
 ## The rules
 
 - `replica/aside.rs` takes the seat out of the queue, and asks every gateway about the lost log. A replica does not know the keepers.
@@ -54,4 +73,5 @@ sent went to the next log at once before, and now wait too.
 - An entry is not given again once any gateway has come to its place in the old log, even if no member heard it.
   The same holds for all that was sent to a gateway which has since restarted, or has dropped 4,096 more replicas in that shard.
 - A late message [surprises](bugs/asides-4-rejoiner-hears-itself.md) a phone that has joined again.
+- If a keeper dies, the other's copy serves [only if no third gateway has failed](bugs/known-1-one-keeper-dies.md).
 - A 0.2.0 gateway neither asks nor answers.

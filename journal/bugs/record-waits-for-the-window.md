@@ -17,4 +17,7 @@ which is the likely reason that the test had passed before.
 A connection stays while its record, with the unanswered ones ahead of it, would wait for the window for over half the idle timeout. As much padding goes
 in its place, and it is tried again once that has arrived. With a round trip of 1 ms and a timeout of 30 s, that takes 180 MB of records, so a sound link is hardly ever padded.
 
-**What is left.** The measure is the gateway's idle timeout, not a shorter one of the phone's, and it leaves out the link's other channels. A link that is a whole idle timeout behind still times its movers out.
+At first the measure left out the link's other channels. When two more frames shifted the test's timing, a record of 72 KB went behind 142 KB of rooms' messages in a window of 164 KB, and its phone timed out.
+It now counts all that the link holds.
+
+**What is left.** The measure is the gateway's idle timeout, not a shorter one of the phone's. A link that is a whole idle timeout behind still times its movers out.

@@ -640,3 +640,109 @@ fn what_nobody_has_read_goes_to_the_next_log_although_its_log_had_changed_homes(
     let cases = [(false, 3), (true, 3), (false, 20), (true, 20)];
     assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
+
+/// It was stopped before the room began, or while the room was quiet.
+#[test]
+fn a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper() {
+    for is_room_older in [false, true] {
+        let (mut scene, room, gateways) = room_of(7);
+        drop(attached(&mut scene, gateways[0], room));
+        let keepers = scene.keepers(room);
+        let bystander = gateways.iter().copied().rfind(|it| !keepers.contains(it)).unwrap();
+        let others = Vec::from_iter(gateways.iter().copied().filter(|it| *it != bystander && !keepers.contains(it)));
+        scene.set_pool(others.clone());
+        scene.record().plan = Plan { rooms: vec![room], streams: 1, is_quiet: !is_room_older, ..Plan::default() };
+        others.iter().for_each(|&it| _ = scene.dial_through(it));
+        scene.run_for(SECOND).unwrap();
+        scene.record().plan.is_quiet = true;
+        scene.kill(bystander);
+        scene.run_for(3 * SECOND).unwrap();
+        scene.record().plan.is_quiet = false;
+        scene.run_for(if is_room_older { 0 } else { 300 * MS }).unwrap();
+        keepers.iter().for_each(|&it| scene.kill(it));
+        scene.run_for(3 * SECOND).unwrap();
+        scene.settle().unwrap();
+        let owe_nothing = |scene: &Scene| others.iter().all(|&it| scene.site.cluster(it).has_confirmed_all());
+        assert!(!owe_nothing(&scene), "their messages are given up");
+        keepers.iter().for_each(|&it| scene.restart(it));
+        scene.settle().unwrap();
+        assert!(owe_nothing(&scene), "they wait for the bystander");
+    }
+}
+
+#[test]
+fn a_member_whose_message_is_in_doubt_is_stopped_once_its_later_ones_have_been_read() {
+    let (mut scene, room, _) = busy_room(5);
+    let keepers = scene.keepers(room);
+    scene.record().plan.ignores_loss = true;
+    pause(&mut scene, &keepers, true);
+    scene.run_for(500 * MS).unwrap();
+    scene.record().plan.is_holding = true;
+    scene.run_for(2 * SECOND).unwrap();
+    scene.record().plan.is_holding = false;
+    scene.run_for(SECOND).unwrap();
+    assert_eq!(scene.record().parties.iter().filter(|party| party.is_stopped).count(), 3);
+}
+
+/// Such links carry less than the rooms say, so those fall behind.
+#[test]
+fn links_that_lose_and_reorder_packets_slow_publishers_down_and_lose_no_message() {
+    let (mut scene, _, gateways) = room_of(5);
+    let mut servers = Vec::from_iter((0..40).map(|room| publisher(&scene, gateways[0], room)));
+    let wires = gateways.iter().flat_map(|&from| gateways.iter().map(move |&to| ((from, to), 0.05)));
+    scene.site.wires.borrow_mut().lossy.extend(wires);
+    scene.site.wires.borrow_mut().jitter = 20 * MS;
+    let mut accepted = 0;
+    for _ in 0..300 {
+        accepted += servers.iter_mut().filter_map(|server| server.publish(&[0; 1000]).ok()).count() as u64;
+        scene.run_for(20 * MS).unwrap();
+    }
+    assert!(scene.run_until(60 * SECOND, |scene| scene.site.cluster(gateways[0]).has_confirmed_all()).unwrap());
+    assert!(servers.iter_mut().all(|server| outcome(server) == Poll::Ready(Ok(()))));
+    assert_eq!((scene.count(Metric::ClusterMessagesOrdered), accepted < 300 * 40), (accepted, true));
+}
+
+/// The dead one is restarted, or taken off the list.
+#[test]
+fn phones_lose_no_message_if_one_keeper_dies_while_the_other_is_paused() {
+    let failure = |(dead, is_restarted): (usize, bool)| {
+        let (mut scene, room, gateways) = busy_room(5);
+        let keepers = scene.keepers(room);
+        scene.kill(keepers[dead]);
+        pause(&mut scene, &[keepers[1 - dead]], true);
+        scene.run_for(4 * SECOND).unwrap();
+        pause(&mut scene, &gateways, false);
+        let others = Vec::from_iter(gateways.iter().copied().filter(|&it| it != keepers[dead]));
+        match is_restarted {
+            true => scene.restart(keepers[dead]),
+            false => others.iter().for_each(|&it| scene.site.set_list(it, &others)),
+        }
+        scene.run_for(3 * SECOND).unwrap();
+        let verdict = scene.settle().and_then(|()| scene.record().judge_acknowledged());
+        verdict.err().map(|it| (dead, is_restarted, it))
+    };
+    let cases = [(0, true), (1, true), (0, false), (1, false)];
+    assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}
+
+/// Its home goes on with another keeper, and then both die. They have given what one gateway has not had back.
+#[test]
+fn a_keeper_that_was_struck_off_has_no_message_given_twice() {
+    let (mut scene, room, gateways) = busy_room(9);
+    let struck = scene.keepers(room)[1];
+    pause(&mut scene, &[struck], true);
+    scene.run_for(100 * MS).unwrap();
+    scene.site.wires.borrow_mut().faults.insert((gateways[0], gateways[8]), Some(3 * SECOND));
+    scene.run_for(2 * SECOND).unwrap();
+    let keepers = Vec::from_iter(scene.keepers(room).into_iter().filter(|&it| it != struck));
+    assert!(keepers.len() == 2 && !keepers.contains(&gateways[8]));
+    scene.sever(gateways[0], gateways[8]);
+    keepers.iter().for_each(|&it| scene.kill(it));
+    scene.run_for(4 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.rejoin();
+    keepers.iter().for_each(|&it| scene.restart(it));
+    pause(&mut scene, &[struck], false);
+    scene.run_for(3 * SECOND).unwrap();
+    scene.settle().unwrap();
+}

@@ -76,6 +76,8 @@ pub(super) struct Outgoing {
     pub is_down: bool,
     /// The congestion window and the round trip, at the last look.
     pub flight: Option<(u64, Micros)>,
+    /// What the connection had taken and not yet delivered then.
+    pub held: u64,
 }
 
 #[derive(Default)]
@@ -138,9 +140,10 @@ impl Link {
         Ok(())
     }
 
-    /// How long so many bytes would wait for the congestion window, if that did not grow.
+    /// How long so many bytes would wait for the congestion window behind all channels' others, if that did not grow.
     pub(super) fn wait_for(&self, len: usize) -> Micros {
-        lock(&self.0.outgoing).flight.map_or(0, |(window, rtt)| len as u64 / window * rtt)
+        let outgoing = lock(&self.0.outgoing);
+        outgoing.flight.map_or(0, |(window, rtt)| (outgoing.held + len as u64) / window * rtt)
     }
 
     /// Has the message that a channel's user left offered again.

@@ -259,6 +259,7 @@ impl Handler for LinkHandler {
         let is_held_up = lock(self.outgoing()).queues.values().any(|queue| !queue.bytes.is_empty());
         let stats = connection.stats();
         lock(self.outgoing()).flight = Some((stats.congestion_window, micros(stats.rtt)));
+        lock(self.outgoing()).held = stats.held_bytes;
         let is_waiting = is_held_up || stats.bytes_in_flight > 0;
         let is_silent = is_waiting && is_unheard;
         self.unanswered = if is_silent { self.unanswered + 1 } else { 0 };

@@ -309,6 +309,21 @@ fn a_member_that_moves_does_not_pass_what_a_neighbour_said_before() {
 }
 
 #[test]
+fn a_member_that_moves_does_not_pass_a_neighbours_fin() {
+    let mut stage = Stage::new();
+    let (mover, neighbour) = (stage.member(1), stage.member(1));
+    stage.cut(1);
+    neighbour.finish();
+    assert!(mover.say(b"later"));
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(600 * MS);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    stage.heal();
+    stage.run(3 * SECOND);
+    assert_eq!((&*neighbour.heard(), neighbour.ending()), ("", Some(Ok(()))));
+}
+
+#[test]
 fn a_fin_after_a_move_follows_what_a_neighbour_said_before() {
     let mover = move_behind_a_neighbour(&mut Stage::new(), |_| {}, Player::finish);
     assert_eq!((&*mover.heard(), mover.ending()), ("1", Some(Ok(()))));
@@ -337,14 +352,22 @@ fn a_member_that_moves_before_its_join_is_answered_does_not_pass_a_neighbour_eit
     assert_eq!(listener.heard(), "12");
 }
 
-/// Its target stops waiting once the source is out, or the room would stand still there.
+#[test]
+fn a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_after_the_move() {
+    move_from_a_gateway_that_goes_out("1");
+}
+
 #[test]
 #[should_panic(expected = "it has overtaken")]
-fn a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_after_the_move() {
+fn nor_does_it_pass_a_backlog_that_is_too_long_to_take_along() {
+    move_from_a_gateway_that_goes_out(&"1".repeat(20_000));
+}
+
+fn move_from_a_gateway_that_goes_out(earlier: &str) {
     let mut stage = Stage::new();
     let (listener, mover) = (stage.member(0), stage.member(1));
     stage.cut(1);
-    stage.group(1).publish(b"1").unwrap();
+    stage.group(1).publish(earlier.as_bytes()).unwrap();
     mover.cue(|turn, _| turn.move_to_gateway(2));
     stage.run(300 * MS);
     assert!(mover.say(b"2"));
@@ -352,5 +375,52 @@ fn a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_af
     stage.run(3 * SECOND);
     stage.heal();
     stage.run(5 * SECOND);
-    assert_eq!(listener.heard(), "12", "it has overtaken");
+    assert!(listener.heard() == format!("{earlier}2"), "it has overtaken");
+}
+
+/// The source stays in and has no home, or is cut off for good.
+#[test]
+fn a_fin_and_a_close_follow_a_neighbours_message_that_its_gateway_cannot_deliver() {
+    let close: fn(&Player) = |mover| mover.cue(|turn, _| turn.close(0, ""));
+    for (is_isolated, wait, end) in [false, true].into_iter().flat_map(|is_isolated| {
+        [0, 4].into_iter().flat_map(move |wait| [close, Player::finish].map(|end| (is_isolated, wait, end)))
+    }) {
+        let mut stage = Stage::new();
+        // Its packets come through gateway 2.
+        let (listener, mover) = (stage.member(0), stage.member(2));
+        mover.cue(|turn, _| turn.move_to_gateway(1));
+        stage.run(300 * MS);
+        stage.cut(1);
+        stage.group(1).publish(b"1").unwrap();
+        mover.cue(|turn, _| turn.move_to_gateway(2));
+        stage.run(300 * MS);
+        assert_eq!(stage.count(Metric::ClusterMovesAdopted), 2);
+        if is_isolated {
+            stage.isolate(1);
+        }
+        stage.run(wait * SECOND);
+        end(&mover);
+        stage.run(8 * SECOND);
+        assert_eq!(mover.heard(), "1");
+        stage.heal();
+        stage.run(5 * SECOND);
+        assert_eq!(listener.heard(), "1");
+    }
+}
+
+/// A room has no history. journal/both-keepers-away.md says why the member cannot simply wait.
+#[test]
+#[should_panic(expected = "nobody has heard it")]
+fn a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3() {
+    let mut stage = Stage::new();
+    let (speaker, listener) = (stage.member(0), stage.member(1));
+    stage.isolate(1);
+    assert!(speaker.say(b"1"));
+    stage.run(8 * SECOND);
+    assert_eq!(listener.ending(), Some(Err(moorline_core::ReadError::Reset(3))));
+    stage.heal();
+    stage.run(5 * SECOND);
+    let again = stage.member(1);
+    stage.run(5 * SECOND);
+    assert_eq!(listener.heard() + &again.heard(), "1", "nobody has heard it");
 }

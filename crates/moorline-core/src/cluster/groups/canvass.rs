@@ -2,6 +2,7 @@
 //! has been taken off the list has no next.
 
 use super::Scope;
+use super::departures::Count;
 use super::frame::Frame;
 use crate::Endpoint;
 use std::collections::BTreeSet;
@@ -24,8 +25,14 @@ impl Canvass {
         !self.answered.contains(&gateway)
     }
 
-    /// Returns whether all have answered.
-    pub fn visit<'a>(&mut self, scope: Scope<'_>, endpoint: &Endpoint, question: impl FnOnce() -> Frame<'a>) -> bool {
+    /// Returns whether all have answered, but for those that have been out `since` that count of departures.
+    pub fn visit<'a>(
+        &mut self,
+        scope: Scope<'_>,
+        endpoint: &Endpoint,
+        since: Count,
+        question: impl FnOnce() -> Frame<'a>,
+    ) -> bool {
         let Some(view) = &scope.ring.view else { return false };
         self.visits = self.visits % ASK_VISITS + 1;
         if self.visits > 1 {
@@ -36,6 +43,7 @@ impl Canvass {
         let question = question();
         view.gateways().filter(|&it| self.awaits(it)).flat_map(|it| scope.way_to(it)).for_each(|it| it.send(&question));
         let known = view.gateways().chain(scope.cluster.newcomers());
-        !known.chain(endpoint.settings().siblings.keys().copied()).any(|it| self.awaits(it))
+        let is_spared = |gateway| !view.has(gateway) && scope.ring.departures.had_gone_by(gateway, since);
+        !known.chain(endpoint.settings().siblings.keys().copied()).any(|it| self.awaits(it) && !is_spared(it))
     }
 }

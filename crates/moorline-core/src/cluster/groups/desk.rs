@@ -1,7 +1,7 @@
 //! One partition's work for the groups: it reads and flushes the ways of its links, and visits its shards.
 
 use super::ask::Ask;
-use super::frame::Frame;
+use super::frame::{Frame, Mark};
 use super::homes::Offer;
 use super::log::Request;
 use super::replica::{Cx, Replica};
@@ -374,8 +374,13 @@ impl Desk {
             Frame::Doubt { name, epoch, senders } => {
                 at.home(name, |homes, _| homes.answer_doubt(name, epoch, &senders).iter().for_each(|it| way.send(it)));
             }
-            Frame::Gave { name, epoch, forgotten, senders } => {
-                at.any_replica(name, |it, cx| it.on_gave(cx, epoch, forgotten, &senders));
+            Frame::Gave { name, epoch, forgotten, senders, orphaned_at } => {
+                at.any_replica(name, |it, cx| match orphaned_at {
+                    Some(offset) if it.may_have_gone_on(cx.scope, way.gateway, Mark { epoch, offset }) => {
+                        it.on_unknown(epoch, way.gateway)
+                    }
+                    _ => it.on_gave(cx, epoch, forgotten, &senders),
+                });
             }
             Frame::Unknown { name, epoch } => at.any_replica(name, |it, _| it.on_unknown(epoch, way.gateway)),
             Frame::LastCall { name, epoch } => {
@@ -386,11 +391,11 @@ impl Desk {
             Frame::NoDoubt { name, epoch } => at.home(name, |it, _| it.ended.on_no_doubt(name, epoch, way.gateway)),
             Frame::Behind { name, ticket } => {
                 if cluster.with_replica(name, |it, _| it.on_behind(ticket, way)).is_none() {
-                    way.send(&Frame::Passed { name, ticket });
+                    way.send(&Frame::Waited { name, ticket, has_passed: true });
                 }
             }
-            Frame::Passed { name, ticket } => {
-                at.any_replica(name, |it, cx| it.stop_waiting(cx, |own, _| own == ticket))
+            Frame::Waited { name, ticket, has_passed } => {
+                at.any_replica(name, |it, cx| it.stop_waiting(cx, has_passed, |own, _| own == ticket))
             }
             Frame::Head { name, attempt, offset } => at.replica(name, |it, _| it.on_head(attempt, offset)),
             Frame::HowFar { name, epoch } => {
@@ -402,6 +407,8 @@ impl Desk {
             }
             Frame::Pinned { name } => at.home(name, |homes, _| homes.log(name).iter().for_each(|it| it.on_pinned(way))),
             Frame::InTheWay { name } => at.replica(name, |it, _| it.give_up_cut_off_places()),
+            Frame::Ping { count } => way.send(&Frame::Pong { count }),
+            Frame::Pong { count } => way.answered.store(count, Relaxed),
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {

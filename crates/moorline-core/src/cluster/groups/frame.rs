@@ -196,8 +196,9 @@ kinds! {
     35 Finished {},
     /// Asks how far that log gave those senders' entries. A gateway whose copy may not be the last does not answer.
     36 Doubt { name: u64, epoch: u64, senders: Vec<u64> },
-    /// That log has ended. It may also have given entries before `forgotten`.
-    37 Gave { name: u64, epoch: u64, forgotten: u64, senders: Vec<Given> },
+    /// That log has ended. It may also have given entries before `forgotten`. If the sender's other keeper has died, the log
+    /// may have gone on from `orphaned_at`.
+    37 Gave { name: u64, epoch: u64, forgotten: u64, senders: Vec<Given>, orphaned_at: Option<u64> },
     /// The sender has no copy of that log.
     38 Unknown { name: u64, epoch: u64 },
     /// That log has ended, and the sender would forget it.
@@ -206,8 +207,8 @@ kinds! {
     40 NoDoubt { name: u64, epoch: u64 },
     /// That member has come to the sender, and waits for what the receiver had accepted before it left.
     41 Behind { name: u64, ticket: u64 },
-    /// It need wait no longer.
-    42 Passed { name: u64, ticket: u64 },
+    /// It need wait no longer. The sender has had those messages back, or else has no home.
+    42 Waited { name: u64, ticket: u64, has_passed: bool },
     /// Comes just ahead of an `Attached` whose mark is behind this offset, up to which the log has been given.
     43 Head { name: u64, attempt: u64, offset: u64 },
     /// That log has ended. The receiver answers once no replica of its reads it.
@@ -217,6 +218,9 @@ kinds! {
     46 Pinned { name: u64 },
     /// Answers that, if other readers wait for it.
     47 InTheWay { name: u64 },
+    /// The sender's count of departures has risen.
+    52 Ping { count: u64 },
+    53 Pong { count: u64 },
 }
 
 fields! {

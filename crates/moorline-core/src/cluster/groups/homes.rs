@@ -110,10 +110,9 @@ impl Homes {
     }
 
     /// `None` while a copy here may yet turn out to be the last, or has yet to hear how far it was read.
-    pub fn answer_doubt(&self, name: u64, epoch: u64, senders: &[u64]) -> Option<Frame<'static>> {
+    pub fn answer_doubt(&mut self, name: u64, epoch: u64, senders: &[u64]) -> Option<Frame<'static>> {
         let has_copy = self.copies.get(&name).is_some_and(|copy| copy.log().epoch() == epoch);
-        let unknown = (!has_copy && !self.ended.is_undecided(name, epoch)).then_some(Frame::Unknown { name, epoch });
-        self.ended.log(name, epoch).map_or(unknown, |log| log.answer_doubt(senders))
+        self.ended.answer_doubt(name, epoch, senders, has_copy)
     }
 
     fn serve(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {

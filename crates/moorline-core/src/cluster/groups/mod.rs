@@ -19,6 +19,7 @@
 mod ask;
 mod canvass;
 mod copy;
+mod departures;
 mod desk;
 mod frame;
 mod homes;

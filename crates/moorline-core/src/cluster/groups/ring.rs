@@ -1,5 +1,6 @@
 //! Which gateway should be each group's home, by the view and by what the siblings have said of themselves.
 
+use super::departures::Departures;
 use super::frame::Frame;
 use super::inquiry::{Inquiry, Rivals};
 use super::newcomers::Newcomers;
@@ -34,6 +35,7 @@ pub(super) struct Ring {
     /// Those of them that are not known to run the release before, which keeps no copies.
     pub keepers: Vec<u16>,
     pub testimony: Testimony,
+    pub departures: Departures,
     pub is_leaving: bool,
     /// Then all serve as homes again, or their last messages would have none.
     pub do_all_leave: bool,
@@ -314,7 +316,10 @@ impl Siblings {
                 || way.has_told_of_cut.load(Relaxed)
                 || self.ring.homes.binary_search(&way.gateway).is_err()
         };
-        self.ways.values().flatten().filter(is_in_use).for_each(|way| self.send_status(way));
+        for way in self.ways.values().flatten().filter(is_in_use) {
+            self.send_status(way);
+            way.ping(self.ring.departures.count);
+        }
         !(self.ways.is_empty() && self.unreachable.is_empty())
     }
 
@@ -433,6 +438,10 @@ impl Siblings {
         let is_member = |way: &&Arc<Way>| view.as_ref().is_some_and(|view| view.has(way.gateway));
         let hears_of_fault = self.ways.values().flatten().filter(is_member).any(|way| way.is_cut_off.load(Relaxed));
         let (is_sound, cleared) = (self.reaches_all && !hears_of_fault && !homes.is_empty(), self.cleared.clone());
+        let mut departures = self.ring.departures.clone();
+        if (&view, stay) != (&self.ring.view, self.ring.stay) {
+            departures.follow(self.ring.view.as_deref().filter(|_| stay == self.ring.stay), view.as_deref());
+        }
         self.ring = Arc::new(Ring {
             version,
             stay,
@@ -441,6 +450,7 @@ impl Siblings {
             homes,
             keepers,
             testimony,
+            departures,
             is_leaving,
             do_all_leave: self.do_all_leave,
             is_sound,

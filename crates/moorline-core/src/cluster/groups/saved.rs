@@ -1,7 +1,7 @@
 //! Members' places, which pass with their connection to another gateway.
 
 use super::frame::{Entry, Field, Frame, Mark, fields};
-use super::replica::Replica;
+use super::replica::{FORERUNNERS_LEN_MAX, Forerunners, Replica};
 use super::seat::{End, Feed, Handle, Seat, SeatIndex, Sent};
 use super::way::Way;
 use crate::cluster::{Cluster, Link, lock};
@@ -13,8 +13,12 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
+/// The stream of a [`Place`] that has the next one's forerunners. The release before is sent none.
+const NO_STREAM: u64 = u64::MAX;
+
 fields! {
     /// A seat.
+    #[derive(Default)]
     struct Place<'a> {
         name: u64,
         stream: u64,
@@ -33,7 +37,12 @@ fields! {
     }
 }
 
-impl Place<'_> {
+impl<'a> Place<'a> {
+    fn of_forerunners(name: u64, Forerunners { number, from, entries }: &'a Forerunners) -> Self {
+        let sent = Sent { from: *from, ..Sent::default() };
+        Self { name, stream: NO_STREAM, ticket: *number, unconfirmed: entries, sent, ..Self::default() }
+    }
+
     /// Whether it has whole entries, and a whole number of them was sent.
     fn is_sound(&self) -> bool {
         let is_boundary = |offset| {
@@ -113,7 +122,7 @@ impl Cluster {
     ///
     /// `None` with a member whose messages are unsent: the two gateways could send them to different logs, or it could
     /// begin there amid them. The same with one whose feed begins or ends behind a neighbour's unconfirmed message, and
-    /// with one that is cut off while its stream has yet to hear of it.
+    /// with one that is cut off while its stream has yet to hear of it, and with one whose forerunners are unsent.
     pub(crate) fn hold_places(&self, connection: Key, link: &Link) -> Option<HeldPlaces<'_>> {
         let way = lock(&self.groups().siblings).way_of(link).cloned();
         self.hold_places_by(connection, way)
@@ -122,6 +131,9 @@ impl Cluster {
     /// Another partition reads the log meanwhile, so each seat is saved, kept and marked under one hold of its lock.
     pub(super) fn hold_places_by(&self, connection: Key, way: Option<Arc<Way>>) -> Option<HeldPlaces<'_>> {
         let (mut held, mut may_move) = (HeldPlaces { cluster: self, connection, saved: Vec::new() }, true);
+        let link = way.as_ref().and_then(|way| way.link.as_ref());
+        let is_upgraded = link.is_some_and(|link| lock(&self.groups().siblings).way_if_upgraded(link).is_some());
+        let (mut room, mut copied) = (if is_upgraded { FORERUNNERS_LEN_MAX } else { 0 }, None);
         self.for_seats_of(connection, |replica, cx, index, _| {
             replica.send_all_of(cx, index);
             let seat = &replica.seats[index as usize];
@@ -140,8 +152,15 @@ impl Cluster {
                 may_move &= !replica.could_overtake(index);
                 may_move &= !replica.has_second_copy(index);
                 may_move &= owed.is_none() || !replica.is_bound_to_queue(index);
-                let (ticket, at) = (seat.sender, replica.save_place(seat, owed.as_deref(), &mut held.saved));
-                at.zip(way.clone()).into_iter().for_each(|(at, way)| replica.keep_place(ticket, at, way));
+                let name = replica.group.name();
+                if copied != Some(name) && replica.has_forerunners(index, room) {
+                    let copy = replica.copy_queue(cx.scope);
+                    copy.iter().for_each(|copy| Place::of_forerunners(name, copy).put(&mut held.saved));
+                    may_move &= copy.is_some();
+                    (room, copied) = (room - copy.map_or(0, |copy| copy.entries.len()), Some(name));
+                }
+                let at = replica.save_place(seat, owed.as_deref(), &mut held.saved);
+                at.zip(way.clone()).into_iter().for_each(|(at, way)| replica.keep_place(index, at, way));
                 replica.seat(index).is_left_behind = true;
             }
         });
@@ -179,10 +198,16 @@ impl Cluster {
         source: Option<&Link>,
     ) -> Option<()> {
         let way = source.and_then(|link| lock(&self.groups().siblings).way_if_upgraded(link));
-        let from = &mut Reader::new(saved);
+        let (from, mut forerunners) = (&mut Reader::new(saved), None);
         while !from.is_empty() {
             let Place { name, stream, ticket, home, at, owed, unconfirmed, sent, has_handle, has_overrun, .. } =
                 Place::take(from).filter(Place::is_sound)?;
+            if stream == NO_STREAM {
+                forerunners =
+                    source.map(|_| Forerunners { number: ticket, from: sent.from, entries: unconfirmed.into() });
+                continue;
+            }
+            let forerunners = forerunners.take();
             #[cfg(feature = "test-hooks")]
             self.show_all(sent.from.epoch, None, &unconfirmed[..sent.len as usize]);
             let (group, feed) = (endpoint.cluster_group(name), owed.map_or(Feed::None, |it| Feed::Owed(it.to_vec())));
@@ -199,7 +224,10 @@ impl Cluster {
                     }
                 }
                 replicas.open(&group);
-                replicas.with(scope, name, |replica, cx| replica.add(cx, seat, at, home));
+                replicas.with(scope, name, |replica, cx| {
+                    forerunners.into_iter().for_each(|copy| replica.keep_forerunners(cx, way.clone(), copy));
+                    replica.add(cx, seat, at, home)
+                });
             });
         }
         Some(())

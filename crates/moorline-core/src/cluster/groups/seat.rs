@@ -1,5 +1,6 @@
 //! One publisher's place in a replica, and its stream's if it is a member.
 
+use super::departures::Count;
 use super::frame::{Entry, Mark, fields};
 use super::replica::Serial;
 use super::way::Way;
@@ -93,6 +94,8 @@ pub(super) struct Seat {
     /// Their numbers in the replica's queue.
     pub serials: VecDeque<Serial>,
     pub sent: Sent,
+    /// When it last sent any, their home was known to have served after so many departures.
+    pub served_at: Count,
     /// In bytes.
     pub sent_since_attach: usize,
     /// Its entries are in no queue, until it has heard what became of those that it sent.
@@ -130,6 +133,7 @@ impl Seat {
             unconfirmed: BytesMut::new(),
             serials: VecDeque::new(),
             sent: Sent::default(),
+            served_at: 0,
             sent_since_attach: 0,
             is_aside: false,
             source: None,
@@ -183,6 +187,13 @@ impl Seat {
     pub fn tell_of_loss(&mut self, group: &Group) {
         if self.stream.is_some() && std::mem::take(&mut self.has_lost_message) && self.handle != Handle::Gone {
             self.tell(group, |stream| Seating::Muted.of(stream));
+        }
+    }
+
+    /// Its stream is stopped only with nothing unread, so it is told again after each message.
+    pub fn tell_of_doubt(&self, group: &Group) {
+        if self.handle != Handle::Gone {
+            self.tell(group, |stream| Seating::InDoubt.of(stream));
         }
     }
 

@@ -1,5 +1,6 @@
 //! The groups' frames on one link, or from a gateway to itself, as a stream of bytes each way.
 
+use super::departures::Count;
 use super::desk::Tray;
 use super::frame::{Field, Frame};
 use super::{Held, PURPOSE};
@@ -7,7 +8,7 @@ use crate::Endpoint;
 use crate::cluster::{Link, LinkError, Peer, lock};
 use crate::wire::Reader;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 /// The most that goes in one of the link's messages. A buffer that has grown beyond it is freed once it is empty.
@@ -29,6 +30,9 @@ pub(super) struct Way {
     pub is_cut_off: AtomicBool,
     /// The same in this gateway's last.
     pub has_told_of_cut: AtomicBool,
+    /// This gateway's count of departures in its last `Ping`, and in the last answer.
+    pinged: AtomicU64,
+    pub answered: AtomicU64,
 }
 
 /// Frames in buffers of their own, so that a flush moves none of those that stay.
@@ -75,8 +79,20 @@ fn consume(buffer: &mut Vec<u8>, len: usize) {
 
 impl Way {
     pub fn new(gateway: u16, link: Option<Link>, tray: Arc<Tray>) -> Arc<Self> {
-        let (outgoing, incoming, held, is_down, is_cut_off, has_told_of_cut) = Default::default();
-        Arc::new(Self { gateway, link, tray, outgoing, incoming, held, is_down, is_cut_off, has_told_of_cut })
+        let (outgoing, incoming, held, is_down, is_cut_off, has_told_of_cut, pinged, answered) = Default::default();
+        Arc::new(Self {
+            gateway,
+            link,
+            tray,
+            outgoing,
+            incoming,
+            held,
+            is_down,
+            is_cut_off,
+            has_told_of_cut,
+            pinged,
+            answered,
+        })
     }
 
     pub fn is_down(&self) -> bool {
@@ -100,6 +116,12 @@ impl Way {
         drop(outgoing);
         if was_empty {
             self.tray.note_unsent(self);
+        }
+    }
+
+    pub fn ping(self: &Arc<Self>, count: Count) {
+        if self.pinged.fetch_max(count, Relaxed) < count {
+            self.send(&Frame::Ping { count });
         }
     }
 

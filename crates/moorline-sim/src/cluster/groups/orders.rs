@@ -73,8 +73,14 @@ impl Record {
         for (id, places) in places {
             demand!(places.len() == 1, "two places", "{id:?} was given at {places:?}");
         }
-        let (mut taken, mut offsets) = (BTreeMap::new(), BTreeMap::new());
+        let (mut taken, mut offsets, mut passed) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let read = BTreeSet::from_iter(places.values().flatten().copied());
         for (id, place) in kept {
+            // It may go to another log only from behind all that any gateway has read.
+            if read.range(*place..=(place.0, u64::MAX)).next().is_some() {
+                let earlier = passed.insert(id, place);
+                demand!(earlier.is_none(), "two places", "{id:?} was passed at {earlier:?} and {place:?}");
+            }
             let earlier = offsets.insert((id, place.0), place.1);
             demand!(earlier.is_none(), "two places", "{id:?} was given at {earlier:?} and {place:?}");
             let other = taken.insert(place, id);
@@ -115,7 +121,7 @@ impl Record {
     /// since either of its gateways may have sent them.
     ///
     /// A member's message that a lost log has not answered waits for its keepers, and so do that member's next ones.
-    /// Other senders may pass those.
+    /// Other senders may pass those, but they pass nothing.
     pub fn judge_calls(&self) -> Verdict {
         self.judge_order_of_calls(false)
     }
@@ -127,9 +133,11 @@ impl Record {
 
     fn judge_order_of_calls(&self, is_strict: bool) -> Verdict {
         let Seen { places: orders, unanswered, .. } = &*self.orders.open();
-        let has_waited = |id: MessageId, epoch| {
+        let has_waited = |id: MessageId, process, epoch| {
             let mut earlier = unanswered.range(((id.0, 0), 0, 0)..=(id, u64::MAX, u64::MAX));
-            !is_strict && self.parties[id.0].phone.is_some() && earlier.any(|&(_, lost, _)| lost != epoch)
+            !is_strict
+                && self.parties[id.0].phone.is_some()
+                && earlier.any(|&(_, lost, by)| lost != epoch && by == process)
         };
         let placed = self.accepted().filter_map(|(id, it)| Some((it.at, (id, it.process, *orders.get(&id)?.first()?))));
         let mut furthest = BTreeMap::new();
@@ -137,10 +145,11 @@ impl Record {
             is_strict || number >= self.parties[sender].accepted_before_move
         };
         for (id, process, (epoch, offset)) in BTreeMap::from_iter(placed).into_values().filter(has_stayed) {
-            let earlier =
-                furthest.entry((process, epoch, has_waited(id, epoch).then_some(id.0))).or_insert((offset, id));
-            demand!(earlier.0 <= offset, "call order", "{id:?} is ahead of {:?}, which was published first", earlier.1);
-            *earlier = (offset, id).max(*earlier);
+            let own = (process, epoch, has_waited(id, process, epoch).then_some(id.0));
+            for (earlier, other) in [own, (process, epoch, None)].iter().filter_map(|key| furthest.get(key)) {
+                demand!(*earlier <= offset, "call order", "{id:?} is ahead of {other:?}, which was published first");
+            }
+            furthest.insert(own, (offset, id));
         }
         Ok(())
     }

@@ -14,6 +14,11 @@ const ENTRY_VISITS: u8 = 50;
 
 struct EndedLog {
     log: Log,
+    /// Its other keeper has died, and may have gone on without it. Only gateways that have stayed in can rule that out,
+    /// so it waits for no other.
+    is_orphan: bool,
+    /// Until an orphan is asked, the log probably lives, and its readers would not say how far they are.
+    is_wanted: bool,
     visits: u8,
     canvass: Canvass,
 }
@@ -42,29 +47,41 @@ impl Ended {
         let (name, epoch) = (copy.log().name(), copy.log().epoch());
         match fate {
             Fate::StandsAside => _ = self.undecided.insert((name, copy.ticket()), copy),
-            Fate::Ends => {
-                let mut ended = EndedLog { log: copy.into_log(), visits: 0, canvass: Canvass::default() };
-                ended.log.end();
-                self.logs.insert((name, epoch), ended);
+            Fate::Ends => self.end(copy.into_log(), false),
+            Fate::Lost => {
+                self.spent.note_drop(&copy);
+                if self.logs.get(&(name, epoch)).is_none_or(|it| it.is_orphan && it.log.head() < copy.log().head()) {
+                    self.end(copy.into_log(), true);
+                }
             }
-            Fate::Stays | Fate::Spare | Fate::Lost => self.spent.note_drop(&copy),
+            Fate::Stays | Fate::Spare => self.spent.note_drop(&copy),
         }
+    }
+
+    fn end(&mut self, mut log: Log, is_orphan: bool) {
+        log.end();
+        let ended = EndedLog { log, is_orphan, is_wanted: !is_orphan, visits: 0, canvass: Canvass::default() };
+        self.logs.insert((ended.log.name(), ended.log.epoch()), ended);
     }
 
     pub fn copy(&mut self, name: u64, ticket: u64) -> Option<&mut LogCopy> {
         self.undecided.get_mut(&(name, ticket))
     }
 
-    pub fn log(&self, name: u64, epoch: u64) -> Option<&Log> {
-        self.logs.get(&(name, epoch)).map(|ended| &ended.log)
-    }
-
-    pub fn is_undecided(&self, name: u64, epoch: u64) -> bool {
-        self.undecided.range((name, 0)..=(name, u64::MAX)).any(|(_, copy)| copy.log().epoch() == epoch)
+    /// The gateway `has_copy` if it has one of that log in use.
+    pub fn answer_doubt(&mut self, name: u64, epoch: u64, senders: &[u64], has_copy: bool) -> Option<Frame<'static>> {
+        let mut undecided = self.undecided.range((name, 0)..=(name, u64::MAX));
+        let has_copy = has_copy || undecided.any(|(_, copy)| copy.log().epoch() == epoch);
+        let Some(ended) = self.logs.get_mut(&(name, epoch)).filter(|it| !(it.is_orphan && has_copy)) else {
+            return (!has_copy).then_some(Frame::Unknown { name, epoch });
+        };
+        ended.is_wanted = true;
+        ended.log.answer_doubt(senders, ended.is_orphan)
     }
 
     pub fn on_attach(&mut self, name: u64, request: &Request) {
-        self.logs.range_mut((name, 0)..=(name, u64::MAX)).for_each(|(_, ended)| ended.log.say_last_word(request));
+        let whole = self.logs.range_mut((name, 0)..=(name, u64::MAX)).filter(|(_, ended)| !ended.is_orphan);
+        whole.for_each(|(_, ended)| ended.log.say_last_word(request));
     }
 
     pub fn on_read(&mut self, name: u64, epoch: u64, gateway: u16, reading: Reading) {
@@ -77,24 +94,27 @@ impl Ended {
 
     pub fn visit(&mut self, scope: Scope<'_>, endpoint: &Endpoint) {
         let may_return = |gateway| scope.ring.has(gateway) || scope.cluster.may_return(endpoint, gateway);
-        for mut copy in std::mem::take(&mut self.undecided).into_values().filter(|it| it.keepers().all(may_return)) {
+        for mut copy in std::mem::take(&mut self.undecided).into_values() {
             copy.visit(scope, endpoint);
-            let fate = copy.tend(scope, false);
+            let fate = if copy.keepers().all(may_return) { copy.tend(scope, false) } else { Fate::Lost };
             self.add(copy, fate);
         }
-        self.logs.retain(|&(name, epoch), EndedLog { log, visits, canvass }| {
+        self.logs.retain(|&(name, epoch), EndedLog { log, is_orphan, is_wanted, visits, canvass }| {
             *visits = visits.saturating_add(scope.ring.view.is_some().into());
-            for gateway in BTreeSet::from_iter(log.reach.awaited()) {
+            for gateway in BTreeSet::from_iter(log.reach.awaited().filter(|_| *is_wanted)) {
                 if !may_return(gateway) || scope.ring.runs_last_release(gateway) {
                     log.reach.on_answer(gateway, Reading::default());
                 } else if scope.ring.has(gateway) {
                     scope.way_to(gateway).into_iter().for_each(|way| way.send(&Frame::HowFar { name, epoch }));
                 }
             }
+            if *is_orphan {
+                return *visits < ENTRY_VISITS;
+            }
             if *visits >= ENTRY_VISITS {
                 log.drop_given();
             }
-            !canvass.visit(scope, endpoint, || Frame::LastCall { name, epoch }) || *visits < ENTRY_VISITS
+            !canvass.visit(scope, endpoint, 0, || Frame::LastCall { name, epoch }) || *visits < ENTRY_VISITS
         });
     }
 }

@@ -146,14 +146,15 @@ impl Log {
     }
 
     /// The same for a replica that has gone on to another log.
-    pub fn answer_doubt(&self, senders: &[u64]) -> Option<Frame<'static>> {
+    pub fn answer_doubt(&self, senders: &[u64], is_orphan: bool) -> Option<Frame<'static>> {
         let end = self.reach.end()?.min(self.given);
         let mut given = BTreeMap::from_iter(senders.iter().map(|&sender| (sender, self.senders.number_of(sender))));
         for Entry { sender, number, .. } in Entry::all_in(self.entries_in(end, self.head())) {
             given.entry(sender).and_modify(|given| *given = number.saturating_sub(1).min(*given));
         }
         let senders = given.into_iter().map(|(sender, number)| Given { sender, number }).collect();
-        Some(Frame::Gave { name: self.name, epoch: self.epoch(), forgotten: self.senders.forgotten(), senders })
+        let (forgotten, orphaned_at) = (self.senders.forgotten(), is_orphan.then(|| self.head()));
+        Some(Frame::Gave { name: self.name, epoch: self.epoch(), forgotten, senders, orphaned_at })
     }
 
     pub fn drop_given(&mut self) {

@@ -4,10 +4,10 @@
 //! The keepers may be dead, so no other seat waits with them. journal/both-keepers-away.md has the argument.
 
 use super::{Cx, Replica};
+use crate::cluster::groups::Scope;
 use crate::cluster::groups::canvass::Canvass;
-use crate::cluster::groups::frame::{Entry, Frame, Given};
-use crate::cluster::groups::seat::{Handle, Seat, SeatIndex};
-use crate::endpoint::Seating;
+use crate::cluster::groups::frame::{Entry, Frame, Given, Mark};
+use crate::cluster::groups::seat::{Seat, SeatIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The seats that wait to hear of one log.
@@ -40,9 +40,7 @@ impl Replica {
         seat.serials.drain(..).for_each(|serial| self.queue.remove(serial));
         seat.oldest().into_iter().for_each(|entry| _ = self.awaiting.remove(&(entry.sender, index)));
         self.aside.entry(seat.sent.from.epoch).or_default().seats.insert(index);
-        if seat.handle != Handle::Gone {
-            seat.tell(&self.group, |stream| Seating::InDoubt.of(stream));
-        }
+        seat.tell_of_doubt(&self.group);
     }
 
     /// Returns the seats that have gone back to the queue.
@@ -63,7 +61,9 @@ impl Replica {
         for (&epoch, Aside { seats, canvass }) in &mut self.aside {
             let senders = seats.iter().flat_map(|&index| senders_in_doubt(&self.seats[index as usize]));
             let doubt = || Frame::Doubt { name, epoch, senders: Vec::from_iter(BTreeSet::from_iter(senders)) };
-            hopeless.extend(canvass.visit(cx.scope, self.group.endpoint(), doubt).then_some(epoch));
+            // A seat that has come here with its doubt has no count.
+            let since = seats.iter().map(|&index| self.seats[index as usize].served_at).max().unwrap_or(0);
+            hopeless.extend(canvass.visit(cx.scope, self.group.endpoint(), since, doubt).then_some(epoch));
         }
         for epoch in hopeless {
             for index in self.take_back(epoch, |_| true) {
@@ -72,6 +72,18 @@ impl Replica {
             }
             self.follow_queue(cx);
         }
+    }
+
+    /// For that keeper's copy, which ends at that mark, and whose other keeper has died. The dead one gave nothing more
+    /// without a third, and the log would not be lost unless that had gone too. Only in some clusters does it need none.
+    pub fn may_have_gone_on(&self, Scope { ring, .. }: Scope<'_>, keeper: u16, end: Mark) -> bool {
+        let mut seats =
+            self.aside.get(&end.epoch).into_iter().flat_map(|it| &it.seats).map(|&it| &self.seats[it as usize]);
+        ring.is_leaving && ring.keepers.len() <= 2
+            || ring.keepers != ring.homes
+            || seats.any(|it| {
+                it.sent.from.offset > end.offset || !ring.departures.is_one_of_two_since(keeper, it.served_at)
+            })
     }
 
     pub fn on_unknown(&mut self, epoch: u64, gateway: u16) {

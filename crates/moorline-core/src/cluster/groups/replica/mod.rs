@@ -5,6 +5,7 @@ mod aside;
 mod attaching;
 mod bounds;
 mod doubt;
+mod forerunners;
 mod line;
 mod movers;
 mod overtaking;
@@ -15,6 +16,7 @@ mod reading;
 mod shard;
 mod trail;
 
+pub(super) use forerunners::{FORERUNNERS_LEN_MAX, Forerunners};
 pub(super) use queue::Serial;
 pub(super) use shard::Replicas;
 
@@ -282,7 +284,7 @@ impl Replica {
             Tie::Asked(..) | Tie::Attached(..) => {}
         }
         let ring = cx.scope.ring;
-        self.stop_waiting(cx, |_, way| way.is_down() || is_in && !ring.is_open(way));
+        self.stop_waiting(cx, false, |_, way| way.is_down() || is_in && !ring.is_open(way));
         self.visit_aside(cx);
         self.free_idle_seats(cx);
         if self.group.endpoint().is_shut_down() {
@@ -294,7 +296,7 @@ impl Replica {
             Feed::Owed(owed) => owed.len(),
             Feed::Shared(_) | Feed::None => 0,
         });
-        self.held.set(self.unconfirmed() + owed.sum::<usize>());
+        self.held.set(self.unconfirmed() + self.forerunners_len() + owed.sum::<usize>());
         let is_settled = matches!(self.tie, Tie::Attached(..)) && self.head.is_some_and(|it| it.offset == self.acked);
         let has_waiters = !(self.line.is_empty() && self.finishing.is_empty() && self.unseated.is_empty());
         let is_busy = self.report_pace(cx.scope.ring)

@@ -4,6 +4,7 @@
 #[cfg(test)]
 mod tests;
 
+use super::forerunners::Copies;
 use super::{Replica, Serial, Tie};
 use crate::cluster::groups::frame::{Entry, Frame, Mark};
 use crate::cluster::groups::ring::Ring;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 pub(super) struct Kept {
     pub offset: u64,
-    /// The latest message of its neighbours'.
+    /// The latest entry of its neighbours'.
     pub behind: Option<Serial>,
     /// To the target.
     pub way: Arc<Way>,
@@ -32,6 +33,7 @@ pub(super) struct Movers {
     pub behind: Vec<SeatIndex>,
     /// Those that have gone, and wait until this one has passed that message.
     pub askers: Vec<(Option<Serial>, u64, Arc<Way>)>,
+    pub copies: Copies,
 }
 
 impl Replica {
@@ -74,10 +76,10 @@ impl Replica {
             .any(|entry| holders(entry.sender).any(|&(_, holder)| holder != index))
     }
 
-    pub fn keep_place(&mut self, ticket: u64, at: Mark, way: Arc<Way>) {
+    pub fn keep_place(&mut self, index: SeatIndex, at: Mark, way: Arc<Way>) {
         if self.head.is_some_and(|head| head.epoch == at.epoch) {
-            let place = Kept { offset: at.offset, behind: self.queue.latest_for(ticket), way, is_cut_off: false };
-            self.movers.get_or_insert_default().gone.insert(ticket, place);
+            let place = Kept { offset: at.offset, behind: self.queue.last_of_others(index), way, is_cut_off: false };
+            self.movers.get_or_insert_default().gone.insert(self.seats[index as usize].sender, place);
         }
     }
 

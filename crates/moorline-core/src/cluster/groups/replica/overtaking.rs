@@ -1,7 +1,8 @@
 //! A member that moves overtakes nothing that its last gateway had accepted. Its new gateway sends none of its entries, and
 //! so none that are queued behind them, until the source says that its own queue has passed those messages.
 //!
-//! Each wait is for messages that are older than its move, so no two gateways wait for each other.
+//! Each wait is for messages that are older than its move, so no two gateways wait for each other. A source that fails
+//! is not waited for, since its `forerunners` can be sent instead.
 
 use super::queue::Serial;
 use super::{Cx, Replica};
@@ -22,7 +23,9 @@ impl Replica {
     /// Its next gateway would not know whom to wait for, or this one would have no place to know it by.
     pub fn could_overtake(&self, index: SeatIndex) -> bool {
         let seat = &self.seats[index as usize];
-        seat.source.is_some() || seat.position == Position::New && self.queue.latest_for(seat.sender).is_some()
+        seat.source.is_some()
+            || self.awaits_forerunners()
+            || seat.position == Position::New && self.queue.last_of_others(index).is_some()
     }
 
     /// For a member that is refused. The source forgets its place on hearing that, and sends those entries itself.
@@ -46,21 +49,26 @@ impl Replica {
     /// One that has lost its own members `gives_up`, or it would stop the group on gateways that have a home.
     pub(super) fn answer_targets(&mut self, gives_up: bool) {
         let Some(movers) = &mut self.movers else { return };
-        let is_due = |serial: Option<Serial>| gives_up || serial.is_none_or(|it| self.queue.has_passed(it));
-        for (_, ticket, way) in movers.askers.extract_if(.., |(serial, ..)| is_due(*serial)) {
-            way.send(&Frame::Passed { name: self.group.name(), ticket });
+        let has_passed = |serial: Option<Serial>| serial.is_none_or(|it| self.queue.has_passed(it));
+        for (serial, ticket, way) in movers.askers.extract_if(.., |(serial, ..)| gives_up || has_passed(*serial)) {
+            way.send(&Frame::Waited { name: self.group.name(), ticket, has_passed: has_passed(serial) });
         }
     }
 
-    /// `is_over` gets each wait's ticket, and the way to its source.
-    pub fn stop_waiting(&mut self, cx: &mut Cx<'_>, is_over: impl Fn(u64, &Way) -> bool) {
-        let Some(movers) = self.movers.as_mut().filter(|movers| !movers.behind.is_empty()) else { return };
+    /// `is_over` gets each wait's ticket, and the way to its source, whose queue `has_passed` those messages or failed to.
+    pub fn stop_waiting(&mut self, cx: &mut Cx<'_>, has_passed: bool, is_over: impl Fn(u64, &Way) -> bool) {
+        let Some(movers) = &mut self.movers else { return };
+        let (has_waited, mut have_failed) = (!movers.behind.is_empty(), Vec::new());
         movers.behind.retain(|&index| {
             let Some(seat) = self.seats.get_mut(index as usize) else { return false };
-            seat.source.take_if(|(ticket, way)| is_over(*ticket, way));
+            let source = seat.source.take_if(|(ticket, way)| is_over(*ticket, way));
+            have_failed.extend(source.filter(|_| !has_passed).map(|(_, way)| way));
             seat.source.is_some()
         });
-        self.send_unsent(cx);
+        self.review_forerunners(cx, &have_failed);
+        if has_waited {
+            self.send_unsent(cx);
+        }
     }
 
     pub(super) fn waits_for_sources(&self) -> bool {

@@ -7,6 +7,7 @@ use crate::cluster::groups::frame::{Entry, Frame};
 use crate::cluster::groups::seat::{Feed, Seat, SeatIndex};
 use bytes::Buf;
 use smallvec::SmallVec;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
 impl Replica {
@@ -40,6 +41,7 @@ impl Replica {
         let entry = Entry { sender: seat.sender, number: seat.number, message };
         if seat.is_aside {
             self.aside_len += entry.len();
+            seat.tell_of_doubt(&self.group);
             return entry.put(&mut seat.unconfirmed);
         }
         if seat.unconfirmed.is_empty() {
@@ -74,6 +76,8 @@ impl Replica {
         while may_send
             && let Some((index, len)) = self.queue.take_unsent(due, |it| self.seats[it as usize].source.is_some())
         {
+            self.seats[index as usize].served_at =
+                way.link.as_ref().map_or(cx.scope.ring.departures.count, |_| way.answered.load(Relaxed));
             let entries = self.seats[index as usize].take_to_send(head, len);
             #[cfg(feature = "test-hooks")]
             cx.scope.cluster.show_all(head.epoch, None, entries);

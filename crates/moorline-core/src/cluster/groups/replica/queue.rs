@@ -40,6 +40,11 @@ impl Queue {
         self.first + self.slots.len() as u64
     }
 
+    /// Each one's seat and length, oldest first.
+    pub fn entries(&self) -> impl Iterator<Item = (SeatIndex, usize)> {
+        self.slots.iter().filter(|slot| slot.len > 0).map(|slot| (slot.seat, slot.len as usize))
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.unsent < self.end()
     }
@@ -53,6 +58,11 @@ impl Queue {
     pub fn latest_for(&self, sender: u64) -> Option<Serial> {
         let (serial, _) = self.latest.into_iter().flatten().find(|&(_, other)| other != sender)?;
         (!self.has_passed(serial)).then_some(serial)
+    }
+
+    /// The latest entry of any other seat's, which may be a FIN.
+    pub fn last_of_others(&self, seat: SeatIndex) -> Option<Serial> {
+        self.slots.iter().rposition(|slot| slot.len > 0 && slot.seat != seat).map(|at| self.first + at as u64)
     }
 
     pub fn push(&mut self, seat: SeatIndex, sender: u64, entry: &Entry<'_>) -> Serial {

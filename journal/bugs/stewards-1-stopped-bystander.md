@@ -1,0 +1,21 @@
+# stewards-1: a stopped gateway kept messages in doubt, and their gateways from exiting
+
+**Found by** a model that tested the operator's tools from outside.
+
+**How it showed.** One of seven gateways was stopped. Later both keepers of a room were killed and restarted. The others never gave up what they had sent to those, and so outstayed SIGTERM until the seventh was started.
+
+**Cause.** A replica does not know a log's keepers, so it waited for every listed gateway to say that it had no copy.
+
+**Fix.** It does not wait for one that has been out since before the home was last known to serve (`departures.rs`). After each departure a way that is in use carries one `Ping`, whose answer shows that.
+
+| Option | Why not |
+|---|---|
+| Tell replicas who the keepers are | The list is stale just when it matters, after a hand-over that a cut has hidden. |
+| Spare whoever was out when the message was sent | The log may have moved to that gateway while the word was still in a slow link. The message would be given up with nobody dead. |
+| The same with a margin of time | Links were 11 s behind in seed 90019. |
+
+**Still open.** A gateway that has itself been out since it sent a message knows nothing of that time, and waits for all. So does one that a member has only just brought the message to.
+
+**Test.** `a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper`, which failed before.
+
+**Cost.** Two short frames on each link in use after a departure, of which one shares a probe's packet. Not timed.
