@@ -6,13 +6,14 @@
 
 **Cause.** A replica does not know a log's keepers, so it waited for every listed gateway to say that it had no copy.
 
-**Fix.** It does not wait for one that has been out since before the home was last known to serve (`departures.rs`). After each departure a way that is in use carries one `Ping`, whose answer shows that.
+**Fix.** It does not wait for one that has been out since before the home was last known to serve (`departures.rs`). The answer to an attach shows that, and so does the answer to a `Ping`, which a way in use carries once after each departure.
 
 | Option | Why not |
 |---|---|
 | Tell replicas who the keepers are | The list is stale just when it matters, after a hand-over that a cut has hidden. |
 | Spare whoever was out when the message was sent | The log may have moved to that gateway while the word was still in a slow link. The message would be given up with nobody dead. |
 | The same with a margin of time | Links were 11 s behind in seed 90019. |
+| A `Ping` ahead of each way's first attach too | Built first. At the start of 50 gateways, one of them 300 times as slow, four dials failed. |
 
 **Still open.** A gateway that has itself been out since it sent a message knows nothing of that time, and waits for all. So does one that a member has only just brought the message to.
 

@@ -746,3 +746,34 @@ fn a_keeper_that_was_struck_off_has_no_message_given_twice() {
     scene.run_for(3 * SECOND).unwrap();
     scene.settle().unwrap();
 }
+
+/// Its source has let go of its messages. The keepers hear the target again before the source does.
+#[test]
+fn a_member_that_comes_back_late_from_a_paused_target_loses_no_message_in_doubt() {
+    let mut scene = Scene::with_idle_timeout(1, 7, 2, 1 << 30, Duration::from_secs(60));
+    scene.run_for(3 * SECOND).unwrap();
+    drop(attached(&mut scene, HostId(0), 7));
+    let (keepers, others): (Vec<_>, Vec<_>) = scene.gateways.iter().partition(|it| scene.keepers(7).contains(it));
+    let (source, target) = (others[0], others[1]);
+    scene.set_pool(vec![source]);
+    scene.record().plan = Plan { rooms: vec![7], streams: 1, ..Plan::default() };
+    scene.dial();
+    scene.run_for(SECOND).unwrap();
+    pause(&mut scene, &keepers, true);
+    scene.run_for(200 * MS).unwrap();
+    scene.record().plan = Plan { targets: vec![target.0.into()], is_quiet: true, ..Plan::default() };
+    scene.site.wires.borrow_mut().faults.insert((source, target), Some(50 * MS));
+    assert!(scene.run_until(SECOND, |scene| scene.site.world[source].endpoint.owed().moves == 1).unwrap());
+    scene.record().plan.targets.clear();
+    pause(&mut scene, &[target], true);
+    scene.run_for(4 * SECOND).unwrap();
+    pause(&mut scene, &keepers, false);
+    scene.run_for(8 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().cut(&[source], &[target]);
+    pause(&mut scene, &[target], false);
+    scene.run_for(3 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+    assert_eq!(scene.count(Metric::ClusterMovesAdopted), 0);
+    scene.record().judge_acknowledged().unwrap();
+}

@@ -443,3 +443,22 @@ fn a_member_that_reads_and_trails_nobody_is_not_reset_while_newcomers_get_in() {
     world.run_for(20 * SECOND);
     assert_eq!(far.server.send_end(far.stream), None);
 }
+
+/// The room says nine tenths of its window in each round trip.
+#[test]
+#[should_panic(expected = "a prompt reader was reset")]
+fn a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry() {
+    let (mut world, group, _phones) = room(2, |_| {});
+    let host = world.add_client(|it| it.config.transport.stream_window_max = 128 << 10);
+    let address = world[host].address;
+    world.set_link(move |datagram| if datagram.to == address { Fate::Delay(600 * MS - RTT) } else { Fate::Pass });
+    let client = world.dial_with(host, world[SERVER].address, world.client_tls());
+    world.run_for(2 * SECOND);
+    let server = world[SERVER].accepted().pop().unwrap();
+    let far = Phone::join(&mut world, (client, server), &group);
+    for beat in 0..900 {
+        group.publish(&vec![0; 19_600.min(100 * beat)]).unwrap();
+        world.run_for(100 * MS);
+    }
+    assert!(far.server.send_end(far.stream) != OVERFLOWED, "a prompt reader was reset");
+}

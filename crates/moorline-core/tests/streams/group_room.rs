@@ -163,3 +163,14 @@ fn a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent() {
     }
     assert!(phones[0].read_len() > 0, "the room stood still");
 }
+
+#[test]
+#[should_panic(expected = "the room stood still")]
+fn a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget() {
+    let (mut world, _, phones, _charge) = long_log(90);
+    for _ in 0..500 {
+        _ = phones[1].member().publish(&vec![0; 512 << 10]);
+        world.run_for(10 * MS);
+    }
+    assert!(phones[0].read_len() > 0, "the room stood still");
+}

@@ -123,3 +123,9 @@ fn nor_does_it_while_other_rooms_fill_the_link_to_that_members_source() {
     }
     assert!(listener.heard().len() > 400_000, "the room has stood still at {}", listener.heard().len());
 }
+
+#[test]
+#[should_panic(expected = "it has had code 3")]
+fn a_member_whose_move_has_no_answer_keeps_its_place_in_a_loud_room() {
+    assert_eq!(come_back_from_a_paused_target(60_000).1, None, "it has had code 3");
+}

@@ -1,7 +1,7 @@
 //! Which gateways cannot have the last copy of a log. A replica does not know a log's keepers, and a gateway that is out
 //! may only be paused. But one that had gone while the log was still served has been struck off, or ranks below its home.
 //!
-//! A way shows that its home served: had that sent a replica elsewhere, the word would have come before a later `Pong`.
+//! A way shows that its home served: had that sent a replica elsewhere, the word would have come before any later answer.
 
 use crate::cluster::View;
 use std::collections::BTreeMap;
@@ -27,6 +27,11 @@ impl Departures {
             self.count += 1;
             self.gone_at.insert(peer.gateway, self.count);
         }
+    }
+
+    /// The count, or 0 if nobody has gone in this term. Each attach of the term has then shown all that a `Ping` would.
+    pub fn latest(&self) -> Count {
+        if self.gone_at.is_empty() { 0 } else { self.count }
     }
 
     /// For a gateway that is not in the view: whether it has been in none since then.

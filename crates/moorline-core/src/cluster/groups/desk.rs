@@ -384,7 +384,9 @@ impl Desk {
             }
             Frame::Unknown { name, epoch } => at.any_replica(name, |it, _| it.on_unknown(epoch, way.gateway)),
             Frame::LastCall { name, epoch } => {
-                if cluster.with_replica(name, |it, _| it.has_doubt_of(epoch)) != Some(true) {
+                if !cluster.has_mover_in_doubt(name, epoch)
+                    && cluster.with_replica(name, |it, _| it.has_doubt_of(epoch)) != Some(true)
+                {
                     way.send(&Frame::NoDoubt { name, epoch });
                 }
             }
@@ -408,7 +410,7 @@ impl Desk {
             Frame::Pinned { name } => at.home(name, |homes, _| homes.log(name).iter().for_each(|it| it.on_pinned(way))),
             Frame::InTheWay { name } => at.replica(name, |it, _| it.give_up_cut_off_places()),
             Frame::Ping { count } => way.send(&Frame::Pong { count }),
-            Frame::Pong { count } => way.answered.store(count, Relaxed),
+            Frame::Pong { count } => way.on_answer(count),
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {

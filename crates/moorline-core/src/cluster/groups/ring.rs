@@ -318,7 +318,7 @@ impl Siblings {
         };
         for way in self.ways.values().flatten().filter(is_in_use) {
             self.send_status(way);
-            way.ping(self.ring.departures.count);
+            way.ping(self.ring.departures.latest());
         }
         !(self.ways.is_empty() && self.unreachable.is_empty())
     }

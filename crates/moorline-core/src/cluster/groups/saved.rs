@@ -95,7 +95,9 @@ pub(crate) struct HeldPlaces<'a> {
 impl HeldPlaces<'_> {
     /// They have been sent.
     pub fn leave(mut self) {
-        self.saved.clear();
+        if !std::mem::take(&mut self.saved).is_empty() {
+            self.cluster.for_seats_of(self.connection, |replica, _, index, _| replica.seat(index).may_stay = false);
+        }
     }
 }
 
@@ -161,7 +163,7 @@ impl Cluster {
                 }
                 let at = replica.save_place(seat, owed.as_deref(), &mut held.saved);
                 at.zip(way.clone()).into_iter().for_each(|(at, way)| replica.keep_place(index, at, way));
-                replica.seat(index).is_left_behind = true;
+                (replica.seat(index).is_left_behind, replica.seat(index).may_stay) = (true, true);
             }
         });
         may_move.then_some(held)
@@ -173,6 +175,12 @@ impl Cluster {
         self.for_seats_of(connection, |replica, _, index, stream| {
             replica.seat(index).is_left_behind |= streams.contains(&(replica.group.name(), stream.0));
         });
+    }
+
+    /// Whether a member that may come back has sent entries to that log, with no answer.
+    pub(super) fn has_mover_in_doubt(&self, name: u64, epoch: u64) -> bool {
+        let is_in_doubt = |it: Place<'_>| it.name == name && it.sent.len > 0 && it.sent.from.epoch == epoch;
+        self.moves().is_some_and(|moves| moves.ledger().unanswered_places().flat_map(places_in).any(is_in_doubt))
     }
 
     /// The home need not keep the places of a connection that has stayed, or come back.

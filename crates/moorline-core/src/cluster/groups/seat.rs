@@ -106,6 +106,8 @@ pub(super) struct Seat {
     pub is_let_in: bool,
     /// Its member has moved, with a copy of those entries.
     pub is_left_behind: bool,
+    /// That copy has yet to be sent, so these must not be dropped for it.
+    pub may_stay: bool,
     /// Since then their log has ended without them, which only their one holder may act on.
     pub were_never_ordered: bool,
     /// It had no room for the latest of them.
@@ -139,6 +141,7 @@ impl Seat {
             source: None,
             is_let_in: false,
             is_left_behind: false,
+            may_stay: false,
             were_never_ordered: false,
             has_overrun: false,
             partial_len: 0,
@@ -163,7 +166,7 @@ impl Seat {
 
     /// Its member has not moved after all.
     pub fn stay(&mut self) {
-        self.is_left_behind = false;
+        (self.is_left_behind, self.may_stay) = (false, false);
         if std::mem::take(&mut self.were_never_ordered) {
             self.sent.len = 0;
         }

@@ -125,6 +125,11 @@ impl Way {
         }
     }
 
+    /// To a `Ping` or an attach, which was sent at that count.
+    pub fn on_answer(&self, count: Count) {
+        [&self.pinged, &self.answered].into_iter().for_each(|it| _ = it.fetch_max(count, Relaxed));
+    }
+
     pub fn unsent(&self) -> usize {
         lock(&self.outgoing).len
     }

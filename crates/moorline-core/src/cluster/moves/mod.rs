@@ -213,6 +213,11 @@ impl Ledger {
         self.departures.awaited.len()
     }
 
+    /// The members' places in each record that has no answer.
+    pub fn unanswered_places(&self) -> impl Iterator<Item = &[u8]> {
+        self.departures.awaited.values().map(|it| it.record().places)
+    }
+
     pub fn awaited_targets(&self) -> BTreeSet<u16> {
         self.departures.awaited.keys().map(|&(gateway, _)| gateway).collect()
     }

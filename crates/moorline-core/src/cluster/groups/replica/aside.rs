@@ -92,7 +92,8 @@ impl Replica {
 
     pub fn on_gave(&mut self, cx: &mut Cx<'_>, epoch: u64, forgotten: u64, senders: &[Given]) {
         let given = BTreeMap::from_iter(senders.iter().map(|it| (it.sender, it.number)));
-        for index in self.take_back(epoch, |seat| senders_in_doubt(seat).all(|it| given.contains_key(&it))) {
+        let is_due = |seat: &Seat| !seat.may_stay && senders_in_doubt(seat).all(|it| given.contains_key(&it));
+        for index in self.take_back(epoch, is_due) {
             while self.seat(index).oldest().is_some_and(|it| Some(&it.number) <= given.get(&it.sender)) {
                 self.drop_oldest(cx, index);
             }

@@ -35,7 +35,7 @@ impl Replica {
         for index in self.awaiting_seats() {
             let seat = &self.seats[index as usize];
             let is_of_lost_log = seat.sent.is_outside(forgotten.epoch) && cx.scope.ring.view.is_some();
-            if is_of_lost_log && seat.stream.is_some() && !seat.is_left_behind {
+            if is_of_lost_log && seat.stream.is_some() && (!seat.is_left_behind || seat.may_stay) {
                 self.set_aside(index);
             } else if is_of_lost_log || seat.sent.may_be_before(forgotten) {
                 self.give_up_sent(cx, index);

@@ -20,6 +20,7 @@ pub(super) use forerunners::{FORERUNNERS_LEN_MAX, Forerunners};
 pub(super) use queue::Serial;
 pub(super) use shard::Replicas;
 
+use super::departures::Count;
 use super::frame::{Entry, Mark};
 use super::seat::{End, Feed, Handle, Position, Seat, SeatIndex};
 use super::way::Way;
@@ -67,6 +68,8 @@ pub(super) struct Outcomes {
 pub(super) struct Replica {
     pub group: Group,
     tie: Tie,
+    /// The count of departures at the attach that awaits its answer.
+    asked_at: Count,
     /// Of the next entry for the local group. `None` before the first attach.
     pub head: Option<Mark>,
     past: Past,
@@ -110,6 +113,7 @@ impl Replica {
         Self {
             group: group.clone(),
             tie: Tie::Loose(None),
+            asked_at: 0,
             head: None,
             past: Past::Over,
             acked: 0,

@@ -1,7 +1,7 @@
 //! What other threads can do to a member between the steps of its departure.
 
 use crate::cluster::ClusterSetup;
-use crate::cluster::groups::frame::{Entry, Field, Mark};
+use crate::cluster::groups::frame::{Entry, Field, Given, Mark};
 use crate::cluster::groups::saved::Place;
 use crate::cluster::groups::seat::{Feed, Seat, Sent};
 use crate::connection::Key;
@@ -71,4 +71,21 @@ fn a_place_is_refused_unless_its_entries_and_what_was_sent_of_them_are_whole() {
             .put(&mut saved);
         assert_eq!(endpoint.cluster().unwrap().restore_places(&endpoint, key, &saved, None).is_some(), is_sound);
     }
+}
+
+#[test]
+fn a_member_that_stays_after_all_keeps_what_its_lost_log_has_not_given() {
+    let (endpoint, key, _partitions) = gateway();
+    let cluster = endpoint.cluster().unwrap();
+    let sender = cluster.with_replica(ROOM, |replica, _| {
+        replica.publish(0, b"in doubt");
+        let len = replica.seat(0).unconfirmed.len();
+        replica.seat(0).take_to_send(START, len);
+        replica.set_aside(0);
+        replica.seat(0).sender
+    });
+    let (places, given) = (cluster.hold_places_by(key, None).unwrap(), Given { sender: sender.unwrap(), number: 0 });
+    cluster.with_replica(ROOM, |replica, cx| replica.on_gave(cx, START.epoch, 0, &[given]));
+    drop(places);
+    assert_eq!(cluster.with_replica(ROOM, |replica, _| replica.seat(0).oldest().is_some()), Some(true));
 }
