@@ -777,3 +777,44 @@ fn a_member_that_comes_back_late_from_a_paused_target_loses_no_message_in_doubt(
     assert_eq!(scene.count(Metric::ClusterMovesAdopted), 0);
     scene.record().judge_acknowledged().unwrap();
 }
+
+/// It died long before the message was sent, or just before, and is restarted or not.
+#[test]
+fn a_dead_reader_is_not_taken_to_have_had_later_messages() {
+    let failure = |(seconds, is_restarted): (u64, bool)| {
+        let (mut scene, room, gateways) = room_of(7);
+        drop(attached(&mut scene, gateways[0], room));
+        let others = Vec::from_iter(gateways.iter().copied().filter(|it| !scene.keepers(room).contains(it)));
+        let (sender, dead) = (others[0], others[1]);
+        let _reader = attached(&mut scene, dead, room);
+        scene.set_pool(vec![sender]);
+        scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+        scene.dial();
+        scene.run_for(5 * SECOND).unwrap();
+        // No other attach or detach tells the second keeper of the readers.
+        scene.record().plan.is_quiet = true;
+        scene.kill(dead);
+        scene.run_for(2 * SECOND).unwrap();
+        if is_restarted {
+            scene.restart(dead);
+        }
+        scene.run_for(seconds * SECOND).unwrap();
+        let others = Vec::from_iter(gateways.iter().copied().filter(|&it| it != sender));
+        scene.site.wires.borrow_mut().cut_one_way(&others, &[sender]);
+        scene.record().plan.is_quiet = false;
+        scene.run_for(300 * MS).unwrap();
+        scene.record().plan.is_quiet = true;
+        for is_paused in [true, false] {
+            pause(&mut scene, &gateways[..1], is_paused);
+            scene.run_for(3 * SECOND).unwrap();
+        }
+        let keepers = scene.keepers(room);
+        pause(&mut scene, &keepers, true);
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.run_for(5 * SECOND).unwrap();
+        pause(&mut scene, &keepers, false);
+        scene.settle().and_then(|()| scene.record().judge_acknowledged()).err().map(|it| (seconds, is_restarted, it))
+    };
+    let cases = [(15, true), (15, false), (0, true), (0, false)];
+    assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}

@@ -424,3 +424,17 @@ fn a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_cod
     stage.run(5 * SECOND);
     assert_eq!(listener.heard() + &again.heard(), "1", "nobody has heard it");
 }
+
+#[test]
+fn a_target_with_no_home_owes_nothing_for_a_silent_members_forerunners() {
+    let mut stage = Stage::new();
+    let (mover, neighbour) = (stage.member(1), stage.member(1));
+    stage.pause_home(true);
+    neighbour.finish();
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(300 * MS);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    stage.isolate(1);
+    stage.run(15 * SECOND);
+    assert!(stage.site.cluster(stage.gateways[2]).has_confirmed_all());
+}

@@ -221,15 +221,16 @@ impl Log {
     }
 
     fn dismiss(&mut self, has_gone: impl Fn(&Reader) -> bool) {
-        let gone = self.readers.extract_if(.., |reader| has_gone(reader));
-        gone.filter_map(|reader| reader.stay()).for_each(|stay| self.reach.note(stay));
+        for reader in self.readers.extract_if(.., |reader| has_gone(reader)) {
+            reader.stay().into_iter().for_each(|stay| self.reach.note(stay));
+            self.has_news_of_readers = true;
+        }
     }
 
     pub fn detach(&mut self, way: &Arc<Way>) {
         if self.readers.iter().any(|reader| reader.is_on(way)) {
             self.dismiss(|reader| reader.is_on(way));
             self.senders.release(way.gateway);
-            self.has_news_of_readers = true;
         }
         self.send();
     }
@@ -398,6 +399,7 @@ impl Log {
     pub fn dismiss_unreachable(&mut self, ring: &Ring, own: u16) {
         let is_unreachable = |reader: &&mut Reader| reader.way.as_ref().is_some_and(|(way, _)| !ring.is_open(way));
         self.readers.iter_mut().filter(is_unreachable).for_each(|reader| reader.send_to(self.name, own));
+        self.has_news_of_readers = true;
         self.send();
     }
 

@@ -86,10 +86,13 @@ impl Log {
         self.readers.iter().map(Reader::save).chain(missing).collect()
     }
 
-    /// For the other keepers. A reader that is still here may be sent all that they get.
+    /// For the other keepers. A reader that still has its way may be sent all that they get.
     pub fn save_reach(&self) -> Reach {
         let mut reach = self.reach.clone();
-        reach.stays.extend(self.readers.iter().filter_map(Reader::stay).map(|stay| Stay { sent: u64::MAX, ..stay }));
+        for reader in &self.readers {
+            let sent = if reader.way.is_some() { u64::MAX } else { reader.sent };
+            reader.stay().into_iter().for_each(|stay| reach.note(Stay { sent, ..stay }));
+        }
         reach
     }
 
@@ -134,7 +137,7 @@ impl Log {
     /// Of a log that has ended. It gives the replica the rest, and so tells it which of its entries nobody has had.
     pub fn say_last_word(&mut self, Request { way, from, attempt }: &Request) {
         // What nobody has read may be in the next log by now.
-        self.given = self.given.min(self.reach.end().unwrap_or(u64::MAX));
+        self.given = self.given.min(self.reach.furthest());
         let is_here =
             |from: &Mark| from.epoch == self.epoch() && (self.start.offset..=self.given).contains(&from.offset);
         if let Some(from) = from.filter(is_here) {
@@ -147,8 +150,12 @@ impl Log {
 
     /// The same for a replica that has gone on to another log.
     pub fn answer_doubt(&self, senders: &[u64], is_orphan: bool) -> Option<Frame<'static>> {
-        let end = self.reach.end()?.min(self.given);
+        let [end, furthest] = [self.reach.known, self.reach.furthest()].map(|offset| offset.min(self.given));
         let mut given = BTreeMap::from_iter(senders.iter().map(|&sender| (sender, self.senders.number_of(sender))));
+        // It waits for a reader, which may be dead, only if that was sent one of theirs.
+        if Entry::all_in(self.entries_in(end, furthest)).any(|entry| given.contains_key(&entry.sender)) {
+            return None;
+        }
         for Entry { sender, number, .. } in Entry::all_in(self.entries_in(end, self.head())) {
             given.entry(sender).and_modify(|given| *given = number.saturating_sub(1).min(*given));
         }

@@ -45,6 +45,11 @@ impl Reach {
         self.stays.is_empty().then_some(self.known)
     }
 
+    /// Nobody has read past this offset.
+    pub(super) fn furthest(&self) -> u64 {
+        self.stays.iter().map(|stay| stay.sent).fold(self.known, u64::max)
+    }
+
     pub fn awaited(&self) -> impl Iterator<Item = u16> {
         self.stays.iter().map(|stay| stay.gateway)
     }

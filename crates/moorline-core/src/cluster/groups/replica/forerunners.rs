@@ -87,6 +87,18 @@ impl Replica {
         self.movers.get_or_insert_default().copies.due.push((serial, copy));
     }
 
+    /// For a replica with no home. If it has nothing of its own to send, they must not keep the process from exiting.
+    pub(super) fn drop_lone_forerunners(&mut self, cx: &mut Cx<'_>) {
+        let due = self.movers.iter().flat_map(|it| &it.copies.due);
+        let is_mark = |index| due.clone().any(|(serial, _)| self.seats[index as usize].serials.front() == Some(serial));
+        if self.queue.entries().all(|(index, _)| is_mark(index)) {
+            for index in self.awaiting_seats() {
+                self.drop_oldest(cx, index);
+                self.free_if_unused(cx, index);
+            }
+        }
+    }
+
     /// Whether any may have yet to come back.
     pub(super) fn awaits_forerunners(&self) -> bool {
         self.movers.iter().flat_map(|it| &it.copies.due).any(|&(serial, _)| !self.queue.has_passed(serial))
@@ -102,7 +114,8 @@ impl Replica {
         let (Some(movers), Tie::Attached(way, _), Some(_)) = (&mut self.movers, &self.tie, &scope.ring.view) else {
             return;
         };
-        movers.copies.due.retain(|(_, it)| it.from.epoch == forgotten.epoch && it.from.offset >= forgotten.offset);
+        let is_known = |it: &Forerunners| it.from.epoch == forgotten.epoch && it.from.offset >= forgotten.offset;
+        movers.copies.due.retain(|(serial, it)| !self.queue.has_passed(*serial) && is_known(it));
         for (_, Forerunners { entries, .. }) in &movers.copies.due {
             way.send(&Frame::Publish { name: self.group.name(), entries });
         }

@@ -281,6 +281,7 @@ impl Replica {
             }
             _ if counts && self.visits == patience => {
                 self.for_each_seat(cx, Self::lose);
+                self.drop_lone_forerunners(cx);
                 self.relieve_sources();
                 self.answer_targets(true);
             }
