@@ -725,6 +725,29 @@ fn phones_lose_no_message_if_one_keeper_dies_while_the_other_is_paused() {
     assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
 
+#[test]
+fn nor_if_their_members_move_meanwhile() {
+    for dead in [0, 1] {
+        let (mut scene, room, gateways) = room_of(5);
+        drop(attached(&mut scene, gateways[0], room));
+        let (keepers, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+        scene.set_pool(vec![others[0]]);
+        scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+        scene.dial();
+        scene.run_for(SECOND).unwrap();
+        scene.kill(keepers[dead]);
+        pause(&mut scene, &[keepers[1 - dead]], true);
+        scene.run_for(200 * MS).unwrap();
+        scene.record().plan = Plan { targets: vec![others[1].0.into()], is_quiet: true, ..Plan::default() };
+        scene.run_for(4 * SECOND).unwrap();
+        assert_eq!(scene.count(Metric::ClusterMovesAdopted), 1);
+        pause(&mut scene, &gateways, false);
+        scene.restart(keepers[dead]);
+        scene.run_for(3 * SECOND).unwrap();
+        scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+    }
+}
+
 /// Its home goes on with another keeper, and then both die. They have given what one gateway has not had back.
 #[test]
 fn a_keeper_that_was_struck_off_has_no_message_given_twice() {
