@@ -1,7 +1,7 @@
 //! One partition's work for the groups: it reads and flushes the ways of its links, and visits its shards.
 
 use super::ask::Ask;
-use super::frame::{Frame, Mark};
+use super::frame::Frame;
 use super::homes::Offer;
 use super::log::Request;
 use super::replica::{Cx, Replica};
@@ -374,11 +374,9 @@ impl Desk {
             Frame::Doubt { name, epoch, senders } => {
                 at.home(name, |homes, _| homes.answer_doubt(name, epoch, &senders).iter().for_each(|it| way.send(it)));
             }
-            Frame::Gave { name, epoch, forgotten, senders, orphaned_at } => {
-                at.any_replica(name, |it, cx| match orphaned_at {
-                    Some(offset) if it.may_have_gone_on(cx.scope, way.gateway, Mark { epoch, offset }) => {
-                        it.on_unknown(epoch, way.gateway)
-                    }
+            Frame::Gave { name, epoch, forgotten, senders, orphan } => {
+                at.any_replica(name, |it, cx| match orphan {
+                    Some(orphan) if it.may_have_gone_on(cx.scope, epoch, &orphan) => it.on_unknown(epoch, way.gateway),
                     _ => it.on_gave(cx, epoch, forgotten, &senders),
                 });
             }

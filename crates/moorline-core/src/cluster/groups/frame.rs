@@ -1,7 +1,7 @@
 //! What gateways say to each other about groups. A frame is its length (4), its kind (1) and its fields. A reader skips
 //! kinds that it does not know.
 
-use super::copy::Letter;
+use super::copy::{Keeper, Letter};
 use super::witness::Statement;
 use crate::take_over::put_bytes;
 use crate::wire::Reader;
@@ -196,9 +196,9 @@ kinds! {
     35 Finished {},
     /// Asks how far that log gave those senders' entries. A gateway whose copy may not be the last does not answer.
     36 Doubt { name: u64, epoch: u64, senders: Vec<u64> },
-    /// That log has ended. It may also have given entries before `forgotten`. If the sender's other keeper has died, the log
-    /// may have gone on from `orphaned_at`.
-    37 Gave { name: u64, epoch: u64, forgotten: u64, senders: Vec<Given>, orphaned_at: Option<u64> },
+    /// That log has ended. It may also have given entries before `forgotten`. If the sender's other keeper has died, its copy
+    /// is an `orphan`, and the log may have gone on.
+    37 Gave { name: u64, epoch: u64, forgotten: u64, senders: Vec<Given>, orphan: Option<Orphan> },
     /// The sender has no copy of that log.
     38 Unknown { name: u64, epoch: u64 },
     /// That log has ended, and the sender would forget it.
@@ -232,6 +232,17 @@ fields! {
         first: u64,
         since: u64,
         until: u64,
+    }
+}
+
+fields! {
+    /// A lapsed copy whose other keeper has died.
+    #[derive(Clone)]
+    struct Orphan {
+        head: u64,
+        /// Its own keeper, in the term that it was sure in, and the others that it lists.
+        keeper: Keeper,
+        others: Vec<u16>,
     }
 }
 

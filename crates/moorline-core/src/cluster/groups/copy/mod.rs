@@ -22,6 +22,7 @@ pub(super) use letter::{Keeper, Letter, Roster, Tail, Word};
 pub(super) use spent::Spent;
 
 use super::Scope;
+use super::frame::Orphan;
 use super::log::Log;
 use super::way::Way;
 use following::Follow;
@@ -96,6 +97,10 @@ impl LogCopy {
     /// The gateways of the others.
     pub fn keepers(&self) -> impl Iterator<Item = u16> {
         self.kept.others().map(|keeper| keeper.gateway)
+    }
+
+    pub fn as_orphan(&self) -> Orphan {
+        Orphan { head: self.kept.log.head(), keeper: self.kept.own, others: self.keepers().collect() }
     }
 
     pub fn log(&self) -> &Log {

@@ -5,7 +5,7 @@ use crate::cluster::View;
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::canvass::Canvass;
 use crate::cluster::groups::copy::{Fate, LogCopy, Spent};
-use crate::cluster::groups::frame::{Frame, Reading};
+use crate::cluster::groups::frame::{Frame, Orphan, Reading};
 use crate::cluster::groups::log::{Log, Request};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,7 @@ struct EndedLog {
     log: Log,
     /// Its other keeper has died, and may have gone on without it. Only gateways that have stayed in can rule that out,
     /// so it waits for no other.
-    is_orphan: bool,
+    orphan: Option<Orphan>,
     /// Until an orphan is asked, the log probably lives, and its readers would not say how far they are.
     is_wanted: bool,
     visits: u8,
@@ -47,20 +47,24 @@ impl Ended {
         let (name, epoch) = (copy.log().name(), copy.log().epoch());
         match fate {
             Fate::StandsAside => _ = self.undecided.insert((name, copy.ticket()), copy),
-            Fate::Ends => self.end(copy.into_log(), false),
+            Fate::Ends => self.end(None, copy.into_log()),
             Fate::Lost => {
                 self.spent.note_drop(&copy);
-                if self.logs.get(&(name, epoch)).is_none_or(|it| it.is_orphan && it.log.head() < copy.log().head()) {
-                    self.end(copy.into_log(), true);
+                if self
+                    .logs
+                    .get(&(name, epoch))
+                    .is_none_or(|it| it.orphan.is_some() && it.log.head() < copy.log().head())
+                {
+                    self.end(Some(copy.as_orphan()), copy.into_log());
                 }
             }
             Fate::Stays | Fate::Spare => self.spent.note_drop(&copy),
         }
     }
 
-    fn end(&mut self, mut log: Log, is_orphan: bool) {
+    fn end(&mut self, orphan: Option<Orphan>, mut log: Log) {
         log.end();
-        let ended = EndedLog { log, is_orphan, is_wanted: !is_orphan, visits: 0, canvass: Canvass::default() };
+        let ended = EndedLog { log, is_wanted: orphan.is_none(), orphan, visits: 0, canvass: Canvass::default() };
         self.logs.insert((ended.log.name(), ended.log.epoch()), ended);
     }
 
@@ -72,15 +76,15 @@ impl Ended {
     pub fn answer_doubt(&mut self, name: u64, epoch: u64, senders: &[u64], has_copy: bool) -> Option<Frame<'static>> {
         let mut undecided = self.undecided.range((name, 0)..=(name, u64::MAX));
         let has_copy = has_copy || undecided.any(|(_, copy)| copy.log().epoch() == epoch);
-        let Some(ended) = self.logs.get_mut(&(name, epoch)).filter(|it| !(it.is_orphan && has_copy)) else {
+        let Some(ended) = self.logs.get_mut(&(name, epoch)).filter(|it| !(it.orphan.is_some() && has_copy)) else {
             return (!has_copy).then_some(Frame::Unknown { name, epoch });
         };
         ended.is_wanted = true;
-        ended.log.answer_doubt(senders, ended.is_orphan)
+        ended.log.answer_doubt(senders, ended.orphan.clone())
     }
 
     pub fn on_attach(&mut self, name: u64, request: &Request) {
-        let whole = self.logs.range_mut((name, 0)..=(name, u64::MAX)).filter(|(_, ended)| !ended.is_orphan);
+        let whole = self.logs.range_mut((name, 0)..=(name, u64::MAX)).filter(|(_, ended)| ended.orphan.is_none());
         whole.for_each(|(_, ended)| ended.log.say_last_word(request));
     }
 
@@ -99,7 +103,7 @@ impl Ended {
             let fate = if copy.keepers().all(may_return) { copy.tend(scope, false) } else { Fate::Lost };
             self.add(copy, fate);
         }
-        self.logs.retain(|&(name, epoch), EndedLog { log, is_orphan, is_wanted, visits, canvass }| {
+        self.logs.retain(|&(name, epoch), EndedLog { log, orphan, is_wanted, visits, canvass }| {
             *visits = visits.saturating_add(scope.ring.view.is_some().into());
             for gateway in BTreeSet::from_iter(log.reach.awaited().filter(|_| *is_wanted)) {
                 if !may_return(gateway) || scope.ring.runs_last_release(gateway) {
@@ -108,7 +112,7 @@ impl Ended {
                     scope.way_to(gateway).into_iter().for_each(|way| way.send(&Frame::HowFar { name, epoch }));
                 }
             }
-            if *is_orphan {
+            if orphan.is_some() {
                 return *visits < ENTRY_VISITS;
             }
             if *visits >= ENTRY_VISITS {

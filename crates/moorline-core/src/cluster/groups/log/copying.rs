@@ -5,7 +5,7 @@ use super::senders::Senders;
 use super::{HISTORY_LEN_MIN, Log, Reader, Request, WINDOW};
 use crate::Endpoint;
 use crate::cluster::groups::copy::Tail;
-use crate::cluster::groups::frame::{Entry, Frame, Given, Mark, SavedLog, SavedReader};
+use crate::cluster::groups::frame::{Entry, Frame, Given, Mark, Orphan, SavedLog, SavedReader};
 use crate::cluster::groups::{Held, Scope};
 use std::collections::BTreeMap;
 
@@ -149,7 +149,7 @@ impl Log {
     }
 
     /// The same for a replica that has gone on to another log.
-    pub fn answer_doubt(&self, senders: &[u64], is_orphan: bool) -> Option<Frame<'static>> {
+    pub fn answer_doubt(&self, senders: &[u64], orphan: Option<Orphan>) -> Option<Frame<'static>> {
         let [end, furthest] = [self.reach.known, self.reach.furthest()].map(|offset| offset.min(self.given));
         let mut given = BTreeMap::from_iter(senders.iter().map(|&sender| (sender, self.senders.number_of(sender))));
         // It waits for a reader, which may be dead, only if that was sent one of theirs.
@@ -160,8 +160,7 @@ impl Log {
             given.entry(sender).and_modify(|given| *given = number.saturating_sub(1).min(*given));
         }
         let senders = given.into_iter().map(|(sender, number)| Given { sender, number }).collect();
-        let (forgotten, orphaned_at) = (self.senders.forgotten(), is_orphan.then(|| self.head()));
-        Some(Frame::Gave { name: self.name, epoch: self.epoch(), forgotten, senders, orphaned_at })
+        Some(Frame::Gave { name: self.name, epoch: self.epoch(), forgotten: self.senders.forgotten(), senders, orphan })
     }
 
     pub fn drop_given(&mut self) {

@@ -6,7 +6,7 @@
 use super::{Cx, Replica};
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::canvass::Canvass;
-use crate::cluster::groups::frame::{Entry, Frame, Given, Mark};
+use crate::cluster::groups::frame::{Entry, Frame, Given, Orphan};
 use crate::cluster::groups::seat::{Seat, SeatIndex};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -74,16 +74,19 @@ impl Replica {
         }
     }
 
-    /// For that keeper's copy, which ends at that mark, and whose other keeper has died. The dead one gave nothing more
-    /// without a third, and the log would not be lost unless that had gone too. Only in some clusters does it need none.
-    pub fn may_have_gone_on(&self, Scope { ring, .. }: Scope<'_>, keeper: u16, end: Mark) -> bool {
-        let mut seats =
-            self.aside.get(&end.epoch).into_iter().flat_map(|it| &it.seats).map(|&it| &self.seats[it as usize]);
+    /// The dead keeper gave nothing more without a third, and the log would not be lost unless that had gone too. Only
+    /// in some clusters does it need none.
+    pub fn may_have_gone_on(&self, Scope { ring, .. }: Scope<'_>, epoch: u64, orphan: &Orphan) -> bool {
+        let (keeper, departures) = (orphan.keeper.peer(), &ring.departures);
+        let is_last = matches!(orphan.others[..], [dead] if departures.has_only_one_followed(keeper, dead));
+        let is_whole = |seat: &Seat| {
+            seat.sent.from.offset <= orphan.head
+                && (is_last || departures.is_one_of_two_since(keeper.gateway, seat.served_at))
+        };
+        let mut seats = self.aside.get(&epoch).into_iter().flat_map(|aside| &aside.seats);
         ring.is_leaving && ring.keepers.len() <= 2
             || ring.keepers != ring.homes
-            || seats.any(|it| {
-                it.sent.from.offset > end.offset || !ring.departures.is_one_of_two_since(keeper, it.served_at)
-            })
+            || !seats.all(|&index| is_whole(&self.seats[index as usize]))
     }
 
     pub fn on_unknown(&mut self, epoch: u64, gateway: u16) {
