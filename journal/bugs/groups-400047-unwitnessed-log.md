@@ -1,6 +1,6 @@
 # A log resumed although another had come and gone on a gateway that nobody saw
 
-**Found by** a fresh seed of `--groups`, 179952641400047, which a model ran. **It is open.** Later changes of timing may hide it from that seed.
+**Found by** a fresh seed of `--groups`, 179952641400047, which a model ran. **It is open.** 7b5fbde3 fails it too.
 
 **How it shows.** Of three gateways, 0 and 1 kept a room, and went out. Gateway 2 had just restarted, and 1 gave it a lease as its judge. So it was in alone, began another log of that room, and was killed 100 ms later.
 The other two came back and resumed theirs. Their members had no error, and lack whatever gateway 2 had ordered.
@@ -12,4 +12,4 @@ The other two came back and resumed theirs. Their members had no error, and lack
 | End the log if any listed gateway is in neither view | Not built. In a large cluster one always is, so every short outage would reset all members. |
 | Judges say whom they have leased since, and any stranger among those ends the log | The likely cure, since two majorities share a judge. Not built. |
 
-**Test.** None. It needs a judge that gives a lease in the moment before it enters itself.
+**Test.** `a_log_does_not_resume_if_another_has_come_and_gone_on_a_gateway_that_nobody_saw` plays the seed, and is expected to fail. A change of the judges' timing can make it pass without a fix.

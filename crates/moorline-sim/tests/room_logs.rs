@@ -841,3 +841,9 @@ fn a_dead_reader_is_not_taken_to_have_had_later_messages() {
     let cases = [(15, true), (15, false), (0, true), (0, false)];
     assert_eq!(cases.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
+
+#[test]
+#[should_panic(expected = "loss untold")]
+fn a_log_does_not_resume_if_another_has_come_and_gone_on_a_gateway_that_nobody_saw() {
+    assert_eq!(moorline_sim::run_groups(179_952_641_400_047).violation, None);
+}
