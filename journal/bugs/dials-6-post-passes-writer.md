@@ -1,6 +1,6 @@
 # dials-6: a turn's post passes what the same call has sent by the stream's writer
 
-**Found by** a model that tested the clients and connectors. 0.2.0 has it too. **It is open.**
+**Found by** a model that tested the clients and connectors. 0.2.0 has it too.
 
 **How it shows.** `writer.try_send(A)` and then `turn.post(B)` gave B, A in 20 of 20 runs.
 
@@ -9,6 +9,11 @@
 **What failed.** I queued such a post behind whatever its writer had queued. But a thread that has a message posted, and then finishes the writer, has its FIN in the queue when
 that message runs. Its post was then refused, and `a_new_writer_keeps_one_threads_calls_in_order` lost a byte. The queue does not say which thread made a call. Refusing every post beside a writer would break that program too.
 
-**Untried.** Mark the calls that a writer makes within a turn, and apply those ahead of the post.
+**Fix.** The worker's thread notes what a writer queues while its own connection's handler runs. If the running call is among those, a post first applies them.
+My first version did so for any call of the turn, and lost the same byte again: one closure's `finish` refused the next closure's post, which had been queued first.
 
-**Test.** `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` is expected to fail.
+**What remains.** If another thread's write to that stream waits behind a message or a closure, the writer's calls stay behind it, and the post passes all of them.
+
+**Tests.** `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` was an expected failure. The test after it has further messages in the queue.
+
+**Cost.** Two stores to a thread-local for each call of a handler, and a load for each post and send. Not timed.

@@ -249,7 +249,6 @@ fn a_join_that_waits_for_a_post_has_taken_its_stream_already() {
 }
 
 #[test]
-#[should_panic(expected = "it has passed them")]
 fn a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.open(&server);
@@ -260,4 +259,30 @@ fn a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer() {
     });
     world.quieten();
     assert_eq!((client.read(stream), too_late), (whole(b"123"), Err(SendError::NotOpen)), "it has passed them");
+}
+
+#[test]
+fn so_does_it_behind_further_messages_which_may_not_be_passed_by_another_threads_finish() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let writer =
+        std::sync::Arc::new(std::sync::Mutex::new(world.turn(&server, move |turn| turn.writer(stream).unwrap())));
+    world.quieten();
+    for (sent, posted) in [("1", ""), ("2", "3"), ("4", "5"), ("", "6")] {
+        let writer = writer.clone();
+        let job = move |turn: &mut Turn<'_>| {
+            match sent {
+                "1" | "2" => assert_eq!(writer.lock().unwrap().try_send(sent.as_bytes()), Ok(1)),
+                _ => writer.lock().unwrap().post(sent.into()).unwrap(),
+            }
+            (!posted.is_empty()).then(|| turn.post(stream, posted.as_bytes()).unwrap());
+        };
+        server.connection.run(job).unwrap();
+    }
+    server.connection.message(Box::new(7u32)).unwrap();
+    world.quieten();
+    server.connection.run(move |turn| turn.post(stream, b"7").unwrap()).unwrap();
+    writer.lock().unwrap().finish().unwrap();
+    world.quieten();
+    assert_eq!(client.read(stream), whole(b"1234567"));
 }
