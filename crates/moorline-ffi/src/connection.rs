@@ -88,8 +88,11 @@ fn all_news(connection: &moorline::Connection) -> SelectAll<BoxStream<'static, N
 }
 
 fn drain_notice(connection: moorline::Connection) -> BoxStream<'static, News> {
-    let news = |left: std::time::Duration| News::Other(EventKind::Draining, left.as_millis() as u64);
-    stream::once(async move { connection.draining().await.map(news).ok() }).filter_map(ready).boxed()
+    let step = |(it, is_told): (moorline::Connection, bool)| async move {
+        let left = if is_told { it.drain_hastened().await } else { it.draining().await }.ok()?;
+        Some((News::Other(EventKind::Draining, left.as_millis() as u64), (it, true)))
+    };
+    stream::unfold((connection, false), step).boxed()
 }
 
 /// Silent and heard, in turn.

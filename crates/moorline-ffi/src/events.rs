@@ -42,7 +42,7 @@ pub enum EventKind {
     /// `value` is the peer's code. It also comes for a stream that was finished and freed.
     SendFailed = 13,
     /// The server is draining. Finish the connection's streams within `value` ms, and begin no new work. The server
-    /// then closes it, and may do so in a second if only a match's streams are left.
+    /// then closes it, and may do so in a second if only a match's streams are left. It comes again if the time is shortened.
     Draining = 14,
     /// One of a failover's dials has failed, for the cause in `status`, and `moorline_last_error` names the server.
     /// `value` is the failover. It goes on dialling unless FAILOVER_ENDED follows.

@@ -420,6 +420,9 @@ fn a_drain_is_told_once_and_closes_the_connection_when_its_streams_have_ended() 
     scene.listener.endpoint().drain(1000, std::time::Duration::from_secs(3600), 7);
     assert!((3_000_000..3_600_000).contains(&wait_for(client, EventKind::Draining).value));
     assert!(block_on(peer.draining()).unwrap().as_secs() > 3000);
+    scene.listener.endpoint().drain(1000, std::time::Duration::from_secs(600), 7);
+    while wait_for(client, EventKind::Draining).value > 600_000 {}
+    assert!(block_on(peer.drain_hastened()).unwrap().as_secs() < 600);
     assert_eq!(moorline_stream_finish(stream), Status::Ok);
     assert_eq!(block_on(upload.recv_to_end(4)).unwrap(), b"ahoy"[..]);
     let closed = wait_for(client, EventKind::Closed);

@@ -25,19 +25,28 @@ impl Connection {
     pub fn wind_down(&mut self, cx: &mut Context, code: u64, reason: &str, promised: Instant, deadline: Instant) {
         // An operation that was queued may have closed it since the drain chose it.
         if self.awaits_drain() {
-            let is_news = self.drain_time_left(cx.now).is_none();
+            let before = self.drain_time_left(cx.now);
             let winding = WindDown::new(cx.now, promised, deadline, self.announces_drains());
             self.cold.lifecycle.wind_down(winding, CloseFrame::application(code, reason));
-            if is_news && self.established {
+            if before.is_none() && self.established {
                 self.notify(cx, Event::Draining);
             }
+            self.tell_if_hastened(cx, before, 0);
         }
     }
 
     /// Its turn in the drain's last round has come, or a second drain has brought the first one's times forward.
-    pub fn hasten_drain(&mut self, promised: Instant, deadline: Instant) {
-        let tells_peer = self.announces_drains();
+    pub fn hasten_drain(&mut self, cx: &mut Context, promised: Instant, deadline: Instant) {
+        let (tells_peer, before) = (self.announces_drains(), self.drain_time_left(cx.now));
         self.cold.lifecycle.winding_down_mut().into_iter().for_each(|it| it.hasten(promised, deadline, tells_peer));
+        self.tell_if_hastened(cx, before, 0);
+    }
+
+    fn tell_if_hastened(&mut self, cx: &mut Context, before: Option<Micros>, slack: Micros) {
+        let is_less = before.zip(self.drain_time_left(cx.now)).is_some_and(|(before, now)| now + slack < before);
+        if is_less && self.established && self.is_open() {
+            self.notify(cx, Event::DrainHastened);
+        }
     }
 
     fn announces_drains(&self) -> bool {
@@ -56,7 +65,7 @@ impl Connection {
         if !self.peer_knows_drains {
             return Err(Code::FRAME_ENCODING_ERROR.because("DRAINING was not negotiated"));
         }
-        let is_news = self.is_open() && self.drain_time_left(cx.now).is_none();
+        let before = self.drain_time_left(cx.now);
         let (latest, wait) = (cx.now + time_left_ms.saturating_mul(MILLISECOND), longest_wait(cx));
         // A later copy can only shorten the time. One that has merely waited less says nothing new.
         if let Some(client) = self.client_state_mut()
@@ -64,10 +73,12 @@ impl Connection {
         {
             client.server_drains_until = Some(Box::new(Instant(latest.0.saturating_sub(wait))));
         }
-        if is_news {
+        if self.is_open() && before.is_none() {
             self.shun_flow(cx);
             self.notify(cx, Event::Draining);
         }
+        // Copies differ by their trips.
+        self.tell_if_hastened(cx, before, self.recovery.rtt.min() / 2 + MILLISECOND);
         Ok(())
     }
 

@@ -382,7 +382,6 @@ fn a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_s
 }
 
 #[test]
-#[should_panic(expected = "it was cut before the time that it was last told")]
 fn a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time() {
     let (mut world, client, _) = World::connected(|_| {});
     unfinished(&mut world, &client);
@@ -390,6 +389,28 @@ fn a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time() {
     world.quieten();
     drain(&mut world, 1000, 5);
     world.expect(6 * SECOND, |_| is_closed(&client));
-    let (told, left) = *client.log().drain_notices.last().unwrap();
-    assert!(told + left <= world.now + RTT, "it was cut before the time that it was last told");
+    assert!(last_promised(&client) <= world.now + RTT, "it was cut before the time that it was last told");
+}
+
+fn last_promised(app: &App) -> Instant {
+    let first = promised(app);
+    app.log().drain_corrections.last().map_or(first, |&(told, left)| told + left)
+}
+
+#[test]
+fn a_notice_that_waited_through_an_idle_phones_pause_is_corrected_at_once() {
+    for (idle_s, pause) in (0..20).flat_map(|idle_s| [(idle_s, 700 * MS), (idle_s, 4 * SECOND)]) {
+        let (mut world, client, server) = World::connected(|_| {});
+        unfinished(&mut world, &client);
+        world.run_for(idle_s * SECOND);
+        world[CLIENT].paused = true;
+        drain(&mut world, 1000, 10);
+        world.run_for(pause);
+        world[CLIENT].paused = false;
+        world.run_for(3 * RTT);
+        assert!(last_promised(&client) <= promised(&server) + RTT, "it was promised more");
+        world.wire.clear();
+        world.run_for(SECOND);
+        assert!(!world.frames().any(|frame| matches!(frame, Frame::Draining { .. })));
+    }
 }

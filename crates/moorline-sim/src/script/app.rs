@@ -40,6 +40,7 @@ pub struct Log {
     pub messages: Vec<u32>,
     /// When it was told of a drain, and the time that was left.
     pub drain_notices: Vec<(Instant, Duration)>,
+    pub drain_corrections: Vec<(Instant, Duration)>,
     pub closed: Option<(Instant, ConnectionError)>,
     /// What is left to send on each stream, and whether a FIN follows.
     pub unsent: BTreeMap<StreamId, (Bytes, bool)>,
@@ -164,6 +165,10 @@ impl Handler for Recorder {
 
     fn on_draining(&mut self, turn: &mut Turn<'_>) {
         self.log().drain_notices.push((turn.now(), turn.draining().expect("it has just been told")));
+    }
+
+    fn on_drain_hastened(&mut self, turn: &mut Turn<'_>) {
+        self.log().drain_corrections.push((turn.now(), turn.draining().expect("it has just been told")));
     }
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {

@@ -155,6 +155,13 @@ impl Handler for Session {
         });
     }
 
+    fn on_drain_hastened(&mut self, turn: &mut Turn<'_>) {
+        // An application that has yet to hear of the drain will find the shorter time.
+        if let Stage::Open(application) = &mut self.stage {
+            application.on_drain_hastened(turn);
+        }
+    }
+
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         match &mut self.stage {
             Stage::Open(application) => application.on_timer(turn),
