@@ -11,3 +11,14 @@
 **Test.** `streams_that_came_ahead_of_the_request_pass_a_deploy`. It failed without the fix, and the tester's script now passes.
 
 **Cost.** None.
+
+## The rest: a session that never begins
+
+A stream that came ahead of a request was confirmed, and nobody read it if the request was then refused, timed out or met a roll-back.
+
+**Fix.** Until a session has its application, at either end, a packet with the FIN of an application's stream is applied and not acknowledged. Its sender repeats it, and
+that copy is acknowledged once the session has begun. To drop the packet instead could drop the request beside it for ever.
+
+**Tests.** `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` was an expected failure. `a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_…` failed without the fix.
+
+**Cost.** The sender of such a FIN sees one lost packet, and its confirmation comes a repeat later. A page sends no stream before `ready`. Not timed.

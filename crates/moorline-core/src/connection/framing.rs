@@ -4,9 +4,10 @@
 //! transport itself, so that is changed here, where all of them meet.
 
 use super::lifecycle::{CloseFrame, Farewell};
+use super::receive::has_frame;
 use super::recovery::Warning;
-use super::{Connection, Context};
-use crate::wire::{Framing, PREFIX_LEN, Reader};
+use super::{Connection, Context, Passage};
+use crate::wire::{Frame, Framing, PREFIX_LEN, Reader};
 use crate::{ConnectionError, Direction, Instant, Side, StreamId, TransportConfig};
 use std::sync::Arc;
 
@@ -93,6 +94,17 @@ impl Connection {
     #[inline]
     pub(super) fn is_closed_to(&self, stream: StreamId) -> bool {
         !self.is_open() && !self.control_streams().contains(&stream)
+    }
+
+    /// Whether the ACK of these frames could tell the peer that a stream was delivered, while there is no application to read it.
+    #[inline(never)]
+    pub(super) fn ends_unclaimed_stream(&self, frames: &[u8]) -> bool {
+        let is_applications = |stream| !self.control_streams().contains(&stream);
+        self.cold.passage() == Some(Passage::AwaitsApplication)
+            && has_frame(
+                frames,
+                |frame| matches!(frame, Frame::Stream { stream, fin: true, .. } if is_applications(stream)),
+            )
     }
 
     /// A layer's notice names no time. Returns whether it is news, which it is not where a DRAINING frame comes too.

@@ -1,7 +1,7 @@
 //! A protocol between the transport and the application, chosen by ALPN.
 
 use super::{Endpoint, Handler, Service, Turn};
-use crate::connection::{Connection, Peer, Post, Source};
+use crate::connection::{Connection, Passage, Peer, Post, Source};
 use crate::wire::Framing;
 use crate::{ConfigError, ConnectionError, Metric, StreamId, TransportConfig};
 use bytes::Bytes;
@@ -44,6 +44,18 @@ impl Turn<'_> {
     /// Applies to streams that are opened from now on. A take-over does not carry it.
     pub fn set_framing(&mut self, framing: &'static Framing) {
         self.connection.set_framing(self.cx, framing);
+    }
+
+    /// While it awaits one, no stream is confirmed: a FIN is applied, and its packet counts as lost. A take-over does not carry it.
+    pub fn set_awaits_application(&mut self, awaits: bool) {
+        if awaits || self.connection.cold.passage() == Some(Passage::AwaitsApplication) {
+            self.connection.cold.set_passage(awaits.then_some(Passage::AwaitsApplication));
+        }
+    }
+
+    /// Adds the streams that `call` stops or discards to `given_up`, also those of which the transport has nothing left.
+    pub fn noting_stops(&mut self, given_up: &mut Vec<StreamId>, call: impl FnOnce(&mut Turn<'_>)) {
+        call(&mut Turn { connection: self.connection, cx: self.cx, given_up: Some(given_up) });
     }
 
     /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.

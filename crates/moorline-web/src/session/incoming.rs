@@ -254,9 +254,12 @@ impl Session {
             self.roles.set(stream, Role::Early);
         }
         let ending = Ending::read_failed(turn, stream, error, data);
+        let mut given_up = Vec::new();
         if is_new {
-            self.announce(turn, stream);
+            turn.noting_stops(&mut given_up, |turn| self.announce(turn, stream));
         }
-        self.tell_ending(turn, stream, ending);
+        if !given_up.contains(&stream) {
+            self.tell_ending(turn, stream, ending);
+        }
     }
 }

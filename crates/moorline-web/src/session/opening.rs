@@ -76,6 +76,7 @@ pub(super) fn greet(turn: &mut Turn<'_>) -> Result<(), Violation> {
     let control = turn.open_stream(Direction::Unidirectional);
     let has_request = turn.side() == Side::Server || turn.open_stream(Direction::Bidirectional) == Some(REQUEST);
     turn.set_framing(&FRAMING);
+    turn.set_awaits_application(true);
     let control = control.filter(|_| has_request);
     let control = control.ok_or(Violation(codes::STREAM_CREATION_ERROR, "the peer allows HTTP/3 no streams"))?;
     turn.set_lasting(control, true);
@@ -178,12 +179,20 @@ impl Session {
         endings: Vec<(StreamId, Ending)>,
     ) {
         turn.set_lasting(REQUEST, true);
+        turn.set_awaits_application(false);
         application.on_established(turn);
         let ended = endings.iter().map(|(stream, _)| *stream).filter(|stream| stream.initiator() != turn.side());
         let early = BTreeSet::from_iter(self.roles.early().chain(ended));
-        early.into_iter().for_each(|stream| application.on_stream_opened(turn, stream));
-        held.into_iter().for_each(|call| call(&mut *application, turn));
-        endings.into_iter().for_each(|(stream, ending)| ending.tell(&mut *application, turn, stream));
+        let mut given_up = Vec::new();
+        turn.noting_stops(&mut given_up, |turn| {
+            early.into_iter().for_each(|stream| application.on_stream_opened(turn, stream));
+            held.into_iter().for_each(|call| call(&mut *application, turn));
+        });
+        for (stream, ending) in endings {
+            if matches!(ending, Ending::SendEnded(_)) || !given_up.contains(&stream) {
+                turn.noting_stops(&mut given_up, |turn| ending.tell(&mut *application, turn, stream));
+            }
+        }
         self.roles.release_early(turn);
         self.stage = Stage::Open(application);
     }

@@ -94,6 +94,7 @@ impl Session {
         {
             opening.hold_ending(stream, Ending::load(turn, stream, saved)?).ok()?;
         }
+        turn.set_awaits_application(stage != OPEN);
         if stage == OPEN {
             self.request = turn.set_request(self.request);
             self.stage = Stage::Open(service.restore_handler(turn, saved.rest())?);

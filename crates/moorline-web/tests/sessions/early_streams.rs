@@ -125,7 +125,6 @@ fn streams_that_came_ahead_of_the_request_pass_a_deploy() {
 }
 
 #[test]
-#[should_panic(expected = "nobody has read it")]
 fn a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read() {
     let mut world = world_with(keeping);
     let raw = add_raw(&mut world, SERVER, |_| {});
@@ -143,4 +142,64 @@ fn a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read() {
     send(&mut world, raw, 0, 0, &to_another_path, false);
     world.run_for(SECOND);
     assert!(!is_confirmed || heard(4).contains(&"ahoy.".into()), "nobody has read it");
+}
+
+#[test]
+fn a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_in_the_session_and_after_a_deploy_no_sooner() {
+    let (mut world, raw) = scene();
+    let is_confirmed = |world: &mut World| {
+        send(world, raw, 4, 0, b"\x40\x41\0ahoy", true);
+        let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
+        let number = world.wire.iter().flat_map(|it| &it.packets).rfind(|it| it.frames().any(is_early)).unwrap().number;
+        world[raw].send(&[Frame::Ping]);
+        world.run_for(4 * RTT);
+        world[raw].has_received(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))))
+    };
+    assert!(!is_confirmed(&mut world));
+    deploy(&mut world, SERVER, keeping);
+    assert!(!is_confirmed(&mut world));
+    open_raw(&mut world, raw);
+    assert!(is_confirmed(&mut world));
+    assert_eq!(heard(4), ["opened", "ahoy."]);
+}
+
+/// Stops every stream as it hears of it.
+struct Refuser;
+
+impl Service for Refuser {
+    fn accept(&self, _: &mut Turn<'_>) -> Box<dyn Handler> {
+        Box::new(Refuser)
+    }
+}
+
+impl Handler for Refuser {
+    fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        turn.stop(stream, 1);
+        note(stream, "opened".into());
+    }
+
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        Keeper.on_data(turn, stream, data, fin)
+    }
+
+    fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
+        Keeper.on_read_failed(turn, stream, error);
+    }
+}
+
+#[test]
+fn a_stream_that_is_stopped_as_it_is_announced_is_not_heard_of_again_although_it_had_ended() {
+    let mut world = world_with(|setup| {
+        with_layer(setup);
+        setup.server.as_mut().unwrap().1 = Arc::new(Refuser);
+    });
+    let raw = add_raw(&mut world, SERVER, |_| {});
+    send(&mut world, raw, 6, 0, b"\x40\x54\0", true);
+    send(&mut world, raw, 10, 0, b"\x40\x54\0ahoy", false);
+    world[raw].send(&[reset_at(10)]);
+    world.run_for(2 * RTT);
+    open_raw(&mut world, raw);
+    world[raw].send(&[Frame::ResetStream { stream: StreamId(14), code: FIRST_CODE, final_size: 0 }]);
+    world.run_for(2 * RTT);
+    assert_eq!([6, 10, 14].map(heard), [["opened"]; 3]);
 }
