@@ -8,4 +8,8 @@
 
 **Test.** `a_discard_during_a_close_goes_on_crediting_the_echo_that_the_close_delivers_to`, and [the knots](../waits-over-a-stop.md). The finder's script and its control pass.
 
+**A sibling**, which that tester suspected by reading. A `discard` that is queued ahead of a turn's close is applied as if the connection were open, although the close has begun to throw bytes away.
+It now asks whether a close has begun. Only the rest of the packet in which the handler closes can come between the two, so three scenes with whole packets did not show it.
+`a_discard_that_was_queued_ahead_of_a_turns_close_goes_on_crediting_…` failed without the fix.
+
 **Cost.** None is expected. Not timed.

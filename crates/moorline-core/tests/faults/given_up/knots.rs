@@ -144,3 +144,35 @@ fn a_quiet_peer_that_reads_slowly_on_another_thread_is_not_taken_for_one_that_do
     world.run_for(20 * SECOND);
     assert!(!world.frames().any(is_stop));
 }
+
+/// At the word "quit" it answers at length, has another stream discarded through its queue, and closes.
+struct Quitter(StreamId);
+
+impl Handler for Quitter {
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
+        if data == b"quit" {
+            let other = self.0;
+            turn.handle().run(move |turn| turn.discard(other)).unwrap();
+            turn.handle().post(stream, pattern(200_000).into()).unwrap();
+            turn.close(0, "");
+        }
+        data.len()
+    }
+}
+
+#[test]
+fn a_discard_that_was_queued_ahead_of_a_turns_close_goes_on_crediting_behind_what_that_has_thrown_away() {
+    let (mut world, bulk) = (World::pair(|_| {}), StreamId(5));
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    world[CLIENT].endpoint.dial(dial, Box::new(Quitter(bulk))).unwrap();
+    world.quieten();
+    let server = world[SERVER].accepted().pop().unwrap();
+    let [first, second] = [(); 2].map(|()| shared_stream(&mut world, &server));
+    assert_eq!(second, bulk);
+    // The close waits for this reader, and the rest of the word's packet meets it.
+    server.log().paused = true;
+    world.turn(&server, move |turn| turn.post(first, b"quit").and(turn.post(bulk, b"more"))).unwrap();
+    post_rest(&server, bulk, 1_000_000);
+    world.expect(SECOND, |_| server.send_end(bulk).is_some());
+    assert_eq!(server.send_end(bulk), Some(Ok(())));
+}
