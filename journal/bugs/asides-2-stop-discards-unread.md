@@ -8,6 +8,6 @@
 
 **Fix.** It is stopped only if nothing is unread. On the handles, what a task has yet to read now comes before `ReadError::GroupLost`.
 
-**Test.** `a_member_whose_message_is_in_doubt_is_not_stopped_while_its_later_ones_are_unread`, which failed before. The handles' part has none.
+**Test.** `a_member_whose_message_is_in_doubt_is_not_stopped_while_its_later_ones_are_unread`, which failed before. The handles' part has `what_a_task_has_yet_to_read_comes_before_the_loss_of_its_group`, which fails with that part taken out.
 
 **Cost.** None.

@@ -65,9 +65,9 @@ fn without_a_receive_limit_unread_streams_are_kept_up_to_the_whole_budget_and_no
         world.expect(5 * SECOND, |_| streams.iter().all(|&stream| server.read_len(stream) == 30_000));
         assert_eq!((client.error(), world[SERVER].count(Metric::StreamOverflows)), (None, 0));
 
-        let (world, client, server, _) = upload_unread(7, fin);
+        let (world, client, ..) = upload_unread(7, fin);
         assert!(world[SERVER].count(Metric::HeldBytes) <= 200_000);
-        assert_eq!(client.error().is_some(), server.error().is_some(), "only one end was told");
+        assert_eq!(client.peer_failure(), Some(Code::INTERNAL_ERROR));
     }
 }
 

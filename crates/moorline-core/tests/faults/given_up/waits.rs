@@ -385,7 +385,7 @@ fn a_close_under_memory_pressure_stops_no_stream_for_a_gap_that_it_keeps_open_it
 /// A close is repeated only for `close_timeout`.
 #[test]
 fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_error() {
-    assert!(matches!(end_after_a_lost_close(), ConnectionError::Reset | ConnectionError::PeerClosed { code: 7, .. }));
+    assert_eq!(end_after_a_lost_close(), ConnectionError::Reset);
 }
 
 #[test]

@@ -195,3 +195,20 @@ async fn a_task_that_awaits_its_store_stores_each_record_once() {
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| stored.try_recv().ok())), [Some("abcd".into())]);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "it has lost its connection")]
+async fn a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection() {
+    let (mut scene, connection) = Scene::new().await;
+    let _at_work = scene.confirmed(&connection).await;
+    assert!(scene.try_deploy().await.is_some(), "it has lost its connection");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it still waits")]
+async fn a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream() {
+    let (mut scene, connection) = Scene::new().await;
+    let _held = scene.confirmed(&connection).await;
+    scene.try_deploy().await;
+    assert!(tokio::time::timeout(Duration::from_secs(3), scene.listeners[0].accept()).await.is_ok(), "it still waits");
+}
