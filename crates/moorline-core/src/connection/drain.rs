@@ -105,6 +105,9 @@ impl Connection {
             None => micros(self.config.close_timeout),
         };
         let Some(frame) = self.cold.lifecycle.drain_frame().cloned() else { return };
+        if cx.host.has_late_writes(self.key) {
+            return;
+        }
         self.fix_members_verdict(cx);
         self.flush(cx, frame, Manner::Drain, limit);
     }

@@ -87,14 +87,19 @@ impl Connection {
     fn apply_last_calls(&mut self, cx: &mut Context, stream: StreamId, count: usize) {
         let is_write = |it: &Operation| it.sending_half() == Some(stream) && !it.is_handlers_join();
         // A stream that has only been named takes nothing yet.
-        if !self.streams.is_open(stream) || !self.apply_early(cx, is_write) {
+        if !self.streams.is_open(stream) {
             return;
         }
-        let left = Cell::new(0);
-        self.has_queued(cx, |it| (left.set(left.get() + usize::from(is_write(it))), false).1);
-        if left.get() <= count {
-            cx.endpoint().directory().take_some(self.key, is_write).into_iter().for_each(|it| self.apply(cx, it));
+        let queued = Cell::new(0);
+        self.has_queued(cx, |it| (queued.set(queued.get() + usize::from(is_write(it))), false).1);
+        if queued.get() > count {
+            self.apply_early(cx, is_write);
+            return;
         }
+        // All are this turn's, and another thread may add more meanwhile. The first is asked about twice.
+        let is_own = |it: &Operation| is_write(it) && queued.replace(queued.get().saturating_sub(1)) > 0;
+        queued.set(queued.get() + usize::from(queued.get() > 0));
+        cx.endpoint().directory().take_some(self.key, is_own).into_iter().for_each(|it| self.apply(cx, it));
     }
 
     /// A stream is its group's from the call of `join` on, even if that had to be put off.

@@ -6,7 +6,6 @@
 use super::late::Item;
 use super::{Key, Operation, Queued, lock};
 use crate::Endpoint;
-use crate::take_over::Unfit;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,10 +13,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
+/// In a log, each item is *bytes* behind its [stamp](LateLog::stamp) (8).
+pub(super) const STAMP_LEN: u64 = 8;
+const HEAD_LEN: u64 = STAMP_LEN + 4;
+
 /// Memory that one old process appends to, and that passes from each of its successors to the next.
 pub trait LateLog: Send + Sync {
     /// The same ones in every process.
     fn marks(&self) -> &LateMarks;
+
+    /// A number that is higher than any that an earlier call has got, in whichever process.
+    fn stamp(&self) -> u64;
 
     /// Returns false if it has failed.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> bool;
@@ -77,13 +83,28 @@ impl Reader {
         self.is_unreadable || !self.log.has_writer() && !self.has_unread()
     }
 
-    fn read(&self, at: u64, end: u64) -> Result<Vec<u8>, Unfit> {
-        let mut len = [0; 4];
-        if self.log.read_at(at, &mut len) && at + 4 + u64::from(u32::from_be_bytes(len)) <= end {
-            let mut item = vec![0; u32::from_be_bytes(len) as usize];
-            return self.log.read_at(at + 4, &mut item).then_some(item).ok_or(Unfit::Unreadable);
+    fn taken(&self) -> u64 {
+        self.log.marks().taken.load(SeqCst)
+    }
+
+    /// The next item's stamp and length.
+    fn peek(&mut self) -> Option<(u64, u32)> {
+        let (at, end, mut head) = (self.taken(), self.log.marks().written.load(SeqCst), [0; HEAD_LEN as usize]);
+        if at == end || self.is_unreadable {
+            return None;
         }
-        Err(Unfit::Unreadable)
+        let is_read = self.log.read_at(at, &mut head);
+        let [stamp @ .., a, b, c, d] = head;
+        let len = u32::from_be_bytes([a, b, c, d]);
+        if !is_read || at + HEAD_LEN + u64::from(len) > end {
+            self.give_up();
+        }
+        (!self.is_unreadable).then_some((u64::from_be_bytes(stamp), len))
+    }
+
+    fn give_up(&mut self) {
+        tracing::error!("what an old process has published or posted late cannot be read");
+        self.is_unreadable = true;
     }
 
     fn release(&self) {
@@ -120,7 +141,7 @@ impl Endpoint {
     pub fn resume_late_logs(&self) {
         self.with_late_logs(|state| {
             state.is_suspended = false;
-            self.read_all(&mut Vec::from_iter(&mut state.logs));
+            _ = self.read_logs(&mut state.logs, None);
             state.logs.iter_mut().for_each(|reader| reader.overtaken.clear());
         });
         lock(&self.0.inherited.state).is_suspended = false;
@@ -136,11 +157,7 @@ impl Endpoint {
     #[doc(hidden)]
     pub fn poll_late_logs(&self, context: &Context<'_>) -> Poll<()> {
         let is_pending = self.with_late_logs(|State { logs, is_suspended }| {
-            let mut is_pending = *is_suspended;
-            for index in (0..logs.len()).filter(|_| !*is_suspended) {
-                let mut others = Vec::from_iter(&mut *logs);
-                is_pending |= self.read_log(others.remove(index), &mut others, Some(context)).is_pending();
-            }
+            let is_pending = *is_suspended || self.read_logs(logs, Some(context)).is_pending();
             logs.retain(|reader| !reader.is_over());
             is_pending
         });
@@ -152,12 +169,15 @@ impl Endpoint {
     #[inline]
     pub(super) fn catch_up_with_late(&self, connection: Option<Key>) -> bool {
         let is_behind = self.with_late_logs(|State { logs, is_suspended }| {
-            let mut behind = Vec::from_iter(logs.iter_mut().filter(|reader| reader.has_unread()));
-            match is_suspended {
-                true => behind.iter_mut().for_each(|reader| reader.overtaken.extend(connection.map(|key| key.slot))),
-                false => self.read_all(&mut behind),
+            if !logs.iter().any(Reader::has_unread) {
+                return false;
             }
-            *is_suspended && !behind.is_empty()
+            let behind = logs.iter_mut().filter(|reader| reader.has_unread());
+            match is_suspended {
+                true => behind.for_each(|reader| reader.overtaken.extend(connection.map(|key| key.slot))),
+                false => _ = self.read_logs(logs, None),
+            }
+            *is_suspended
         });
         is_behind != Some(true)
     }
@@ -181,53 +201,53 @@ impl Endpoint {
         Some(outcome)
     }
 
-    fn read_all(&self, readers: &mut Vec<&mut Reader>) {
-        for index in 0..readers.len() {
-            let reader = readers.remove(index);
-            _ = self.read_log(reader, readers, None);
-            readers.insert(index, reader);
-        }
-    }
-
-    /// Only with a `task` does it wait for room.
-    fn read_log(&self, reader: &mut Reader, others: &mut Vec<&mut Reader>, task: Option<&Context<'_>>) -> Poll<()> {
+    /// Takes what the logs hold now, in the order of its calls. Only with a `task` does it wait for room.
+    fn read_logs(&self, readers: &mut [Reader], task: Option<&Context<'_>>) -> Poll<()> {
         if let Some(context) = task {
-            reader.debts.retain(|&name, &mut len| self.group(name).poll_room(context, len).is_pending());
-            if !reader.debts.is_empty() {
+            for reader in &mut *readers {
+                reader.debts.retain(|&name, &mut len| self.group(name).poll_room(context, len).is_pending());
+                reader.release();
+            }
+        }
+        // Whatever was accepted before one of these has been written by now, and so is found ahead of it.
+        let goals = Vec::from_iter(readers.iter().map(|reader| reader.log.marks().written.load(SeqCst)));
+        while readers.iter().zip(&goals).any(|(reader, &goal)| !reader.is_unreadable && reader.taken() < goal) {
+            let heads = readers.iter_mut().filter_map(|reader| Some((reader.peek()?, reader)));
+            let Some(((_, len), reader)) = heads.min_by_key(|&((stamp, _), _)| stamp) else { break };
+            if task.is_some() && !reader.debts.is_empty() {
                 return Poll::Pending;
             }
-            reader.release();
+            ready!(self.take_next(reader, len, task));
         }
-        let log = reader.log.clone();
-        let (marks, end) = (log.marks(), log.marks().written.load(SeqCst));
-        while let at = marks.taken.load(SeqCst)
-            && at < end
-            && !reader.is_unreadable
-        {
-            let written = reader.read(at, end).unwrap_or_default();
-            match Item::read(&written) {
-                Ok(Item::Operation(key, operation)) => {
-                    if operation.is_ending() {
-                        self.read_all(others);
-                    }
-                    self.push_late(key, operation, reader.overtaken.contains(&key.slot).then_some(shuts_out));
-                }
-                Ok(Item::Publication { group, sender, message }) => match task {
-                    Some(context) => ready!(self.group(group).poll_publish_late(context, sender, message)),
-                    None if self.group(group).force_late(sender, message) => {}
-                    None => *reader.debts.entry(group).or_default() += message.len(),
-                },
-                Err(_) => {
-                    tracing::error!("what an old process has published or posted late cannot be read");
-                    reader.is_unreadable = true;
-                    break;
-                }
+        let is_in_debt = readers.iter().any(|reader| !reader.debts.is_empty());
+        if is_in_debt { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    fn take_next(&self, reader: &mut Reader, len: u32, task: Option<&Context<'_>>) -> Poll<()> {
+        let (at, mut written) = (reader.taken() + HEAD_LEN, vec![0; len as usize]);
+        match reader.log.read_at(at, &mut written).then(|| Item::read(&written)) {
+            Some(Ok(Item::Operation(key, operation))) => {
+                self.push_late(key, operation, reader.overtaken.contains(&key.slot).then_some(shuts_out));
             }
-            let taken = at + 4 + written.len() as u64;
-            marks.taken.store(taken, SeqCst);
-            reader.release();
-            log.discard_before(taken);
+            Some(Ok(Item::Publication { group, sender, message })) => match task {
+                Some(context) => ready!(self.group(group).poll_publish_late(context, sender, message)),
+                None if self.group(group).force_late(sender, message) => {}
+                None => *reader.debts.entry(group).or_default() += message.len(),
+            },
+            _ => {
+                reader.give_up();
+                return Poll::Ready(());
+            }
         }
+        reader.log.marks().taken.store(at + u64::from(len), SeqCst);
+        reader.release();
+        reader.log.discard_before(reader.taken());
         Poll::Ready(())
+    }
+
+    /// Ahead of a drain's close. Returns whether the connection must first have another turn.
+    pub(super) fn has_late_writes(&self, key: Key) -> bool {
+        self.0.inherited.has_any.load(SeqCst)
+            && (!self.catch_up_with_late(Some(key)) || self.directory().has_operation(key, Operation::writes))
     }
 }

@@ -286,3 +286,18 @@ fn so_does_it_behind_further_messages_which_may_not_be_passed_by_another_threads
     world.quieten();
     assert_eq!(client.read(stream), whole(b"1234567"));
 }
+
+#[test]
+fn a_turns_post_does_not_have_another_threads_finish_pass_that_threads_closure() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    world.turn(&server, move |turn| {
+        let (mut writer, connection) = (turn.writer(stream).unwrap(), turn.handle());
+        writer.post("a".into()).unwrap();
+        let go_on = move || connection.run(move |turn| _ = turn.post(stream, b"1")).map(|()| writer.finish());
+        std::thread::spawn(go_on).join().unwrap().unwrap().unwrap();
+        turn.post(stream, b"b").unwrap();
+    });
+    world.quieten();
+    assert_eq!(client.read(stream), whole(b"ab1"));
+}

@@ -68,6 +68,11 @@ impl LateLog for LateFile {
         unsafe { &*self.marks }
     }
 
+    fn stamp(&self) -> u64 {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> bool {
         self.file.write_all_at(bytes, BLOCK + offset).is_ok()
     }

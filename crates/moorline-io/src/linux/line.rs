@@ -80,12 +80,6 @@ impl LineListener {
             }
         }
     }
-
-    /// Whether [`Self::accept`] has something to return before `span` is over.
-    pub fn is_called_within(&self, span: Duration, stop: BorrowedFd<'_>) -> bool {
-        let mut watched = [PollFd::new(&stop, PollFlags::IN), PollFd::new(&self.0, PollFlags::IN)];
-        poll(&mut watched, Timespec::try_from(span).ok().as_ref()).is_ok_and(|ready| ready > 0)
-    }
 }
 
 impl AsFd for LineListener {

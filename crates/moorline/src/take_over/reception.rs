@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, Weak};
-use std::task::Waker;
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -34,7 +34,8 @@ impl Reception {
     /// Returns once `stopped` is readable. A caller that says nothing does not keep the listener open.
     pub fn run(&self, listener: &Weak<LineListener>, stopped: &UnixStream) {
         let (mut quiet_until, waker) = (Instant::now(), unparker());
-        while let Some(accepted) = listener.upgrade().and_then(|it| self.accept(&it, stopped, &waker).transpose()) {
+        self.watch_logs();
+        while let Some(accepted) = listener.upgrade().and_then(|it| it.accept(stopped.as_fd()).transpose()) {
             match accepted {
                 // A rest after each would let any user keep the backlog full.
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -50,13 +51,21 @@ impl Reception {
         }
     }
 
-    fn accept(&self, listener: &LineListener, stopped: &UnixStream, waker: &Waker) -> io::Result<Option<Line>> {
-        while self.logs.iter().any(|log| log.strong_count() > 0)
-            && !listener.is_called_within(READ_LOGS_EVERY, stopped.as_fd())
+    /// On a thread of its own, since a caller can hold this one up. It ends with the logs.
+    fn watch_logs(&self) {
+        let (endpoint, logs) = (self.endpoint.clone(), self.logs.clone());
+        let watch = move || {
+            let waker = unparker();
+            while logs.iter().any(|log| log.strong_count() > 0) {
+                _ = endpoint.poll_late_logs(&Context::from_waker(&waker));
+                thread::park_timeout(READ_LOGS_EVERY);
+            }
+        };
+        if !self.logs.is_empty()
+            && let Err(error) = thread::Builder::new().name("late-logs".into()).spawn(watch)
         {
-            late::read_on(&self.endpoint, waker);
+            tracing::warn!("what a paused or killed old process has posted will wait for the next ending: {error}");
         }
-        listener.accept(stopped.as_fd())
     }
 
     fn answer(&self, line: Line, waker: &Waker) -> io::Result<()> {

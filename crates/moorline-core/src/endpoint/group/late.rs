@@ -18,6 +18,17 @@ impl Endpoint {
         }
     }
 
+    /// The part of an [`Operation::Left`] with a FIN that any thread can do.
+    pub(in crate::endpoint) fn finish_member_ahead(&self, connection: Key, stream: StreamId) {
+        for (group, index) in self.local_seats_of(connection) {
+            group.change(|roster, effects| {
+                if Group::holder(roster, index) == Some((connection, stream)) {
+                    roster.finish_late(index, false, effects);
+                }
+            });
+        }
+    }
+
     /// Applies an [`Operation::Left`]. In a successor the member may have been given back or not, and be owed messages or not.
     pub(in crate::endpoint) fn end_member(
         &self,

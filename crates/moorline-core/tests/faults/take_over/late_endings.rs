@@ -233,3 +233,24 @@ fn a_member_that_finishes_in_a_second_freeze_and_is_not_brought_back_gets_no_fin
     let Reading { data, end } = phone.read(STREAM);
     assert!(matches!(end, Some(Err(_))) || (data, end) == (b"earlier".into(), Some(Ok(()))));
 }
+
+#[test]
+fn the_posts_of_two_old_processes_keep_the_order_of_their_calls() {
+    let (mut scene, host, phone) = Ending::Finish.scene();
+    let olds = [(); 2].map(|()| (host.latest(), scene.deploy()).0);
+    olds.iter().cycle().zip(["ea", "rl", "i", "er"]).for_each(|(old, part)| old.post(STREAM, part.into()).unwrap());
+    host.latest().finish(STREAM).unwrap();
+    Ending::Finish.check(&mut scene, &phone);
+}
+
+#[test]
+fn a_drains_close_follows_what_was_posted_late_after_the_drain_began() {
+    let (mut scene, host, phone) = Ending::Close.scene();
+    let first = host.latest();
+    scene.deploy();
+    host.latest().run(|turn| turn.set_lasting(STREAM, true)).unwrap();
+    scene.world[scene.gateway].endpoint.drain(1000, std::time::Duration::from_secs(10), 0);
+    scene.world.run_for(500 * MS);
+    first.post(STREAM, "earlier".into()).unwrap();
+    Ending::Close.check(&mut scene, &phone);
+}

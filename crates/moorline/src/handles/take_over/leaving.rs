@@ -150,6 +150,6 @@ impl Connection {
     /// [parked](crate::Park), none may have a [`Poster`](crate::SendStream::poster), and all that has arrived must
     /// [have been read](crate::ListenerOptions::moves_unread).
     pub fn move_to_gateway(&self, number: u16) {
-        _ = self.hold.connection.run(move |turn| turn.move_to_gateway(number));
+        _ = self.hold.connection.run_unless_moved(move |turn| turn.move_to_gateway(number));
     }
 }
