@@ -62,4 +62,3 @@ Two other designs were worked out on paper. The second became [the log](late-cal
 - 0.2.0 takes only posts late. In a roll-back, another call after the last records resets its stream if it has
   one, and makes `is_complete` false.
 - To and from 0.2.0, a FIN or a close can pass a late post or publication that is on its way.
-- The posts of two old processes are not ordered among each other. Only endings are.

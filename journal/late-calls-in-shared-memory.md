@@ -21,11 +21,12 @@ Only the last was built. The others were weighed on paper.
 
 - The old process writes each item with `pwrite`, and then calls the line to have the successor read on. A server that lacks the log, as after a roll-back, refuses that call.
   Nobody will read the log again then, so the rest goes by the line, as before, and none goes twice.
-- A driver reads as fast as groups have room, and every 50 ms without a call, for a writer that is paused or dead. A lock (flock(2)) tells when the log is over.
-- A finish, a close, a join, a new writer or a drain first reads all logs to their ends, on the caller's thread. The items join the connections' own queues and the groups'
+- Each item has the boot clock's time, and the reader merges the logs by it. My first version had an ending read the other logs first, which [was no order](bugs/ledges-1-to-11-the-late-log.md).
+- A driver reads as fast as groups have room, and a thread of its own does every 50 ms, for a writer that is paused or dead. A lock (flock(2)) tells when the log is over.
+- A finish, a close, a join, a new writer or a drain's close first reads all logs to their ends, on the caller's thread. The items join the connections' own queues and the groups'
   own logs. There is no second queue and nothing is held, which is what went wrong with the fence.
 - A full group takes what such an ending fetches. The reader then stands in that group's line for as many bytes before it moves `released`, by which the old process counts its room.
-- The successor can serve before the old process knows of the commit. So from the last records on, each call copies its connection's queue to the log. If the take-over
+- The successor can serve before the old process knows of the commit. So after the last records, each call copies its connection's queue to the log. If the take-over
   is abandoned, nobody reads that log, and the queue still has everything.
 - From a second take-over's last round until its outcome, neither process reads. An ending in that time notes its connection, and whoever serves afterwards puts the
   items ahead of it in the queue. A member's finish then goes by the queue too, and resets a stream whose member the successor has not brought back.
@@ -37,8 +38,9 @@ The nine scripts that broke the fence each passed one run on real processes, and
 ## The cost
 
 - One `pwrite` for each late item, and two `pread`s. While it waits, an item is in memory twice, and the file's copy is in no budget.
-- While an old process lives, each ending takes one more lock, and the reception wakes 20 times a second. Otherwise a queued call has one more load, and an ending two.
-- One descriptor for each old process that lives.
+- While an old process lives, each ending takes one more lock, and that thread wakes 20 times a second. Otherwise a queued call has one more load, and an ending two.
+- One descriptor for each old process that lives, and one thread while any does. The freeze has one more job for each worker.
+- A publication that waits for room holds up the later items of every old process.
 - None of this was timed.
 
 ## What remains
@@ -46,4 +48,5 @@ The nine scripts that broke the fence each passed one run on real processes, and
 - 0.2.0 has no log, so the race stays to it and from it. So it does without `memfd_create`, or under a limit on the size of files, where a write would raise SIGXFSZ.
 - A member that finishes in a second take-over's last round, while an older process has unread items, can hear what is published until that finish is applied.
 - A successor's own posts can still pass late ones. Only endings read on.
-- No test has one old process's finish follow a newer old process's post, since the scripted world ends each at its commit.
+- Two old processes in different time namespaces are ordered only to within their clocks' difference, which a take-over allows to be 50 ms.
+- Over 16 MiB of late posts for one connection can overflow its queue, and reset the stream (ledges-10).

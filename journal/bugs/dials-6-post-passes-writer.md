@@ -12,6 +12,8 @@ that message runs. Its post was then refused, and `a_new_writer_keeps_one_thread
 **Fix.** The worker's thread notes what a writer queues while its own connection's handler runs. If the running call is among those, a post first applies them.
 My first version did so for any call of the turn, and lost the same byte again: one closure's `finish` refused the next closure's post, which had been queued first.
 
+My second had [ledges-7](ledges-1-to-11-the-late-log.md).
+
 **What remains.** If another thread's write to that stream waits behind a message or a closure, the writer's calls stay behind it, and the post passes all of them.
 
 **Tests.** `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` was an expected failure. The test after it has further messages in the queue.
