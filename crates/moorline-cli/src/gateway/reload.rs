@@ -16,19 +16,34 @@ pub struct Reloader<'a> {
 
 impl Reloader<'_> {
     pub async fn reload(&self) {
+        self.has_reloaded().await;
+    }
+
+    /// SIGUSR2. It reloads first, since it may have overtaken a SIGHUP.
+    pub async fn vouch(&self) {
+        if !Settings::can_be_read_again(self.arguments) || self.has_reloaded().await {
+            self.endpoint.vouch_for_list();
+            tracing::info!("taking the gateways that are off the list for stopped");
+        }
+    }
+
+    async fn has_reloaded(&self) -> bool {
         let settings = Settings::read(self.arguments, self.endpoint.is_evacuating());
         // A successor reads the files again after the commit. So it has what was read before the pause, and no more.
         if self.standing.is_replaced().await {
-            return self.pass_on();
+            self.pass_on();
+            return false;
         }
         match settings.and_then(|settings| settings.apply(&self.endpoint)) {
             Ok(()) => {
                 self.report.on_reloaded();
                 tracing::info!("reloaded");
+                true
             }
             Err(error) => {
                 self.report.on_reload_refused();
                 tracing::error!("reload refused, so the old settings stay: {error:#}");
+                false
             }
         }
     }

@@ -69,7 +69,8 @@ impl Clerk {
             self.standing.set_list(now, cx.siblings.clone());
             self.next_reminder = now + REMIND_EVERY;
         }
-        if lock(&self.cluster.0.vouched).take_if(|list| Arc::ptr_eq(list, &cx.siblings)).is_some() {
+        let has_newest_list = |_: &mut _| Arc::ptr_eq(&cx.siblings, &cx.endpoint().settings().siblings);
+        if lock(&self.cluster.0.vouched).take_if(has_newest_list).is_some_and(|list| list == cx.siblings) {
             self.standing.take_word();
         }
         self.own_judge(now);

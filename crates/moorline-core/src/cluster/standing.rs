@@ -416,7 +416,7 @@ impl Standing {
                 self.seats.insert(peer.gateway, Seat::new(address));
             }
         }
-        let is_only_judge = || self.phase == Phase::In && self.in_force.judges().all(|it| it == self.own.gateway);
+        let is_only_judge = || self.in_force.is_known() && self.in_force.judges().all(|it| it == self.own.gateway);
         if (answer.judge != self.own.gateway || is_only_judge()) && answer.sent_at > self.moved_at {
             self.locations.extend(self.address.map(Location::of));
         }

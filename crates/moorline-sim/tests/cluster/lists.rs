@@ -480,3 +480,14 @@ fn a_list_that_grows_a_cluster_of_one_is_in_force_within_three_seconds_wherever_
         assert!(all.iter().all(|&host| awaited(&site, host) == [0; 3]), "step {step}");
     }
 }
+
+#[test]
+fn the_operators_word_outlasts_a_reload_of_the_same_list() {
+    let (mut site, hosts) = site_of(1, 3);
+    hosts[1..].iter().for_each(|&host| site.kill(host));
+    reload(&mut site, &hosts[..1], &hosts[..1]);
+    run(&mut site, 3 * SECOND);
+    site.world[hosts[0]].endpoint.vouch_for_list();
+    reload(&mut site, &hosts[..1], &hosts[..1]);
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts[..1]));
+}

@@ -134,7 +134,10 @@ fn a_replacement_that_starts_with_the_old_list_is_not_taken_for_the_judge_that_i
 #[test]
 fn the_only_judge_changes_its_address_by_a_reload_and_stays_in() {
     let (mut site, [host]) = cluster();
+    site.restart(host, |_| {});
+    within(&mut site, 3 * SECOND, |site| site.view(host).is_some());
+    let terms_ended = site.terms_ended(host);
     site.world[host].endpoint.set_siblings([(0, (host.ip(1, 1), HostId::PORT).into())].into());
     run(&mut site, 3 * SECOND);
-    assert!(is_in_force(&site, &[host]) && site.terms_ended(host) == 0);
+    assert!(is_in_force(&site, &[host]) && site.terms_ended(host) == terms_ended);
 }
