@@ -8,6 +8,6 @@
 
 **Fix.** SIGUSR2 reloads first, and gives no word if that is refused. The word outlasts a reload of the same list.
 
-**Test.** `the_operators_word_outlasts_a_reload_of_the_same_list`, which failed before, and the tester's script.
+**Test.** `the_operators_word_outlasts_a_reload_of_the_same_list`, which failed before. On the real program, SIGUSR2 and then SIGHUP let the gateway in.
 
 **Cost.** None.
