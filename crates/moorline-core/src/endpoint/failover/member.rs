@@ -352,7 +352,7 @@ impl Member {
         }
         self.role = Role::Ended;
         let mut state = self.failover.state();
-        if state.current.take().is_some_and(|current| !current.has_yielded) && *error == ConnectionError::TimedOut {
+        if state.current.take().is_some_and(|current| !current.has_yielded) && is_expiry(error) {
             state.order.on_timed_out();
         }
         match &state.candidate {
