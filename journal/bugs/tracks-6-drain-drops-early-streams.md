@@ -8,7 +8,7 @@
 
 **Fix.** A session keeps `accept` open from the end of its handshake, and is then accepted although the listener has stopped. One whose handshake ends after the stop is aborted at once, with nothing confirmed. A session does not move between gateways before its request.
 
-**Test.** `streams_that_were_confirmed_before_a_stop_are_read_although_their_request_comes_after_it`, which failed before.
+**Test.** `streams_that_came_before_a_stop_are_read_and_confirmed_although_their_request_comes_after_it`, which failed before.
 
 **Its script** read 15 of 15.
 

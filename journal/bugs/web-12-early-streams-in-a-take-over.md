@@ -23,4 +23,5 @@ that copy is acknowledged once the session has begun. To drop the packet instead
 
 **Tests.** `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` was an expected failure. `a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_…` failed without the fix.
 
-**Cost.** The sender of such a FIN sees one lost packet, and its confirmation comes a repeat later. A page sends no stream before `ready`. Not timed.
+**Cost.** The sender of such a FIN sees one lost packet, and its confirmation comes a repeat later. A client that awaits that confirmation before it sends its request now times out. One test did, and
+now demands no confirmation until the session, and one afterwards. A page sends no stream before `ready`. Not timed.
