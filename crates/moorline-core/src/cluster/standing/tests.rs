@@ -5,14 +5,18 @@ use crate::cluster::beat::Message;
 fn upgraded(address_of: impl Fn(u16) -> SocketAddr) -> Standing {
     let mut standing = Standing::new(1, 7);
     standing.set_list(Instant(1), Arc::new((0..3).map(|it| (it, address_of(it))).collect()));
-    let judges = Judges::from_iter(0..3);
+    hear_the_last_release(&mut standing, 0..3);
+    standing
+}
+
+fn hear_the_last_release(standing: &mut Standing, judges: std::ops::Range<u16>) {
+    let judges = Judges::from_iter(judges);
     let in_force = [Bench { generation: 1, judges: judges.clone(), locations: Locations::new() }].into_iter().collect();
     let (stamp, term, sent_at, verdict) = (Stamp::default(), standing.own.term, Instant(2), Verdict::Stale);
     let summary = Summary { judges, in_force, ..Summary::default() };
     let answer = Answer { judge: 0, stamp, term, sent_at, verdict, versions: (0, 0), entries: Vec::new(), summary };
     let Some(Message::Answer(answer)) = Message::decode(&Message::Answer(answer).encode()) else { panic!() };
     standing.on_answer(Instant(3), answer);
-    standing
 }
 
 #[test]
@@ -35,4 +39,67 @@ fn they_get_their_locations_once_most_of_them_agree_although_one_is_down() {
         standing.take_census(now);
         assert_eq!(standing.in_force.is_only(&standing.census.bench), are_most);
     }
+}
+
+/// Gateways that reach each other, and no others. As judges, they give a lease to whoever asks.
+fn play(side: &mut [Standing], from: Instant) -> Instant {
+    let mut now = from;
+    while now - from < 4 * LEASE {
+        now = now + REPEAT;
+        for asker in 0..side.len() {
+            side[asker].review(now);
+            side[asker].take_census(now);
+            for (_, address, _, beat) in side[asker].take_beats(now, false, || now.0) {
+                let Some(judge) = side.iter_mut().find(|it| it.address == Some(address)) else { continue };
+                judge.on_beat(now, &beat);
+                let answer = Answer {
+                    judge: judge.own.gateway,
+                    stamp: Stamp { incarnation: judge.own.term.incarnation, at: now },
+                    term: beat.entry.peer.term,
+                    sent_at: now,
+                    verdict: Verdict::Leased,
+                    versions: (0, 0),
+                    entries: Vec::new(),
+                    summary: judge.summary(now),
+                };
+                side[asker].on_answer(now, answer);
+            }
+        }
+    }
+    now
+}
+
+/// Five are upgraded from 0.2.0. Gateways 3 and 4 are cut off, and 0 and 1 are replaced on their side.
+fn replace_two_judges_in_a_split(is_split_amid_the_upgrade: bool) {
+    let list_of = |machines: [u8; 5]| Arc::new((0..).zip(machines.map(|it| ([10, 0, 0, it], 443).into())).collect());
+    let (old, new) = ([0, 1, 2, 3, 4], [5, 6, 2, 3, 4]);
+    let start = |now, gateway: u16, machines: [u8; 5]| {
+        let mut standing = Standing::new(gateway, 1 + u64::from(machines[usize::from(gateway)]));
+        standing.set_list(now, list_of(machines));
+        standing
+    };
+    let mut large = Vec::from_iter((0..5).map(|gateway| start(Instant(1), gateway, old)));
+    large.iter_mut().for_each(|it| hear_the_last_release(it, 0..5));
+    let now = if is_split_amid_the_upgrade { Instant(3) } else { play(&mut large, Instant(3)) };
+    let mut small = large.split_off(3);
+    play(&mut large, now);
+    let now = play(&mut small, now);
+    small.iter_mut().for_each(|it| it.set_list(now, list_of(new)));
+    small.extend([0, 1].map(|gateway| start(now, gateway, new)));
+    play(&mut large, now);
+    let now = play(&mut small, now);
+    let is_in = |it: &Standing| it.lease().is_some_and(|(_, until)| now < until);
+    assert!(large.iter().all(is_in));
+    assert!(!small.iter().any(is_in), "both sides are in");
+}
+
+#[test]
+fn judges_that_are_replaced_in_a_split_after_an_upgrade_found_no_second_cluster() {
+    replace_two_judges_in_a_split(false);
+}
+
+#[test]
+#[should_panic(expected = "both sides are in")]
+fn nor_do_judges_that_are_replaced_in_a_split_that_began_amid_the_upgrade() {
+    replace_two_judges_in_a_split(true);
 }

@@ -141,3 +141,34 @@ fn the_only_judge_changes_its_address_by_a_reload_and_stays_in() {
     run(&mut site, 3 * SECOND);
     assert!(is_in_force(&site, &[host]) && site.terms_ended(host) == terms_ended);
 }
+
+/// Gateway 3 is yet to be turned from a fleet's into a cluster's, so gateway 0 is still the only judge.
+fn replace_the_only_judge_in_a_split(starts_with_the_old_list: bool) {
+    let (mut site, [replaced]) = cluster();
+    let [one, other, absent] = [1, 2, 3].map(|number| site.add(number));
+    site.kill(absent);
+    let old = [replaced, one, other, absent];
+    old[..3].iter().for_each(|&host| site.set_list(host, &old));
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&old[..3]));
+    let new = site.add(0);
+    let list = [new, one, other, absent];
+    site.wires.borrow_mut().cut(&[replaced, one], &[new, other]);
+    run(&mut site, 3 * SECOND);
+    site.set_list(new, if starts_with_the_old_list { &old } else { &list });
+    for host in [other, new] {
+        site.set_list(host, &list);
+        run(&mut site, 5 * SECOND);
+    }
+    assert!(site.are_the_cluster(&[replaced, one]));
+}
+
+#[test]
+fn the_only_judges_replacement_founds_no_second_cluster() {
+    replace_the_only_judge_in_a_split(false);
+}
+
+#[test]
+#[should_panic(expected = "two gateways are in as number 0")]
+fn nor_does_an_only_judges_replacement_that_starts_with_the_old_list() {
+    replace_the_only_judge_in_a_split(true);
+}
