@@ -8,7 +8,7 @@ list as it stood, and 3 was reloaded with the new address. Both sides had two me
 **Cause.** In `Standing::on_answer` a process counts its own answers at whatever address its list gives it (`asked_at`), although they pass no network. With one judge that is a
 majority, as soon as a sibling's beat has told it the bench. `is_only_judge` then makes it claim that address to the others for good.
 
-**Fix.** None yet. The last fixes to these lines each caused another bug, and no tester could have followed this one.
+**Fix.** None yet, and docs/cluster.md only warns of it. The last fixes to these lines each caused another bug, and no tester could have followed this one.
 
 **Proposed cure, untried.** A process's own answers count only at addresses in `Standing::locations`. It gains one by a sibling's answer, or by founding a bench in its own census,
 but not by learning a bench. `is_only_judge` then goes. Check a restart of the only judge, a change of its address by a reload, and a lone gateway that follows 0.2.0.

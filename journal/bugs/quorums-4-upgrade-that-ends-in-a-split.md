@@ -8,7 +8,7 @@ The sides had three and four members, and 32 messages were lost in silence. If t
 **Cause.** 0.2.0 tells of no addresses, so its bench has `Location::ANY` until most of its judges agree on a list. The small side still has that bench. The replacements count as its
 judges, so the new list is neither pending nor refused, and `Census::step` gives the first generation a second set of locations.
 
-**Fix.** None yet. Asking all judges to agree on the locations would not do, since the replacements' leases count for `Location::ANY` before that step.
+**Fix.** None yet, and docs/cluster.md only warns of it. Asking all judges to agree on the locations would not do, since the replacements' leases count for `Location::ANY` before that step.
 
 **Proposed cure, untried.** While a bench has no locations, a gateway that is told of it keeps the addresses that its own list then had. It counts no judge at another address, and
 tells no such judge of the bench, until the operator's word. The replacements then stay out. That note must stay local, since lists may name one machine by different addresses.
