@@ -172,3 +172,38 @@ fn the_only_judges_replacement_founds_no_second_cluster() {
 fn nor_does_an_only_judges_replacement_that_starts_with_the_old_list() {
     replace_the_only_judge_in_a_split(true);
 }
+
+#[test]
+#[should_panic(expected = "it stays out")]
+fn the_only_judge_enters_although_its_address_changes_as_it_starts() {
+    let mut site = Site::new(1);
+    let host = site.add(0);
+    site.set_list(host, &[host]);
+    run(&mut site, 600 * MS);
+    site.world[host].endpoint.set_siblings([(0, (host.ip(1, 1), HostId::PORT).into())].into());
+    run(&mut site, 10 * SECOND);
+    assert!(is_in_force(&site, &[host]), "it stays out");
+}
+
+fn lose_one_of_three_after_a_restart(is_ready: impl Fn(&Site, HostId) -> bool) {
+    let (mut site, hosts @ [restarted, lost, other]) = cluster();
+    site.kill(restarted);
+    run(&mut site, 3 * SECOND);
+    site.restart(restarted, |_| {});
+    within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts) && is_ready(site, restarted));
+    let before = terms_ended(&site, &[restarted, other]);
+    site.kill(lost);
+    run(&mut site, 3 * SECOND);
+    assert_eq!(terms_ended(&site, &[restarted, other]), before, "the others went out");
+}
+
+#[test]
+fn three_can_lose_one_once_a_restarted_judge_has_every_lease() {
+    lose_one_of_three_after_a_restart(|site, host| site.world[host].count(Metric::ClusterLeases) == 3);
+}
+
+#[test]
+#[should_panic(expected = "the others went out")]
+fn three_can_lose_one_as_soon_as_a_restarted_judge_is_in() {
+    lose_one_of_three_after_a_restart(|_, _| true);
+}

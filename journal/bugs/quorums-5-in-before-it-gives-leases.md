@@ -1,0 +1,13 @@
+# A restarted judge is in before it gives leases, so one more loss puts three out (open)
+
+**Found by** a model that tested the membership fixes.
+
+**How it showed.** One of three was restarted, and another was killed as soon as all were in. The rest went out in 9 of 10 rounds, and members got code 3. A deploy with a drain timeout of 0 does the same.
+
+**Cause, by reading.** A new process enters on the others' leases, while its own judge answers `Early` for 1.3 s.
+
+**Fix.** None in the program. A deploy's steps now wait until `cluster_leases` equals `cluster_judges`. With that wait, the tester's script put nobody out in 5 rounds.
+
+**Proposed cure, untried.** A judge enters only once it gives leases. Each restart would then keep it out for a second longer.
+
+**Test.** `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` is expected to fail. Its control is `three_can_lose_one_once_a_restarted_judge_has_every_lease`.
