@@ -11,4 +11,6 @@ One traced wait had a cause of its own. A response and a challenge, both padded,
 
 **Tests.** `tests/load/places.rs`, `moves_stop_at_the_limit_of_the_targets_workers` and `a_successor_keeps_more_connections_than_its_workers_would_admit`.
 
+**Still open** if the limit is raised. `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` is expected to fail, with a wait of 12 s. Its 2,000 phones stand for 250,000. With 1,000 the simulated worker keeps the bound, which the real one did not.
+
 **Cost.** 500,000 quiet phones need 18 workers, or a higher limit.

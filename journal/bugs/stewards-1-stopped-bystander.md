@@ -17,6 +17,6 @@
 
 **Still open.** A gateway that has itself been out since it sent a message knows nothing of that time, and waits for all. So does one that a member has only just brought the message to.
 
-**Test.** `a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper`, which failed before.
+**Test.** `a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper`, which failed before. `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` is expected to fail: that gateway still waits after a minute, and no longer once the stopped one runs. Nothing shows the member that has just moved.
 
 **Cost.** Two short frames on each link in use after a departure, of which one shares a probe's packet. Not timed.

@@ -2,6 +2,7 @@
 
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{Dial, Direction, Handler, Metric, Publisher, SendError, StreamId, Turn};
+use moorline_sim::Violation;
 use moorline_sim::cluster::Site;
 use moorline_sim::cluster::groups::{Ending, Plan, Scene, run_one_fault, run_split, run_succession};
 use moorline_sim::world::{Credentials, HostId, MS, SECOND};
@@ -671,6 +672,36 @@ fn a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for the bystander")]
+fn nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died() {
+    let (mut scene, room, gateways) = room_of(7);
+    drop(attached(&mut scene, gateways[0], room));
+    let keepers = scene.keepers(room);
+    let others = Vec::from_iter(gateways.iter().copied().filter(|it| !keepers.contains(it)));
+    let [.., sender, bystander] = others[..] else { unreachable!() };
+    scene.kill(bystander);
+    scene.run_for(3 * SECOND).unwrap();
+    scene.set_pool(vec![sender]);
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    scene.dial_through(sender);
+    scene.run_for(SECOND).unwrap();
+    keepers.iter().for_each(|&it| scene.kill(it));
+    scene.run_for(300 * MS).unwrap();
+    pause(&mut scene, &[sender], true);
+    scene.run_for(2 * SECOND).unwrap();
+    keepers.iter().for_each(|&it| scene.restart(it));
+    pause(&mut scene, &[sender], false);
+    scene.settle().unwrap();
+    assert!(scene.site.terms_ended(sender) > 0 && scene.site.view(sender).is_some());
+
+    let may_exit = |scene: &Scene| scene.site.cluster(sender).has_confirmed_all();
+    let needs_no_bystander = scene.run_until(60 * SECOND, may_exit).unwrap();
+    scene.restart(bystander);
+    assert!(scene.run_until(10 * SECOND, may_exit).unwrap(), "something else holds it");
+    assert!(needs_no_bystander, "it waits for the bystander");
+}
+
+#[test]
 fn a_member_whose_message_is_in_doubt_is_stopped_once_its_later_ones_have_been_read() {
     let (mut scene, room, _) = busy_room(5);
     let keepers = scene.keepers(room);
@@ -846,4 +877,49 @@ fn a_dead_reader_is_not_taken_to_have_had_later_messages() {
 #[should_panic(expected = "loss untold")]
 fn a_log_does_not_resume_if_another_has_come_and_gone_on_a_gateway_that_nobody_saw() {
     assert_eq!(moorline_sim::run_groups(179_952_641_400_047).violation, None);
+}
+
+/// That seed's scene, with no race: of five gateways, only the stranger reaches a majority of the judges.
+/// Returns the verdict on a room whose members are all with its keepers.
+fn verdict_after_a_log_on_a_lone_gateway(is_killed: bool) -> Result<(), Violation> {
+    let (mut scene, room, gateways) = room_of(5);
+    drop(attached(&mut scene, gateways[0], room));
+    let keepers = scene.keepers(room);
+    let stranger = gateways.iter().copied().rfind(|it| !keepers.contains(it)).unwrap();
+    let others = Vec::from_iter(gateways.iter().copied().filter(|&it| it != stranger));
+    scene.kill(stranger);
+    scene.set_pool(keepers.clone());
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    keepers.iter().for_each(|&it| _ = scene.dial_through(it));
+    scene.run_for(SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    assert!(scene.run_until(5 * SECOND, |scene| scene.site.are_the_cluster(&others)).unwrap());
+
+    (1..others.len()).for_each(|at| scene.site.wires.borrow_mut().cut(&others[..at], &others[at..]));
+    assert!(scene.run_until(5 * SECOND, |scene| others.iter().all(|&it| scene.site.view(it).is_none())).unwrap());
+    scene.restart(stranger);
+    assert!(scene.run_until(5 * SECOND, |scene| scene.site.are_the_cluster(&[stranger])).unwrap());
+    let mut server = publisher(&scene, stranger, room);
+    server.publish(b"in another log").unwrap();
+    scene.run_for(100 * MS).unwrap();
+    assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+    assert_eq!(members_lost(&scene), 0);
+
+    if is_killed {
+        scene.kill(stranger);
+    }
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(3 * SECOND).unwrap();
+    scene.settle()
+}
+
+#[test]
+fn members_are_told_of_a_log_that_began_on_a_lone_gateway() {
+    assert_eq!(verdict_after_a_log_on_a_lone_gateway(false), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "loss untold")]
+fn members_are_told_of_a_log_on_a_lone_gateway_that_died_before_the_others_were_back() {
+    assert_eq!(verdict_after_a_log_on_a_lone_gateway(true), Ok(()));
 }

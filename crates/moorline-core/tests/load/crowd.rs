@@ -24,6 +24,8 @@ pub enum Request {
     Room(u64),
     /// The same, as a line of eight messages.
     Hall(u64),
+    /// The handler sets a receive rate, in bytes a second.
+    ReceiveRate(u32),
 }
 
 /// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo. Request 7 only joins a group.
@@ -45,7 +47,10 @@ impl Handler for Echo {
                 let streams = [(); 2].map(|()| turn.open_stream(Bidirectional).unwrap());
                 self.1.lock().unwrap().extend(streams.map(|stream| turn.writer(stream).unwrap()));
             }
-            if request >= 5 {
+            if request == 8 {
+                turn.set_receive_rate(Some(argument as u32));
+            }
+            if matches!(request, 5..=7) {
                 let join = || {
                     let (stream, group) = (turn.open_stream(Unidirectional).unwrap(), turn.group(argument));
                     turn.join(stream, &group).unwrap()
@@ -124,6 +129,7 @@ impl Handler for Phone {
                 Request::Work(micros) => (1, micros),
                 Request::Allowance(messages) => (2, messages.into()),
                 Request::Room(size) => (5, size << 32 | (self.number / size)),
+                Request::ReceiveRate(rate) => (8, rate.into()),
                 Request::Hall(size) => (6, size << 32 | (self.number / size)),
             };
             let message = [turn.now().0, request, argument].map(u64::to_ne_bytes);

@@ -68,6 +68,37 @@ fn a_surge_that_fills_the_budget_stops_no_stream_and_is_all_answered() {
     }
 }
 
+/// Each phone sends 16 KB a second, and the gateway is starved of CPU for 7 s.
+fn expect_catching_up_to_end_no_connection(request: Request) {
+    const BUDGET: u64 = 800 << 10;
+    let mut world = gateway_with_setup(1, |setup| setup.config.memory_budget = BUDGET);
+    let talkers = dial_crowd(&mut world, 60, 0.0);
+    talkers.record().request = request;
+    talkers.record().per_second = 660.0;
+    for (slowdown, seconds) in [(1, 1), (300, 7), (1, 10)] {
+        assert_eq!(talkers.record().ended, 0, "before it has its CPU back");
+        world[SERVER].slowdown = slowdown;
+        for _ in 0..seconds * 100 {
+            world.run_for(10 * MS);
+            // Beyond this, a backlog may end streams.
+            assert!(world[SERVER].count(Metric::HeldBytes) <= BUDGET / 2 * 3 + 60 * (16 << 10));
+        }
+    }
+    let ended = talkers.record().ended;
+    assert_eq!((ended, world[SERVER].count(Metric::StreamOverflows)), (0, 0), "its own backlog has ended some");
+}
+
+#[test]
+fn catching_up_after_a_surge_ends_no_connection() {
+    expect_catching_up_to_end_no_connection(Request::Nothing);
+}
+
+#[test]
+#[should_panic(expected = "its own backlog has ended some")]
+fn nor_does_it_with_a_receive_rate_of_twice_what_phones_send() {
+    expect_catching_up_to_end_no_connection(Request::ReceiveRate(32_000));
+}
+
 #[test]
 fn a_surge_ends_no_connection_whose_whole_window_waits_for_its_turns() {
     for (workers, shuffle_per_s) in [(1, 0), (2, 20)] {

@@ -20,6 +20,22 @@ fn phones_that_would_stall_a_mass_move_are_refused() {
     assert_eq!(talkers.record().ended, 2000 - places as usize);
 }
 
+/// The same phones, all admitted.
+#[test]
+#[should_panic(expected = "a stream stalled")]
+fn a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised() {
+    let mut world = gateway_with_setup(125, |setup| setup.config.connections_per_worker_max = 2000);
+    let talkers = dial_crowd(&mut world, 2000, 0.0);
+    talkers.record().per_second = 0.15;
+    world.run_for(10 * SECOND);
+    assert_eq!(talkers.record().established, 2000);
+    assert!(talkers.record().longest_stall <= 3 * SECOND, "it is overloaded before the move");
+    world.rebind_client();
+    world.run_for(20 * SECOND);
+    let longest = talkers.record().longest_stall;
+    assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs");
+}
+
 #[test]
 fn dials_that_wait_together_do_not_pass_the_limit() {
     let mut world = World::pair(|config| config.connections_per_worker_max = 20);

@@ -110,3 +110,70 @@ fn a_tunnel_takes_the_id_that_udp_has_spent_on_its_network() {
 fn it_may_be_the_id_in_use() {
     assert_eq!(Vec::from_iter((1..=7).filter(|&visits| !reaches_tcp_without_a_spare_id(visits, WIFI))), []);
 }
+
+/// A phone is suspended while only TCP works, and has new addresses once it has been `awake` so long. Wi-Fi's TCP is then
+/// dead, and a datagram may be lost. Returns how long its download stands still.
+fn wait_after_new_addresses(one_way: Micros, awake: Micros, is_lost: fn(&Datagram) -> bool) -> Micros {
+    let mut world = World::new();
+    world.one_way = one_way;
+    let mut world = world.with_pair(trust_ferry);
+    let (ferry, v6) = (Ferry::new(&mut world), "[2001:db8::1]:443".parse().unwrap());
+    ferry.state().gateway = Some(world[SERVER].address);
+    ferry.state().queue = 100 * MS;
+    (world[CLIENT].has_ipv6, world[CLIENT].sees_local_address) = (true, false);
+    world[CLIENT].endpoint.set_networks(&[WIFI, CELLULAR]).unwrap();
+    set_dual_stack(&mut world, v6, |_| false);
+    let addresses = [world[SERVER].address, v6];
+    let (client, _) = dial(&mut world, &addresses);
+    let watch = Watch { silence: Duration::from_millis(300), ..WATCH };
+    world.turn(&client, move |turn| (turn.allow_metered(true), turn.set_watch(Some(watch))));
+    ferry.run_for(&mut world, SECOND);
+    let server = world[SERVER].accepted().remove(0);
+    let download = world.open(&server);
+    let play = |world: &mut World, span: Micros| {
+        for _ in 0..span / (100 * MS) {
+            server.connection.post(download, vec![0; 2000].into()).unwrap();
+            ferry.run_for(world, 100 * MS);
+        }
+    };
+    play(&mut world, SECOND);
+    set_dual_stack(&mut world, v6, |it| is_on(it, CELLULAR) || !is_up(it));
+    for (is_paused, span) in [(true, 2 * SECOND), (false, awake)] {
+        world[CLIENT].paused = is_paused;
+        play(&mut world, span);
+    }
+
+    set_dual_stack(&mut world, v6, is_lost);
+    ferry.state().dead_network = Some(WIFI);
+    ferry.end_tunnels();
+    let (start, read) = (world.now, client.read_len(download));
+    world[CLIENT].rebind(start);
+    world[CLIENT].endpoint.set_networks(&[WIFI, CELLULAR]).unwrap();
+    server.connection.post(download, vec![0; 5000].into()).unwrap();
+    assert!(ferry.run_until(&mut world, 10 * SECOND, || client.read_len(download) > read), "it never moves");
+    world.now - start
+}
+
+fn expect_no_long_wait_after_new_addresses(is_lost: fn(&Datagram) -> bool) {
+    let cases = [1, 25].into_iter().flat_map(|it| [0, 300, 600, 1000, 3000].map(|ms| (it * MS, ms * MS)));
+    let waits = cases.map(|(one_way, awake)| (one_way, awake, wait_after_new_addresses(one_way, awake, is_lost)));
+    let late = Vec::from_iter(waits.filter(|&(one_way, _, wait)| wait > 2 * SECOND + 6 * one_way));
+    assert_eq!(late, [], "it has waited beside a route that works");
+}
+
+#[test]
+fn a_phone_with_new_addresses_finds_the_network_whose_udp_works() {
+    expect_no_long_wait_after_new_addresses(|it| !is_up(it) && is_on(it, WIFI));
+}
+
+#[test]
+#[should_panic(expected = "it has waited beside a route that works")]
+fn it_reaches_tcp_as_soon_if_that_udp_drops_large_datagrams() {
+    expect_no_long_wait_after_new_addresses(|it| !is_up(it) && (is_on(it, WIFI) || is_too_large(it)));
+}
+
+#[test]
+#[should_panic(expected = "it has waited beside a route that works")]
+fn and_if_the_udp_of_both_networks_does() {
+    expect_no_long_wait_after_new_addresses(|it| !is_up(it) && is_too_large(it));
+}
