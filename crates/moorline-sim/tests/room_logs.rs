@@ -923,3 +923,74 @@ fn members_are_told_of_a_log_that_began_on_a_lone_gateway() {
 fn members_are_told_of_a_log_on_a_lone_gateway_that_died_before_the_others_were_back() {
     assert_eq!(verdict_after_a_log_on_a_lone_gateway(true), Ok(()));
 }
+
+/// Five gateways: a room's two keepers, and the others.
+fn kept_room() -> (Scene, Vec<HostId>, Vec<HostId>) {
+    let (mut scene, room, gateways) = room_of(5);
+    drop(attached(&mut scene, gateways[0], room));
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    let (keepers, others) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+    (scene, keepers, others)
+}
+
+fn join_on(scene: &mut Scene, gateway: HostId) {
+    scene.set_pool(vec![gateway]);
+    scene.dial();
+    scene.run_for(SECOND).unwrap();
+}
+
+/// Nobody is killed: each is replaced only once it says that it may exit.
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn keepers_that_are_stopped_while_cut_off_lose_no_message_of_a_phone() {
+    let (mut scene, keepers, others) = kept_room();
+    join_on(&mut scene, others[0]);
+    scene.site.wires.borrow_mut().cut(&keepers, &others);
+    scene.run_for(4 * SECOND).unwrap();
+    keepers.iter().for_each(|&it| scene.site.world[it].endpoint.evacuate(100, Duration::from_secs(5), 0));
+    scene.run_for(10 * SECOND).unwrap();
+    for &keeper in &keepers {
+        if scene.site.world[keeper].endpoint.may_exit() {
+            scene.restart(keeper);
+        }
+    }
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(5 * SECOND).unwrap();
+    scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone() {
+    let (mut scene, keepers, others) = kept_room();
+    join_on(&mut scene, keepers[1]);
+    scene.kill(keepers[0]);
+    scene.site.wires.borrow_mut().cut(&keepers[1..], &others);
+    scene.run_for(4 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(3 * SECOND).unwrap();
+    scene.restart(keepers[0]);
+    scene.run_for(3 * SECOND).unwrap();
+    scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice() {
+    let (mut scene, keepers, others) = kept_room();
+    join_on(&mut scene, others[0]);
+    scene.kill(keepers[0]);
+    pause(&mut scene, &keepers[1..], true);
+    scene.run_for(200 * MS).unwrap();
+    scene.record().plan = Plan { targets: vec![others[1].0.into()], is_quiet: true, ..Plan::default() };
+    scene.run_for(4 * SECOND).unwrap();
+    assert_eq!(scene.count(Metric::ClusterMovesAdopted), 1);
+    for is_paused in [false, true] {
+        pause(&mut scene, &keepers[1..], is_paused);
+        scene.run_for(2500 * MS).unwrap();
+    }
+    pause(&mut scene, &keepers[1..], false);
+    scene.restart(keepers[0]);
+    scene.run_for(3 * SECOND).unwrap();
+    scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+}
