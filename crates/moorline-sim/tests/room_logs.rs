@@ -662,7 +662,11 @@ fn a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper() {
         scene.run_for(if is_room_older { 0 } else { 300 * MS }).unwrap();
         keepers.iter().for_each(|&it| scene.kill(it));
         scene.run_for(3 * SECOND).unwrap();
-        scene.settle().unwrap();
+        // A lost member's last message may be newer than another's greeting, and is due only once the keepers are back.
+        scene.record().plan.is_quiet = true;
+        scene.run_for(6 * SECOND).unwrap();
+        let hearing = scene.record().parties.iter().filter(|it| it.ending.is_none() && it.heard() > 0).count();
+        assert_eq!((members_lost(&scene), hearing), (others.len(), others.len()), "the room has not gone on");
         let owe_nothing = |scene: &Scene| others.iter().all(|&it| scene.site.cluster(it).has_confirmed_all());
         assert!(!owe_nothing(&scene), "their messages are given up");
         keepers.iter().for_each(|&it| scene.restart(it));
