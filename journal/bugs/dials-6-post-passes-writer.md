@@ -15,6 +15,7 @@ My first version did so for any call of the turn, and lost the same byte again: 
 My second had [ledges-7](ledges-1-to-11-the-late-log.md).
 
 **What remains.** If another thread's write to that stream waits behind a message or a closure, the writer's calls stay behind it, and the post passes all of them.
+`a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure` is expected to fail.
 
 **Tests.** `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` was an expected failure. The test after it has further messages in the queue.
 

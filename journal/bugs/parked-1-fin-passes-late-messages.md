@@ -15,3 +15,5 @@ and the successor reads on there ahead of any ending.
 **What remains.** 0.2.0 neither writes nor reads a log, so the race stays in a deploy from it or to it. So it does where the process can have no such file, which it logs.
 
 **The cost.** See the log's entry.
+
+**Without a log** it stays open. `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log` and `a_successors_fin_follows_an_earlier_post_in_version_3` are expected to fail.

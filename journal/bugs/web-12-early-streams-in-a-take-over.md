@@ -19,7 +19,8 @@ A stream that came ahead of a request was confirmed, and nobody read it if the r
 **Fix.** Until a session has its application, at either end, a packet with the FIN of an application's stream is applied and not acknowledged. Its sender repeats it, and
 that copy is acknowledged once the session has begun. To drop the packet instead could drop the request beside it for ever.
 
-**What remains**, by reading. The bytes of an early stream that has no FIN are acknowledged, so its sender's close may count them as delivered.
+**What remains.** The bytes of an early stream that has no FIN are acknowledged, so its sender's close may count them as delivered.
+`an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` is expected to fail.
 
 **Tests.** `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` was an expected failure. `a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_…` failed without the fix.
 

@@ -301,3 +301,27 @@ fn a_turns_post_does_not_have_another_threads_finish_pass_that_threads_closure()
     world.quieten();
     assert_eq!(client.read(stream), whole(b"ab1"));
 }
+
+/// A known issue: the writer's call stays behind the other thread's, and the post passes both.
+#[test]
+#[should_panic(expected = "it has passed the same call's write")]
+fn a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure() {
+    let (mut world, client, server) = World::connected(|_| {});
+    let stream = world.open(&server);
+    let _writer = world.turn(&server, move |turn| {
+        let (mut writer, connection) = (turn.writer(stream).unwrap(), turn.handle());
+        let go_first = move || {
+            connection.run(|_| {}).unwrap();
+            writer.post(".".into()).unwrap();
+            writer
+        };
+        let mut writer = std::thread::spawn(go_first).join().unwrap();
+        writer.post("a".into()).and(turn.post(stream, b"b")).unwrap();
+        writer
+    });
+    world.quieten();
+    let mut data = client.read(stream).data;
+    assert_eq!(data.len(), 3);
+    data.retain(|&byte| byte != b'.');
+    assert_eq!(data, b"ab", "it has passed the same call's write");
+}

@@ -144,6 +144,23 @@ fn a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read() {
     assert!(!is_confirmed || heard(4).contains(&"ahoy.".into()), "nobody has read it");
 }
 
+/// A known issue: only a packet with a FIN waits for the session.
+#[test]
+#[should_panic(expected = "nobody has read it")]
+fn an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read() {
+    let (mut world, raw) = scene();
+    send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", false);
+    let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
+    let number = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_early)).unwrap().number;
+    send(&mut world, raw, 2, 0, GREETING, false);
+    let is_acknowledged =
+        world[raw].has_received(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))));
+    let to_another_path = Vec::from_iter(CONNECT.iter().map(|&byte| if byte == b'g' { b'n' } else { byte }));
+    send(&mut world, raw, 0, 0, &to_another_path, false);
+    world.run_for(SECOND);
+    assert!(!is_acknowledged || heard(4).contains(&"ahoy".into()), "nobody has read it");
+}
+
 #[test]
 fn a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_in_the_session_and_after_a_deploy_no_sooner() {
     let (mut world, raw) = scene();

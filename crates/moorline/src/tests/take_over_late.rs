@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-const ROOM: u64 = 7;
+pub(super) const ROOM: u64 = 7;
 /// A phone's first byte, if its handler is not to pass. It is then a relay that keeps its bytes until its last call.
 const STAYS: u8 = 0;
 const PASSES: u8 = 1;
@@ -94,11 +94,11 @@ impl Process {
         Self { server: builder.serve(address, chat.clone()).unwrap(), chat, handed_over }
     }
 
-    fn replace(&self) -> Self {
+    pub(super) fn replace(&self) -> Self {
         Self::start(self.server.local_addr())
     }
 
-    fn await_hand_over(&self) -> HandedOver {
+    pub(super) fn await_hand_over(&self) -> HandedOver {
         self.handed_over.recv_timeout(Duration::from_secs(60)).unwrap()
     }
 

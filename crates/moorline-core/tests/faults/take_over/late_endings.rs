@@ -10,11 +10,11 @@ use std::task::{Context, Waker};
 
 const STREAM: StreamId = StreamId(0);
 
-#[test]
-fn a_successors_fin_follows_the_predecessors_earlier_post() {
+fn post_and_finish_in_the_successor(configure: fn(&mut Scene)) {
     let (feed, stream) = (Feed::default(), StreamId(0));
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |_| {});
     let phone = scene.guest_for(b"hello", |_| {});
+    configure(&mut scene);
     scene.deploy();
     let both = feed.0.lock().unwrap().clone();
     both[0].post(stream, "earlier".into()).unwrap();
@@ -22,6 +22,25 @@ fn a_successors_fin_follows_the_predecessors_earlier_post() {
     scene.world.run_for(RTT);
     let Reading { data, end } = phone.read(stream);
     assert!(end != Some(Ok(())) || data == b"earlier", "a clean end without the post");
+}
+
+#[test]
+fn a_successors_fin_follows_the_predecessors_earlier_post() {
+    post_and_finish_in_the_successor(|_| {});
+}
+
+/// A known issue: the post waits for the old process's next call.
+#[test]
+#[should_panic(expected = "a clean end without the post")]
+fn a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log() {
+    post_and_finish_in_the_successor(|scene| scene.has_logs = false);
+}
+
+/// The same issue, as with 0.2.0.
+#[test]
+#[should_panic(expected = "a clean end without the post")]
+fn a_successors_fin_follows_an_earlier_post_in_version_3() {
+    post_and_finish_in_the_successor(|scene| scene.version = 3);
 }
 
 /// It can reach the one phone's latest handler.
@@ -253,4 +272,104 @@ fn a_drains_close_follows_what_was_posted_late_after_the_drain_began() {
     scene.world.run_for(500 * MS);
     first.post(STREAM, "earlier".into()).unwrap();
     Ending::Close.check(&mut scene, &phone);
+}
+
+fn read_logs(endpoint: &Endpoint) {
+    assert!(endpoint.poll_late_logs(&Context::from_waker(Waker::noop())).is_ready());
+}
+
+#[test]
+fn a_late_post_that_a_second_freeze_finds_in_a_queue_stays_ahead_of_the_same_threads_next() {
+    let (mut scene, host, phone) = Ending::Finish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let (second, endpoint, same) = (host.latest(), scene.world[scene.gateway].endpoint.clone(), first.clone());
+    scene.before_last_round = Box::new(move || {
+        first.post(STREAM, "1".into()).unwrap();
+        read_logs(&endpoint);
+    });
+    scene.after_last_copy = Box::new(move || same.post(STREAM, "2".into()).unwrap());
+    // The second process's own posts go into its log, and must not take the first's with them.
+    scene.at_each_step = Box::new(move || second.post(STREAM, ".".into()).unwrap());
+    scene.deploy();
+    host.latest().finish(STREAM).unwrap();
+    scene.world.run_for(SECOND);
+    let Reading { mut data, end } = phone.read(STREAM);
+    data.retain(|&byte| byte != b'.');
+    assert_eq!((data, end), (b"12".into(), Some(Ok(()))));
+}
+
+/// The old process makes `call` and publishes, just after its commit. The successor reads both at once.
+fn publish_behind(ending: Ending, (mut scene, phone): (Scene, App), mut call: Option<Box<dyn FnOnce()>>) {
+    let (old, mut message) = (scene.world[scene.gateway].endpoint.clone(), Some(b" secret"));
+    scene.at_each_step = Box::new(move || {
+        if let Some(message) = message.take_if(|_| old.late().is_some()) {
+            call.take().into_iter().for_each(|call| call());
+            old.group(0).publish(message).unwrap();
+        }
+    });
+    scene.deploy();
+    ending.check(&mut scene, &phone);
+}
+
+#[test]
+fn a_member_does_not_hear_what_is_published_after_its_late_finish() {
+    let (scene, host, phone) = Ending::MembersFinish.scene();
+    let (first, member) = (host.latest(), host.take_member());
+    let finish = move || {
+        let mut member = Some(member);
+        Ending::MembersFinish.follow(&first, &first, || member.take().unwrap());
+    };
+    publish_behind(Ending::MembersFinish, (scene, phone), Some(Box::new(finish)));
+}
+
+#[test]
+fn a_member_does_not_hear_what_is_published_after_its_late_close() {
+    let (mut scene, host, phone) = Ending::MembersClose.scene();
+    let first = host.latest();
+    first.group(0).publish(b"earlier").unwrap();
+    scene.before_commit = Box::new(move || first.close_with_members(0, "").unwrap());
+    publish_behind(Ending::MembersClose, (scene, phone), None);
+}
+
+#[test]
+fn a_writers_join_follows_what_an_earlier_process_has_posted() {
+    let (mut scene, host, phone) = Ending::Finish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let (give, given) = std::sync::mpsc::channel();
+    host.latest().run(move |turn| give.send(turn.writer(STREAM).unwrap()).unwrap()).unwrap();
+    scene.world.run_for(RTT);
+    let (mut writer, group) = (given.try_recv().unwrap(), host.latest().group(0));
+    first.post(STREAM, "earl".into()).unwrap();
+    let member = writer.join(&group).unwrap();
+    group.publish(b"ier").unwrap();
+    member.finish();
+    Ending::Finish.check(&mut scene, &phone);
+}
+
+/// A known issue: a log is read into the queue with no regard for its bound.
+#[test]
+#[should_panic(expected = "a reader that keeps up was reset")]
+fn a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up() {
+    let play = |is_paused: bool| {
+        let (mut scene, host, phone) = Ending::Finish.scene();
+        let first = host.latest();
+        scene.deploy();
+        scene.world.recording = false;
+        for _ in 0..20 {
+            (0..100).for_each(|_| first.post(STREAM, vec![7; 10_000].into()).unwrap());
+            if !is_paused {
+                read_logs(&scene.world[scene.gateway].endpoint);
+                scene.world.run_for(SECOND);
+            }
+        }
+        host.latest().run(|turn| _ = turn.finish(STREAM)).unwrap();
+        scene.world.run_for(30 * SECOND);
+        let Reading { data, end } = phone.read(STREAM);
+        (data.len(), end)
+    };
+    let whole = (20_000_000, Some(Ok(())));
+    assert_eq!(play(false), whole, "the control has failed");
+    assert_eq!(play(true), whole, "a reader that keeps up was reset");
 }

@@ -48,6 +48,8 @@ struct Scene {
     meddle: fn(&mut [u8]),
     /// What other threads do before each step.
     at_each_step: Box<dyn FnMut()>,
+    /// The same once a freeze has applied the queues for the last time.
+    before_last_round: Box<dyn FnMut()>,
     /// The same in a freeze's last moment.
     after_last_copy: Box<dyn FnMut()>,
     /// The same after the last records.
@@ -82,6 +84,7 @@ impl Scene {
             foreign_lag: None,
             meddle: |_| {},
             at_each_step: Box::new(|| {}),
+            before_last_round: Box::new(|| {}),
             after_last_copy: Box::new(|| {}),
             before_commit: Box::new(|| {}),
             fails_at_commit: false,

@@ -18,3 +18,14 @@ async fn a_send_between_the_commit_and_its_connections_end_says_that_the_server_
     scene.listeners[0].endpoint().keep_late(moorline_core::take_over::VERSION, std::task::Waker::noop().clone());
     assert_eq!(send.try_send(b"tick"), Err(SendError::Connection(replaced())));
 }
+
+#[tokio::test]
+async fn a_wish_to_move_after_the_last_records_does_not_end_its_connection() {
+    let (scene, connection) = Scene::new().await;
+    let (address, wishing) = (scene.address(), connection.clone());
+    let heir = crate::tests::take_over::Heir(move || wishing.move_to_gateway(1));
+    let _successor = spawn_blocking(move || server().take_over(true).serve(address, heir)).await.unwrap().unwrap();
+    let (mut send, mut recv) = scene.phone.open_bi().await.unwrap();
+    send.send_last(&b"echo"[..]).await.unwrap();
+    assert_eq!(patiently(recv.recv_to_end(4)).await.unwrap(), b"echo");
+}
