@@ -998,3 +998,37 @@ fn a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_
     scene.run_for(3 * SECOND).unwrap();
     scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
 }
+
+/// With the second keeper paused, only two are upgraded, so the home goes on with one copy.
+#[test]
+fn a_gateway_of_the_last_release_that_is_leaving_has_no_message_given_twice() {
+    let mut scene = Scene::new(1, 4, 2, 1 << 30);
+    let gateways = scene.gateways.clone();
+    let (home, old) = (gateways[0], gateways[3]);
+    scene.site.cluster(old).pose_as_last_release();
+    scene.run_for(3 * SECOND).unwrap();
+    let room = (0..).find(|&room| scene.site.view(home).unwrap().home(room) == 0).unwrap();
+    drop(attached(&mut scene, home, room));
+    let second = scene.keepers(room)[1];
+    let asker = gateways[1..3].iter().copied().find(|&it| it != second).unwrap();
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    [home, asker].into_iter().for_each(|it| _ = scene.dial_through(it));
+    scene.run_for(SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    scene.run_for(100 * MS).unwrap();
+    pause(&mut scene, &[second], true);
+    scene.run_for(2 * SECOND).unwrap();
+    scene.site.wires.borrow_mut().cut_one_way(&[home], &[asker]);
+    scene.record().plan.is_quiet = false;
+    scene.run_for(150 * MS).unwrap();
+    scene.kill(home);
+    pause(&mut scene, &[second], false);
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(5 * SECOND).unwrap();
+    assert_eq!(scene.site.terms_ended(asker), 0);
+    scene.restart(home);
+    scene.site.cluster(old).hand_over_logs();
+    scene.run_for(8 * SECOND).unwrap();
+    scene.settle().unwrap();
+    assert!(scene.site.cluster(asker).has_confirmed_all());
+}

@@ -377,6 +377,8 @@ impl Desk {
             Frame::Gave { name, epoch, forgotten, senders, orphan } => {
                 at.any_replica(name, |it, cx| match orphan {
                     Some(orphan) if it.may_have_gone_on(cx.scope, epoch, &orphan) => it.on_unknown(epoch, way.gateway),
+                    // Beside the release before, a home may go on alone. A member may yet speak, so it is asked again.
+                    Some(_) if !cx.scope.ring.are_all_upgraded => {}
                     _ => it.on_gave(cx, epoch, forgotten, &senders),
                 });
             }

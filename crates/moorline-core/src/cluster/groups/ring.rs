@@ -34,6 +34,8 @@ pub(super) struct Ring {
     pub homes: Vec<u16>,
     /// Those of them that are not known to run the release before, which keeps no copies.
     pub keepers: Vec<u16>,
+    /// Each other member has said that it keeps copies, whether it serves or leaves.
+    pub are_all_upgraded: bool,
     pub testimony: Testimony,
     pub departures: Departures,
     pub is_leaving: bool,
@@ -433,6 +435,10 @@ impl Siblings {
             let keeping = view.members().iter().filter(|peer| self.serves(view, peer) && keeps(process_of(peer)));
             keepers.extend(keeping.map(|peer| peer.gateway));
         }
+        let are_all_upgraded = view.as_ref().is_some_and(|view| {
+            let mut others = view.members().iter().filter(|peer| process_of(peer) != process_of(&view.own()));
+            others.all(|peer| self.statements.contains_key(&process_of(peer)))
+        });
         self.cleared.iter_mut().for_each(|rivals| rivals.extend(homes.iter().copied()));
         let (version, breaks, is_leaving) = (self.ring.version + 1, self.breaks, self.own.is_leaving);
         let is_member = |way: &&Arc<Way>| view.as_ref().is_some_and(|view| view.has(way.gateway));
@@ -449,6 +455,7 @@ impl Siblings {
             view,
             homes,
             keepers,
+            are_all_upgraded,
             testimony,
             departures,
             is_leaving,
