@@ -201,7 +201,8 @@ impl Endpoint {
         Some(outcome)
     }
 
-    /// Takes what the logs hold now, in the order of its calls. Only with a `task` does it wait for room.
+    /// Takes what the logs hold now, in the order of its calls. Only with a `task` does a log wait for room. The others
+    /// then pass it, up to an ending, which first fetches all that is older.
     fn read_logs(&self, readers: &mut [Reader], task: Option<&Context<'_>>) -> Poll<()> {
         if let Some(context) = task {
             for reader in &mut *readers {
@@ -211,35 +212,44 @@ impl Endpoint {
         }
         // Whatever was accepted before one of these has been written by now, and so is found ahead of it.
         let goals = Vec::from_iter(readers.iter().map(|reader| reader.log.marks().written.load(SeqCst)));
-        while readers.iter().zip(&goals).any(|(reader, &goal)| !reader.is_unreadable && reader.taken() < goal) {
-            let heads = readers.iter_mut().filter_map(|reader| Some((reader.peek()?, reader)));
-            let Some(((_, len), reader)) = heads.min_by_key(|&((stamp, _), _)| stamp) else { break };
+        let (mut is_held, mut forced_until) = (vec![false; readers.len()], None);
+        let is_due = |reader: &Reader, goal| !reader.is_unreadable && reader.taken() < goal;
+        while (0..readers.len()).any(|index| !is_held[index] && is_due(&readers[index], goals[index])) {
+            let free = readers.iter_mut().enumerate().filter(|&(index, _)| !is_held[index]);
+            let heads = free.filter_map(|(index, reader)| Some((reader.peek()?, index)));
+            let Some(((stamp, len), index)) = heads.min_by_key(|&((stamp, _), _)| stamp) else { break };
+            let (reader, task) = (&mut readers[index], task.filter(|_| Some(stamp) > forced_until));
             if task.is_some() && !reader.debts.is_empty() {
-                return Poll::Pending;
+                is_held[index] = true;
+                continue;
             }
-            ready!(self.take_next(reader, len, task));
+            let mut written = vec![0; len as usize];
+            let is_read = reader.log.read_at(reader.taken() + HEAD_LEN, &mut written);
+            match is_read.then(|| Item::read(&written).ok()).flatten() {
+                None => reader.give_up(),
+                Some(Item::Operation(_, operation)) if operation.is_ending() && is_held.contains(&true) => {
+                    forced_until = Some(stamp);
+                    is_held.fill(false);
+                }
+                Some(item) => is_held[index] = self.take_item(reader, item, len, task).is_pending(),
+            }
         }
         let is_in_debt = readers.iter().any(|reader| !reader.debts.is_empty());
-        if is_in_debt { Poll::Pending } else { Poll::Ready(()) }
+        if is_in_debt || is_held.contains(&true) { Poll::Pending } else { Poll::Ready(()) }
     }
 
-    fn take_next(&self, reader: &mut Reader, len: u32, task: Option<&Context<'_>>) -> Poll<()> {
-        let (at, mut written) = (reader.taken() + HEAD_LEN, vec![0; len as usize]);
-        match reader.log.read_at(at, &mut written).then(|| Item::read(&written)) {
-            Some(Ok(Item::Operation(key, operation))) => {
+    fn take_item(&self, reader: &mut Reader, item: Item<'_>, len: u32, task: Option<&Context<'_>>) -> Poll<()> {
+        match item {
+            Item::Operation(key, operation) => {
                 self.push_late(key, operation, reader.overtaken.contains(&key.slot).then_some(shuts_out));
             }
-            Some(Ok(Item::Publication { group, sender, message })) => match task {
+            Item::Publication { group, sender, message } => match task {
                 Some(context) => ready!(self.group(group).poll_publish_late(context, sender, message)),
                 None if self.group(group).force_late(sender, message) => {}
                 None => *reader.debts.entry(group).or_default() += message.len(),
             },
-            _ => {
-                reader.give_up();
-                return Poll::Ready(());
-            }
         }
-        reader.log.marks().taken.store(at + u64::from(len), SeqCst);
+        reader.log.marks().taken.store(reader.taken() + HEAD_LEN + u64::from(len), SeqCst);
         reader.release();
         reader.log.discard_before(reader.taken());
         Poll::Ready(())
