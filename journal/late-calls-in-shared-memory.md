@@ -40,7 +40,7 @@ The nine scripts that broke the fence each passed one run on real processes, and
 - One `pwrite` for each late item, and two `pread`s. While it waits, an item is in memory twice, and the file's copy is in no budget.
 - While an old process lives, each ending takes one more lock, and that thread wakes 20 times a second. Otherwise a queued call has one more load, and an ending two.
 - One descriptor for each old process that lives, and one thread while any does. The freeze has one more job for each worker.
-- A publication that waits for room holds up the later items of every old process.
+- A publication that waits for room holds up its own process's later items. Other processes' items [pass it](bugs/relays-1-full-group-holds-other-logs.md), up to an ending.
 - None of this was timed.
 
 ## What remains

@@ -4,6 +4,7 @@ mod bystanders;
 mod calls;
 mod gateway;
 mod late_endings;
+mod late_merge;
 mod left_behind;
 mod phones;
 mod records;
@@ -58,6 +59,8 @@ struct Scene {
     fails_at_commit: bool,
     /// What is sent late meets 0.2.0, as if that had replaced the successor.
     is_rolled_back_at_once: bool,
+    /// A replaced process can still finish streams.
+    keeps_old_handlers: bool,
     /// In the last take-over.
     copied_in_freeze: usize,
     lost_late: u64,
@@ -89,6 +92,7 @@ impl Scene {
             before_commit: Box::new(|| {}),
             fails_at_commit: false,
             is_rolled_back_at_once: false,
+            keeps_old_handlers: false,
             copied_in_freeze: 0,
             lost_late: 0,
             has_logs: true,
