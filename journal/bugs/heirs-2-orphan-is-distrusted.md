@@ -10,7 +10,7 @@
 **Cause.** The survivor's copy is an [orphan](known-1-one-keeper-dies.md). The asker believes it only if its own `Departures` rule out that the dead keeper went on with a third (`Replica::may_have_gone_on`).
 
 1. The asker has itself been out, and its `Departures` begin anew with each term.
-2. A seat that has moved has no `served_at`, so only `has_only_one_followed` can serve. That needs the term in which the copy was kept, and `gone_at` has only a gateway's last departure.
+2. A seat that has moved has no `served_at`, so only the rule that [was undone](partings-7-mover-and-an-orphan.md) could serve. That needs the term in which the copy was kept, and `gone_at` has only a gateway's last departure.
 
 **Why it is open.** An orphan that is believed wrongly has a message heard twice, and both cures widen that belief. Neither was tried.
 

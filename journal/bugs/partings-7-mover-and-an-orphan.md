@@ -1,4 +1,4 @@
-# partings-7: a member that moved with its doubt lost its messages when one keeper died
+# partings-7: a member that moved with its doubt loses its messages when one keeper died
 
 **Found by** a model that tested [that cure](known-1-one-keeper-dies.md) from outside.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A gateway trusted the orphan only by what it had seen since it had sent those messages itself.
 
-**Fix.** The orphan names its own term and its other keeper. A third keeper can have been recruited only after that term had left the views, so it also does if the asker has seen that term go, and nobody but the dead keeper since.
+**Open. Its fix was undone.** In db206f0d the orphan named its own term and its other keeper, and was trusted if the asker had seen that term go, and nobody but the dead keeper since.
+That took the order of the asker's views for the order of the home's. A model that tested it had a third keeper go out 0.2 s after the paused one, and a member heard a message twice in 8 of about 23 runs (heirs-4).
+A silent repeat is worse than the old loss, whose sender has had code 3. A cure must carry `served_at` with the move, in terms that both gateways know.
 
-**Test.** `nor_if_their_members_move_meanwhile`, which failed before.
-
-**Cost.** About 30 bytes in such an answer.
+**Test.** `nor_if_their_members_move_meanwhile` is expected to fail. heirs-4 has no test, and its script was not run again.

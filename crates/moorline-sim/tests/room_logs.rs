@@ -761,6 +761,7 @@ fn phones_lose_no_message_if_one_keeper_dies_while_the_other_is_paused() {
 }
 
 #[test]
+#[should_panic(expected = "accepted lost")]
 fn nor_if_their_members_move_meanwhile() {
     for dead in [0, 1] {
         let (mut scene, room, gateways) = room_of(5);

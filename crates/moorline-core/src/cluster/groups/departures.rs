@@ -3,7 +3,7 @@
 //!
 //! A way shows that its home served: had that sent a replica elsewhere, the word would have come before any later answer.
 
-use crate::cluster::{Peer, Term, View};
+use crate::cluster::View;
 use std::collections::BTreeMap;
 
 /// How many times a gateway's view has lost a member's term, or its own term has changed.
@@ -13,7 +13,7 @@ pub(super) type Count = u64;
 pub(super) struct Departures {
     pub count: Count,
     /// Those that have gone in this term, and for all others its beginning. It knows nothing of the time before.
-    gone_at: BTreeMap<u16, (Count, Term)>,
+    gone_at: BTreeMap<u16, Count>,
     entered_at: Count,
 }
 
@@ -25,7 +25,7 @@ impl Departures {
         };
         for peer in last.members().iter().filter(|peer| view.members().binary_search(peer).is_err()) {
             self.count += 1;
-            self.gone_at.insert(peer.gateway, (self.count, peer.term));
+            self.gone_at.insert(peer.gateway, self.count);
         }
     }
 
@@ -36,18 +36,12 @@ impl Departures {
 
     /// For a gateway that is not in the view: whether it has been in none since then.
     pub fn had_gone_by(&self, gateway: u16, count: Count) -> bool {
-        self.gone_at.get(&gateway).map_or(self.entered_at, |&(at, _)| at) <= count
-    }
-
-    /// Whether it has seen that term go, and since then at most that other gateway.
-    pub fn has_only_one_followed(&self, peer: Peer, other: u16) -> bool {
-        let since = self.gone_at.get(&peer.gateway).filter(|&&(_, term)| term == peer.term);
-        since.is_some_and(|(since, _)| self.gone_at.iter().all(|(&it, (at, _))| at <= since || it == other))
+        *self.gone_at.get(&gateway).unwrap_or(&self.entered_at) <= count
     }
 
     /// Whether that gateway has gone since then, and at most one more.
     pub fn is_one_of_two_since(&self, gateway: u16, count: Count) -> bool {
-        let gone = || self.gone_at.iter().filter(|&(_, &(at, _))| at > count);
+        let gone = || self.gone_at.iter().filter(|&(_, &at)| at > count);
         self.entered_at <= count && gone().any(|(&it, _)| it == gateway) && gone().count() <= 2
     }
 }

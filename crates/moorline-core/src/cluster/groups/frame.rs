@@ -240,9 +240,7 @@ fields! {
     #[derive(Clone)]
     struct Orphan {
         head: u64,
-        /// Its own keeper, in the term that it was sure in, and the others that it lists.
         keeper: Keeper,
-        others: Vec<u16>,
     }
 }
 

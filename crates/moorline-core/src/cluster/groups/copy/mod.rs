@@ -100,7 +100,7 @@ impl LogCopy {
     }
 
     pub fn as_orphan(&self) -> Orphan {
-        Orphan { head: self.kept.log.head(), keeper: self.kept.own, others: self.keepers().collect() }
+        Orphan { head: self.kept.log.head(), keeper: self.kept.own }
     }
 
     pub fn log(&self) -> &Log {

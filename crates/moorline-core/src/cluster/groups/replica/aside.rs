@@ -78,10 +78,8 @@ impl Replica {
     /// in some clusters does it need none.
     pub fn may_have_gone_on(&self, Scope { ring, .. }: Scope<'_>, epoch: u64, orphan: &Orphan) -> bool {
         let (keeper, departures) = (orphan.keeper.peer(), &ring.departures);
-        let is_last = matches!(orphan.others[..], [dead] if departures.has_only_one_followed(keeper, dead));
         let is_whole = |seat: &Seat| {
-            seat.sent.from.offset <= orphan.head
-                && (is_last || departures.is_one_of_two_since(keeper.gateway, seat.served_at))
+            seat.sent.from.offset <= orphan.head && departures.is_one_of_two_since(keeper.gateway, seat.served_at)
         };
         let mut seats = self.aside.get(&epoch).into_iter().flat_map(|aside| &aside.seats);
         ring.is_leaving && ring.keepers.len() <= 2
