@@ -43,6 +43,14 @@ impl Scene {
             Arc::new(builder.listen_with((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), options(id)).unwrap())
         });
         until(async || listeners.iter().all(|it| it.cluster_members() == Some(vec![0, 1, 2]))).await;
+        // A record that crosses a starting sibling's inquiry is refused.
+        let totals = |metric| listeners.each_ref().map(|it| it.endpoint().total(metric));
+        until(async || {
+            let sent = totals(Metric::ClusterLinkBytesSent);
+            sleep(Duration::from_millis(200)).await;
+            totals(Metric::ClusterLinks) == [2; 3] && totals(Metric::ClusterLinkBytesSent) == sent
+        })
+        .await;
         let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
         let phone = patiently(client.connect(balance(&list, port.clone()), "localhost")).await.unwrap();
         let connection = patiently(listeners[0].accept()).await.unwrap();
