@@ -373,3 +373,50 @@ fn a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up() {
     assert_eq!(play(false), whole, "the control has failed");
     assert_eq!(play(true), whole, "a reader that keeps up was reset");
 }
+
+/// relays-3
+#[test]
+#[should_panic(expected = "no FIN")]
+fn a_member_that_finishes_in_a_second_freeze_gets_its_fin_although_another_group_has_a_late_message() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let mut member = Some(host.take_member());
+    scene.after_last_copy = Box::new(move || {
+        first.group(1).publish(b"unrelated").unwrap();
+        member.take().unwrap().finish();
+    });
+    // As for a handler that is saved without its member.
+    scene.service = Arc::new(Feed::default());
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read_end(STREAM), Some(Ok(())), "no FIN");
+}
+
+/// relays-4
+#[test]
+#[should_panic(expected = "it has heard more")]
+fn a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_the_commit() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let (old, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
+    scene.after_last_copy = Box::new(move || member.take().unwrap().finish());
+    scene.at_each_step = Box::new(move || old.late().into_iter().for_each(|_| old.group(0).publish(b"later").unwrap()));
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read_end(STREAM), Some(Ok(())));
+    assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
+}
+
+/// relays-5
+#[test]
+#[should_panic(expected = "the stream stays open")]
+fn a_members_finish_after_a_hand_over_to_0_2_0_ends_its_stream() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let (old, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
+    scene.version = 3;
+    scene.at_each_step =
+        Box::new(move || member.take_if(|_| old.late().is_some()).into_iter().for_each(Member::finish));
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert!(phone.read_end(STREAM).is_some(), "the stream stays open");
+}
