@@ -23,6 +23,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Finishing 0.2.0 | [The outside check](outside-check-of-0.2.0.md), [old bugs and fresh seeds](old-bugs-at-0.2.0.md), [the cluster on separate machines](cluster-on-machines.md), [one large gateway](one-large-gateway.md), [the published figures](figures-of-0.2.0.md), [a last look at speed](last-look-at-speed.md), [skimming](skimming.md), [upgrading from 0.1.0](upgrading-from-0.1.0.md), [words and hooks](words-and-hooks.md), [the last fixes' second reading](second-reading-of-the-last-fixes.md), [what being behind costs](cost-of-being-behind.md), [those measured again](last-figures-of-0.2.0.md) |
 | Mending 0.2.0 | [A second copy of each log](second-copy.md), [one cluster](one-cluster.md), [detours](detours.md), [one queue for a replica](one-queue-for-a-replica.md), [who is slow](slow-beside-a-real-member.md), [granted places](places-are-granted.md), [unanswered moves](unanswered-moves.md), [when a process may exit](when-a-process-may-exit.md), [calls in a take-over](calls-in-a-take-over.md), [waits over a stop](waits-over-a-stop.md), [routes by evidence](routes-by-evidence.md), [the changed tests](second-reading-of-the-first-cures.md), [checks, costs and leads](checks-of-the-first-cures.md) |
 | The second cures | [Both keepers away](both-keepers-away.md), [dead or cut off](dead-or-cut-off.md), [a cluster of two](a-cluster-of-two.md), [waiting for memory](waiting-for-memory.md), [places for a round](places-for-a-round.md), [handshakes on a full uplink](handshakes-on-a-full-uplink.md), [restored checks](restored-checks.md), [testers, costs and leads](checks-of-the-second-cures.md) |
+| The third cures | [Late calls in shared memory](late-calls-in-shared-memory.md), [our own backlog](our-own-backlog.md), [large networks](large-networks.md), [dials and long frames](dials-and-long-frames.md), [rooms on lossy links](rooms-on-lossy-links.md), [testers, costs and leads](checks-of-the-third-cures.md) |
 
 ## Bugs
 

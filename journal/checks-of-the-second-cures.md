@@ -69,9 +69,6 @@ the bound of `dead_way_up`, which is twice the manual's, the groups' `two places
 - With 5% loss and 20 ms of jitter between gateways, rooms fell a minute behind, and 54 acknowledged messages were missing at the record's end.
 - On congested links, code 3 came 10 s after two gateways were cut off, and not 2.
 - A cluster of both releases with overlapping faults had five unheard messages in one run.
-- A leaving gateway refuses a list that lacks itself, so shifts-3's script still finds its list pending.
 - A member that waits for room when it is set aside is not stopped.
 - Against a 0.2.0 gateway, hosted phones stood still for 38 to 73 s, three times in one run.
-- A WebTransport client that stops an early stream is still given its empty FIN or its reset.
-- A `discard` that is queued ahead of a turn's close may bring endings-3 back. One scripted scene did not show it.
 - A handler that gets room is not always offered its unread bytes in that turn, which costs a round.

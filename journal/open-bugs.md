@@ -11,37 +11,45 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
-| known-2 | An acknowledged message goes unheard if all of its … | **None.** [The rest](both-keepers-away.md). |
-| split-90019 | In 1 of 950 simulated faults of several gateways … | `heavy_loss_costs_no_phone_a_message` |
-| known-4 | A replaced process loses what it still relays if … | Case `known-4` |
+| heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
+| heirs-1 | Stopping both of a room's keepers while they are … | `keepers_that_are_stopped_while_cut_off_lose_no_message_of_a_phone` |
+| groups-400047 | If a gateway enters alone while all others are … | `members_are_told_of_a_log_on_a_lone_gateway_that_died_before_the_others_were_back`, `a_log_does_not_resume_if_another_has_come_and_gone_on_a_gateway_that_nobody_saw` |
+| known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
+| known-4 | A replaced process loses what it has yet to … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
-| web-12 | Nobody reads streams that came ahead of a session's … | `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` |
-| parked-1 | After a take-over, the successor's FIN or close can … | `a_successors_fin_follows_the_predecessors_earlier_post` |
+| web-12 | The bytes of an unfinished stream that came ahead … | `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` |
+| parked-1 | In a take-over from or to 0.2.0, or under … | `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log`, `a_successors_fin_follows_an_earlier_post_in_version_3` |
+| relays-2 | If a still older process finishes a stream in … | `an_older_processs_fin_follows_a_post_just_after_the_last_records` |
+| relays-5 | After a roll-back to 0.2.0, or once the old … | `a_members_finish_after_a_hand_over_to_0_2_0_ends_its_stream` |
 
 ## Wrong answers
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-7 | A fresh start while gateways off its list run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster`, `a_judge_that_is_replaced_while_it_is_only_cut_off_gives_no_second_cluster` |
+| known-7 | A start of all listed gateways while others run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster` |
+| quorums-1 | The only judge's replacement gives two clusters if it … | `nor_does_an_only_judges_replacement_that_starts_with_the_old_list` |
+| quorums-4 | Replacing judges during a split that began amid an … | `nor_do_judges_that_are_replaced_in_a_split_that_began_amid_the_upgrade` |
 | asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one` |
-| tallies-1 | If a gateway is cut off just after a … | `a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_after_the_move` |
-| dials-6 | `Turn::post` passes what the same call has sent by … | `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` |
+| tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
+| partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. None for `ConnectionRef::close`. |
+| diaries-2 | Behind a slow link, a new member can hear … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
+| relays-4 | A member that is finished in a take-over's freeze … | `a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_the_commit` |
+| dials-6 | `Turn::post` passes what the same call has sent by … | `a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure` |
 | pages-4 | When a Firefox page is reloaded, a cut upload … | Case `pages-4` |
 | known-8 | quinn can take an upload that the server stopped … | **None.** It is quinn's, and `quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it` shows that. |
 | known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
-| known-14 | A close says `delivered: false` with nothing lost, for … | **None.** `page_never_reads` in `testbed/browsers` plays it. |
-| known-15 | A second drain shortens a phone's time with no … | `a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time`, `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
-| ops-15 | A gateway that comes back without its cluster resets … | `nor_does_one_that_has_lost_its_state_directory` |
+| known-14 | A close says `delivered: false` with nothing lost, for … | `a_drain_confirms_a_member_that_has_had_every_message`. None for the page. |
+| known-15 | A phone that was suspended while idle can be … | `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
+| ops-15 | A gateway that comes back without its cluster resets … | **None.** It needs 0.2.0's program. |
 | known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
 ## One stranger harms others
 
 | ID | Issue | Shown by |
 |---|---|---|
-| ledgers-3 | The first second of a flood of abandoned handshakes … | **None.** [The figures](handshakes-on-a-full-uplink.md). |
+| ledgers-3 | The first second of a flood of abandoned handshakes … | `nor_do_they_behind_a_deep_queue` |
 | known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
-| known-37 | No budget counts ordinary handshakes, links' buffers or a … | **None.** |
-| guards-6 | A move's target does not run a client verifier … | **None.** |
+| known-37 | No budget counts ordinary handshakes, links' buffers or a … | `abandoned_handshakes_count_against_the_memory_budget`, for the handshakes |
 | guards-4 | With `from_rustls`, a stranger on the ferry's port can … | `so_is_it_with_a_rustls_configuration` |
 | known-34 | A start with an empty state directory holds a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
 | guards-5 | The reliable bytes of streams that are reset ahead … | `the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate` |
@@ -51,10 +59,10 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-38 | With a quarter of the CPU that they need … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](places-for-a-round.md). |
-| known-66 | Past seven eighths of the memory budget, a room … | **None.** |
-| known-44 | Once a surge or unread streams have filled the … | `senders_wait_before_any_unread_byte_goes_for_memory`, `a_surge_that_fills_the_budget_stops_no_stream_and_is_all_answered`. [A cure failed](waiting-for-memory.md). |
-| budgets-2 | After an outage in a rush that leaves over … | `an_outage_in_a_rush_has_nobody_refused` |
-| known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | **None.** Case `all-move` now has most of its phones refused. |
+| known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
+| known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`, `nor_does_it_with_a_receive_rate_of_twice_what_phones_send`. [A cure failed](waiting-for-memory.md). |
+| known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
+| crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
@@ -68,8 +76,10 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
 |  | A gateway that loses half of its packets stalls … | `a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere` |
+| surges-5 | Streams that poll `try_send` in frames of 50 ms … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
-| dials-11 | After an outage or new addresses, a phone can … | Case `frames-3`. Case `dials-11`, with `MOORLINE` set to 0.2.0's program |
+| dials-11 | After new addresses, a phone whose UDP drops large … | `it_reaches_tcp_as_soon_if_that_udp_drops_large_datagrams`, `and_if_the_udp_of_both_networks_does` |
+| handsets-5 | If a busy ferry of 0.2.0 is restarted, a … | **None.** It needs 0.2.0's program. |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
 | dials-10 | If its ferry runs on Linux before 6.15, or … | Case `dials-10`, on such a system |
@@ -77,11 +87,11 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | rooms-8 | A long message holds up the other rooms on … | `another_room_on_its_link_goes_on` |
 |  | On a link between gateways with a round trip … | `a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips` |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead` |
-| tallies-5 | A member whose move has no answer gets code … | **None.** |
+| tallies-5 | A member whose move has no answer gets code … | `a_member_whose_move_has_no_answer_keeps_its_place_in_a_loud_room` |
 | known-22 | Chromium ends a session after 6 s without an … | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. |
 | known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
-| known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate |
-| known-25 | A member that reads promptly is reset as too … | **None.** |
+| known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
+| known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
 | known-28 | Behind a balancer that rewrites addresses, a phone that … | `two_gateways_with_one_number_do_not_reset_each_others_phones`. None for the balancer. |
 
 ## Deploys and restarts
@@ -89,12 +99,16 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive` |
-| seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back` |
+| seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
-| pairs-2 | An evacuation drains some phones if the target's `client_verifier` … | `a_verifier_has_its_second_although_it_waits_for_a_thread` |
+| quorums-5 | Three gateways cannot lose one for 1.3 s after … | `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` |
+| quorums-6 | A cluster of one stays out if its address … | `the_only_judge_enters_although_its_address_changes_as_it_starts` |
+| stewards-1 | A gateway that has itself been out while a … | `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
-| known-27 | A process that is replaced or drained waits while … | **None.** |
+| known-27 | A process that is replaced or drained waits while … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection`, `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream` |
+| relays-3 | While an older process still publishes, a `Member::finish` in … | `a_member_that_finishes_in_a_second_freeze_gets_its_fin_although_another_group_has_a_late_message` |
+| ledges-10 | Over 16 MiB of late posts to one connection … | `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
 | known-59 | Megabytes of parked state that change just before the … | **None.** |
 | known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
@@ -104,9 +118,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| engine-3 | A dial without a failover fails if it is … | `a_plain_dial_outlives_a_suspend_that_is_longer_than_its_timeout` |
-| dials-7 | With frames of over 250 ms, a failover spends … | Case `dials-7` |
-| dials-2 | A phone that sleeps for about its idle timeout … | **None.** [Why](bugs/frames-1-late-radio-leaves-a-healthy-server.md). |
+| dials-2 | A phone that sleeps or is cut off for … | `so_is_one_after_a_longer_suspend_if_the_server_did_fail` |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |

@@ -713,3 +713,60 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [A list that dropped both of two judges came into force beside a proxy's holder](pairs-1-holder-beside-a-new-list.md)
 - [A slow verifier has phones drained in an evacuation](pairs-2-verifier-waits-for-a-thread.md)
 - [A reader was reset while only our budget held it back](reader-reset-for-our-share.md)
+
+## Found or mended after the second cures of 0.2.0
+
+- [A replacement that started with the old list still gave two clusters](benches-1-replacement-with-the-old-list.md)
+- [An upgrade put everybody out if one list named the machines by other addresses](benches-2-upgrade-with-other-addresses.md)
+- [A list that grew a cluster of one took over 3 s to come into force](benches-3-growing-from-one.md)
+- [A busy TLS pool had phones drained that had no certificate to judge](benches-4-busy-pool-drains-moves.md)
+- [After an upgrade with one gateway down, replaced judges gave two clusters again](benches-5-upgrade-with-one-down.md)
+- [A cluster of one went out when a reload changed its address](benches-6-only-judge-changes-address.md)
+- [SIGUSR2 could overtake a SIGHUP, and the word was lost](benches-7-word-overtakes-the-reload.md)
+- [A phone's message waits over 3 s in a mass move](crowd-100795-probe-lacks-the-message.md)
+- [A dial on TCP alone could fail across its ferry's restart](dial-across-a-ferrys-restart.md)
+- [A close was `Ok` without a message that another gateway had confirmed before it](diaries-1-close-passes-a-confirmed-message.md)
+- [A new member can hear a message that another gateway had confirmed before it joined](diaries-2-joiner-hears-a-confirmed-message.md)
+- [A member got what a task published after closing its connection](diaries-3-closed-member-hears-later.md)
+- [diaries-4: a mover's later message passed a neighbour's FIN](diaries-4-mover-passes-a-fin.md)
+- [A member with unread bytes was never told that its message was in doubt](doubt-without-a-stop.md)
+- [A member that did not move after all lost its messages in doubt](doubts-of-a-member-that-stays.md)
+- [A log resumed although another had come and gone on a gateway that nobody saw](groups-400047-unwitnessed-log.md)
+- [handsets-1: a loss failed a handshake with a server's chain of over 32 KiB](handsets-1-loss-fails-a-long-chain.md)
+- [An upload that outranked a tick got 700 bytes a frame](handsets-2-priority-throttles-a-poller.md)
+- [Streams that poll in slow frames share by their order in the loop](handsets-3-and-4-late-pollers.md)
+- [handsets-5: a ferry's restart ended in a storm of redials](handsets-5-redial-storm.md)
+- [heirs-1: keepers that are stopped while cut off lose phones' messages (open)](heirs-1-stopped-keepers.md)
+- [heirs-2: the surviving keeper's copy is not believed (open)](heirs-2-orphan-is-distrusted.md)
+- [heirs-3: a message was heard twice amid an upgrade](heirs-3-orphan-amid-an-upgrade.md)
+- [known-1: phones' messages were lost if one keeper died while the other was away](known-1-one-keeper-dies.md)
+- [A judge that was replaced while it was only cut off gave two clusters](known-7-replaced-judge.md)
+- [known-31: one stranger keeps every newcomer out](known-31-one-network-keeps-newcomers-out.md)
+- [ledges-1 to 11: what a tester found in and beside the log of late calls](ledges-1-to-11-the-late-log.md)
+- [A test's move was refused just after its cluster had formed](move-crosses-a-first-inquiry.md)
+- [Three bugs in the cure of a member's close](partings-1-to-3-closes.md)
+- [partings-4 and 5: a reader that had died long before counted as having read everything](partings-4-dead-reader.md)
+- [partings-6: a mover's forerunners kept a gateway with no home from exiting](partings-6-forerunners-hold-an-exit.md)
+- [partings-7: a member that moved with its doubt loses its messages when one keeper died](partings-7-mover-and-an-orphan.md)
+- [The only judge's replacement gives two clusters if it starts with the old list (open)](quorums-1-only-judges-replacement.md)
+- [The steps for Kubernetes gave two clusters if all nodes were replaced at once](quorums-2-kubernetes-steps-replace-all-nodes.md)
+- [The README's advice to restart the judges left the cluster out](quorums-3-readme-said-restart-the-judges.md)
+- [Judges that are replaced in a split that began amid an upgrade give two clusters (open)](quorums-4-upgrade-that-ends-in-a-split.md)
+- [A restarted judge is in before it gives leases, so one more loss puts three out (open)](quorums-5-in-before-it-gives-leases.md)
+- [A cluster of one stays out if its address changes as it starts (open)](quorums-6-address-changes-at-a-start.md)
+- [radios-1: a sleep at a handshake's end made a failover leave a healthy gateway](radios-1-sleep-at-a-handshakes-end.md)
+- [radios-2: a network that came back in a failover's first round cost it a healthy gateway](radios-2-outage-ends-in-mid-round.md)
+- [radios-3: an outage in a tunnel's handshake stalled streams past P5's bound](radios-3-outage-in-a-tunnels-handshake.md)
+- [radios-4: an outage that ended in a reset cost a failover its healthy gateway](radios-4-reset-in-mid-round.md)
+- [relays-1: one old process's full group held up every other old process's posts](relays-1-full-group-holds-other-logs.md)
+- [relays-2 (open): an older process's FIN passes a post just after the last records](relays-2-post-after-the-last-records.md)
+- [relays-3 to 5 (open): `Member::finish` in and after a take-over](relays-3-to-5-members-finish.md)
+- [A dead gateway that was taken off the list just after it had entered was awaited for ever](removed-just-after-it-entered.md)
+- [A first start never ended while two gateways listed one more judge](seeds-20-first-start-amid-a-new-judge.md)
+- [A dial that began just after a pause lasted as much longer](seeds-21-dial-after-a-pause.md)
+- [stewards-1: a stopped gateway kept messages in doubt, and their gateways from exiting](stewards-1-stopped-bystander.md)
+- [Gateways that were added with a list that had none of the judges in force never entered](stewards-2-newcomers-lack-the-judges-addresses.md)
+- [The recovery from a lost majority waited for itself](stewards-3-recovery-restart-never-ends.md)
+- [One malformed move record stopped every tick on its target](stewards-4-malformed-tick.md)
+- [surges-2: with a receive rate, a gateway's own backlog still ends connections](surges-2-receive-rate-ends-a-backlog.md)
+- [web-13: a session's stream was heard of after its stop](web-13-stopped-early-stream-is-heard-of.md)

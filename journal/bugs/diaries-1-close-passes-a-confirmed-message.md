@@ -8,6 +8,6 @@
 
 **Sibling.** Such an entry counted as owed after its feed was lost, so a listener that finished on a gateway that was cut off kept that process from exiting. It is now dropped with the feed.
 
-**Tests.** `a_close_delivers_what_another_gateway_had_confirmed_before_it` and `listeners_that_close_or_finish_on_a_gateway_that_is_cut_off_leave_nothing_owed` failed before. Case `diaries-1`.
+**Tests.** `a_close_delivers_what_another_gateway_had_confirmed_before_it` and `listeners_that_close_or_finish_on_a_gateway_that_is_cut_off_leave_nothing_owed` failed before.
 
 **Cost.** A member's close takes a round trip to its home, and one entry. While no home can be reached it waits until code 3, and is then not `Ok`, even if the room said nothing. Not timed.

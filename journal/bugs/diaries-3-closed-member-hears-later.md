@@ -6,7 +6,7 @@
 
 **Fix.** The handles' `close` fixes those ends before it returns, as `Member::finish` does. At first `ConnectionRef::close` did too, which [lost messages](partings-1-to-3-closes.md).
 
-**Test.** `a_close_from_another_thread_delivers_nothing_that_is_published_after_its_call` failed before. Case `diaries-3`.
+**Test.** `a_close_from_another_thread_delivers_nothing_that_is_published_after_its_call` failed before.
 
 **Cost.** A look at the connection's seats in each such close. A member that finishes after that call never gets a FIN, where it used to be a race.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A call for a debt also lets a stream with no rival take the room for bulk data.
 
-**Test.** `an_upload_that_outranks_a_tick_gets_as_much_as_one_that_does_not` gave 224 KB for 5,441 before. Case `handsets-2`.
+**Test.** `an_upload_that_outranks_a_tick_gets_as_much_as_one_that_does_not` gave 224 KB for 5,441 before.
 
 **Cost.** None seen.

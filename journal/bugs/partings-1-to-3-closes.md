@@ -13,6 +13,6 @@ A scripted test showed a fourth: in a second take-over's freeze, the close passe
 No gateway can tell a message that was confirmed just before the close, behind a slow link, from one that was published just after it. Losing the first is worse, so the cure stays.
 `Member::reset` cuts a member off at once.
 
-**Tests.** The first two in `tests/members/closes.rs` failed before, and the third is expected to fail. Cases `partings-1` to `partings-3`.
+**Tests.** The first two in `tests/members/closes.rs` failed before, and the third is expected to fail.
 
 **Cost.** None seen.

@@ -1,0 +1,59 @@
+# The third cures of 0.2.0's bugs: who tried them, and what they cost
+
+They are the commits after 7b5fbde3. [The second](checks-of-the-second-cures.md) has the earlier ones.
+
+## The testers
+
+All were models, and none had written what it tested.
+
+| Part | Finds | Of those, caused by these cures |
+|---|---|---|
+| The core and the cluster at 7b5fbde3, with a record against the promises | diaries-1 to 4 | |
+| Clients, the ferry and browsers, the same | handsets-1 to 5 | Two by earlier cures |
+| The operator's tools, the same | stewards-1 to 4 | |
+| The log of late calls | ledges-1 to 11 | 7 and 9, and 1 became likelier |
+| Its cures | relays-1 to 5 | 1 and 3 |
+| Membership | benches-1 to 7 | 2, and 4 to 7 |
+| Its cures | quorums-1 to 6 | 3 and 6 |
+| Closes, and keepers' readers | partings-1 to 7 | 1 to 3, 5 and 6 |
+| Orphaned logs and movers | heirs-1 to 4 | 3 and 4 |
+| The memory budget, and pollers | surges-1 to 8 | 1, 4, 6 and 7 |
+| Dials, routes, the ferry, C and C# | radios-1 to 4 | 3 |
+
+So 65 bugs were found, and these cures had caused 23. Three cures were undone: [refusals by network](large-networks.md), [pollers' parts](bugs/handsets-3-and-4-late-pollers.md),
+and [a mover's trust in an orphan](bugs/partings-7-mover-and-an-orphan.md). relays-3, partings-3 and quorums-6 are the regressions that stay, since the bugs that their causes cured were worse.
+No new tester has tried the cures of stewards-4, radios-4, relays-1 beyond its finder's scripts, or heirs-3 and 4 beyond theirs.
+
+The record judged bytes, FINs, rooms' order and receipts, moves, take-overs and datagrams, in 43 runs. It did not judge waits, scale or most limits of memory, and had no planted lies.
+
+## The first testers' scripts
+
+[The patch](first-testers-scripts.patch) has all that they need for today's calls and steps. Their programs must not be built under `/dev/shm`, which two folders hide.
+
+## Tests that were changed
+
+| Test or rule | What a second reader found |
+|---|---|
+| The outside check's "unheard close" | **Stricter.** Both keepers' absence excuses it only beside a death, though of any gateway. |
+| Two tests of streams, `dead_way_up`, W18 | **As strict as 0.2.0's again.** The stop that is held for 3 s is an expected failure. |
+| The mass move's eight starts | **Looser.** They admit 262 phones, and only one start has 1,000 with no limit. |
+| The crowds' slow hook | More like the real one, and a lighter load. |
+| `connections_follow_their_packets_to_a_full_gateway_…` | **Looser**, and changed after it failed. It allows 3 phones to be left at 10 s, and none at 30. Each packet draws a lot. |
+| The simulator's second handshake in one dial | **Looser.** It demands no reason for one, only that neither end was established. |
+| `stopped_listener.rs` | **A little looser**, and changed after it failed. A wait of 300 ms replaces the proof that the stream came before the stop. |
+| `a_phone_that_does_not_ask_again_…` | It passes by the new event, and demands nothing for a program that has only `on_draining`. |
+| The moves' excuses, the cluster seeds' operators, and `.ci/run` | Stricter. A restart of the judges no longer revives a refused list. |
+
+These had no second reader: `a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper`, which was changed after it failed, and [the wait in the handles' moves](bugs/move-crosses-a-first-inquiry.md).
+`a_slow_gateway_that_everybody_dials_…` passes by its seed: 2 of 10 others fail it.
+
+## Leads that nobody has traced
+
+- With 50,000 rooms, a rolling restart took p99 from 3 to 455 ms, and one room waited 2 s, or 13 s short of CPU.
+- Two members that read promptly got code 1 in another gateway's pause, on a budget of 3 MiB, once.
+- On TCP, about 1% of dials under repeated suspends failed, or skipped a healthy server.
+- Four Firefox downloads heard nothing for 12 s beside kills, with no restart hints.
+- In a flood, dials that are put off outlast `moorline connect`, which then advises to check the firewall.
+- Dropping a pre-copy's `Member` after its stream was rejoined seemed to reset the live stream.
+- By reading: a wrong certificate on TCP alone keeps a failover dialling. A ferry stays ready beside a dead gateway if ICMP is dropped. A bad certificate or keyring on disk blocks SIGUSR2.
+  A stale list on a 0.2.0 gateway may impose its dead judges. Calls that are refused after relaying has stopped are not counted in `is_complete`. A client now withholds ACKs ahead of its session too.
