@@ -16,19 +16,31 @@ All were models, and none had written what it tested.
 | Membership | benches-1 to 7 | 2, and 4 to 7 |
 | Its cures | quorums-1 to 6 | 3 and 6 |
 | Closes, and keepers' readers | partings-1 to 7 | 1 to 3, 5 and 6 |
-| Orphaned logs and movers | heirs-1 to 4 | 3 and 4 |
+| Orphaned logs and movers | heirs-1 to 5 | 3 and 4 |
 | The memory budget, and pollers | surges-1 to 8 | 1, 4, 6 and 7 |
 | Dials, routes, the ferry, C and C# | radios-1 to 4 | 3 |
 
-So 65 bugs were found, and these cures had caused 23. Three cures were undone: [refusals by network](large-networks.md), [pollers' parts](bugs/handsets-3-and-4-late-pollers.md),
-and [a mover's trust in an orphan](bugs/partings-7-mover-and-an-orphan.md). relays-3, partings-3 and quorums-6 are the regressions that stay, since the bugs that their causes cured were worse.
+So they found 66 bugs, and these cures had caused 23. Three cures were undone: [refusals by network](large-networks.md), [pollers' parts](bugs/handsets-3-and-4-late-pollers.md),
+and [a mover's trust in an orphan](bugs/partings-7-mover-and-an-orphan.md). relays-3, partings-3, quorums-6 and [one that a control found](bugs/ops-13-new-addresses-by-restarts.md) are the regressions that stay, since the bugs that their causes cured were worse.
 No new tester has tried the cures of stewards-4, radios-4, relays-1 beyond its finder's scripts, or heirs-3 and 4 beyond theirs.
 
 The record judged bytes, FINs, rooms' order and receipts, moves, take-overs and datagrams, in 43 runs. It did not judge waits, scale or most limits of memory, and had no planted lies.
 
 ## The first testers' scripts
 
+All 152 ran once at fd43b3ea, with their controls. 149 passed, and those of known-3, 4 and 6 show their open bugs. All controls passed but ops-13's. moves-15 and studio-8 did not meet their triggers.
+Those of ops and guards ran again after a fault of our own set-up, and so did studio-10's control, which had timed out.
+
 [The patch](first-testers-scripts.patch) has all that they need for today's calls and steps. Their programs must not be built under `/dev/shm`, which two folders hide.
+
+## Planted bugs
+
+At 7b5fbde3, the pass with nothing planted was clean. Only the first 62 of the 146 were then run, and 4 were **not caught**:
+
+- New judges come into force before they have given their leases.
+- A quiet phone does not show its new tunnel.
+- A home adds to a log that it has sent away.
+- A log that is handed over takes what was on its way to an earlier one.
 
 ## Tests that were changed
 
@@ -42,9 +54,11 @@ The record judged bytes, FINs, rooms' order and receipts, moves, take-overs and 
 | The simulator's second handshake in one dial | **Looser.** It demands no reason for one, only that neither end was established. |
 | `stopped_listener.rs` | **A little looser**, and changed after it failed. A wait of 300 ms replaces the proof that the stream came before the stop. |
 | `a_phone_that_does_not_ask_again_…` | It passes by the new event, and demands nothing for a program that has only `on_draining`. |
+| `a_gateway_that_was_stopped_earlier_…` | **Looser**, and changed after it failed. It no longer judges deliveries while the keepers are dead. |
+| The groups' `call order` and `two places` | Stricter. Under faults, a mover is still not compared with its source's neighbours. |
 | The moves' excuses, the cluster seeds' operators, and `.ci/run` | Stricter. A restart of the judges no longer revives a refused list. |
 
-These had no second reader: `a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper`, which was changed after it failed, and [the wait in the handles' moves](bugs/move-crosses-a-first-inquiry.md).
+[The wait in the handles' moves](bugs/move-crosses-a-first-inquiry.md) had no second reader.
 `a_slow_gateway_that_everybody_dials_…` passes by its seed: 2 of 10 others fail it.
 
 ## Leads that nobody has traced
@@ -55,5 +69,6 @@ These had no second reader: `a_gateway_that_was_stopped_earlier_is_not_taken_for
 - Four Firefox downloads heard nothing for 12 s beside kills, with no restart hints.
 - In a flood, dials that are put off outlast `moorline connect`, which then advises to check the firewall.
 - Dropping a pre-copy's `Member` after its stream was rejoined seemed to reset the live stream.
+- By reading, an orphan might still be trusted wrongly: if the asker's view is late, or if all others were leaving and a new gateway has entered. A forerunner's mark might keep a gateway from exiting.
 - By reading: a wrong certificate on TCP alone keeps a failover dialling. A ferry stays ready beside a dead gateway if ICMP is dropped. A bad certificate or keyring on disk blocks SIGUSR2.
   A stale list on a 0.2.0 gateway may impose its dead judges. Calls that are refused after relaying has stopped are not counted in `is_complete`. A client now withholds ACKs ahead of its session too.

@@ -42,6 +42,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-15 | A phone that was suspended while idle can be … | `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
 | ops-15 | A gateway that comes back without its cluster resets … | **None.** It needs 0.2.0's program. |
 | known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
+| seeds-22 | Of 250,000 simulated runs, two told a client of … | `no_client_hears_of_a_stop_too_soon`, `no_connection_is_left_at_the_end`, `no_server_repeats_more_than_it_has_reason_to`. None for the last. |
 
 ## One stranger harms others
 
@@ -100,10 +101,12 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive` |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back` |
+| ops-13 | A list that gives every gateway a new address … | `a_list_of_new_addresses_can_be_applied_by_restarts_alone` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
 | quorums-5 | Three gateways cannot lose one for 1.3 s after … | `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` |
 | quorums-6 | A cluster of one stays out if its address … | `the_only_judge_enters_although_its_address_changes_as_it_starts` |
 | stewards-1 | A gateway that has itself been out while a … | `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` |
+| heirs-5 | If one of a room's keepers dies while the … | `a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
 | known-27 | A process that is replaced or drained waits while … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection`, `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream` |

@@ -770,3 +770,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [One malformed move record stopped every tick on its target](stewards-4-malformed-tick.md)
 - [surges-2: with a receive rate, a gateway's own backlog still ends connections](surges-2-receive-rate-ends-a-backlog.md)
 - [web-13: a session's stream was heard of after its stop](web-13-stopped-early-stream-is-heard-of.md)
+- [heirs-5: a dead keeper that comes back on 0.2.0 never counts as restarted](heirs-5-keeper-comes-back-on-0.2.0.md)
+- [New addresses for every gateway can no longer be applied by restarts alone](ops-13-new-addresses-by-restarts.md)
+- [Eight of 250,000 fresh plain seeds fail](seeds-22-eight-of-250000.md)

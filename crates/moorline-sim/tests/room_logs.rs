@@ -1033,3 +1033,22 @@ fn a_gateway_of_the_last_release_that_is_leaving_has_no_message_given_twice() {
     scene.settle().unwrap();
     assert!(scene.site.cluster(asker).has_confirmed_all());
 }
+
+#[test]
+#[should_panic(expected = "they wait for a keeper that runs")]
+fn a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for() {
+    for dead in [0, 1] {
+        let (mut scene, room, gateways) = busy_room(5);
+        let keepers = scene.keepers(room);
+        scene.kill(keepers[dead]);
+        pause(&mut scene, &[keepers[1 - dead]], true);
+        scene.run_for(4 * SECOND).unwrap();
+        pause(&mut scene, &gateways, false);
+        scene.record().plan.is_quiet = true;
+        scene.restart(keepers[dead]);
+        scene.site.cluster(keepers[dead]).pose_as_last_release();
+        scene.run_for(30 * SECOND).unwrap();
+        let owe_nothing = gateways.iter().all(|&it| scene.site.cluster(it).has_confirmed_all());
+        assert!(owe_nothing, "they wait for a keeper that runs");
+    }
+}

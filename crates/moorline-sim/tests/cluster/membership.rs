@@ -305,6 +305,21 @@ fn list_with_new_addresses(hosts: &[HostId], moved: u8) -> std::collections::Has
 }
 
 #[test]
+#[should_panic(expected = "they stay out")]
+fn a_list_of_new_addresses_can_be_applied_by_restarts_alone() {
+    let (mut site, hosts) = cluster::<3>();
+    let list = list_with_new_addresses(&hosts, 0);
+    hosts.iter().for_each(|&host| site.world[host].other_address = Some(list[&host.0.into()]));
+    for host in hosts {
+        site.set_list(host, &[]);
+        site.restart(host, |_| {});
+        site.world[host].address = list[&host.0.into()];
+        site.world[host].endpoint.set_siblings(list.clone());
+        assert!(site.run_until(15 * SECOND, |site| site.are_the_cluster(&hosts)).unwrap(), "they stay out");
+    }
+}
+
+#[test]
 fn links_are_dialled_at_the_addresses_of_a_reloaded_list() {
     let (mut site, hosts) = cluster::<3>();
     let list = list_with_new_addresses(&hosts, 0);

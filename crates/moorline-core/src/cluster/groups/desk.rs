@@ -362,6 +362,9 @@ impl Desk {
                 way.link.iter().for_each(|link| lock(siblings).on_statement(link, statement));
                 *ring = self.ring(now);
             }
+            #[cfg(feature = "test-hooks")]
+            Frame::Keeping { letter: super::copy::Letter { word: super::copy::Word::Holding { .. }, .. }, .. }
+                if lock(siblings).poses_as_last_release => {}
             Frame::Keeping { name, letter } => at.home(name, |homes, scope| {
                 homes.on_letter(scope, endpoint, name, way, letter).into_iter().for_each(|it| it.send(name, way));
             }),
