@@ -2,6 +2,38 @@
 
 They are the commits after 7b5fbde3. [The second](checks-of-the-second-cures.md) has the earlier ones.
 
+## The cost
+
+eb4eec6e (old) and 92be1572 (new) were timed alternately, three times each, by [the first cures' method](checks-of-the-first-cures.md#the-cost), so the figures include all cures. No fix was timed alone.
+Every run was valid, kept every promise and refused no phone.
+
+| | | Old | New |
+|---|---|---|---|
+| The referee, 50,000 phones | Cores | 2.39, 2.33, 2.26 | 2.39, 2.36, 2.19 |
+| | p99, ms | 1.66, 1.47, 1.43 | 1.49, 1.49, 1.42 |
+| | Bytes a phone | 4,415, 4,246, 4,202 | 4,191, 4,203, 4,108 |
+| A cluster of four | Cores | 2.06, 1.94, 1.89 | 2.21, 2.12, 2.17 |
+| | Rooms' median, ms | 2.00, 1.97, 2.00 | 3.09, 3.49, 3.06 |
+| | Rooms' p99, ms | 3.89, 3.75, 3.87 | 5.27, 5.77, 5.12 |
+| | Bytes a phone | 8,537, 8,272, 8,678 | 10,127, 10,402, 10,516 |
+| The referee through a take-over from old | p99, ms | 37, 17, 18 | 26, 19, 26 |
+| | Slowest message, ms | 264, 131, 131 | 174, 108, 137 |
+
+All six take-overs missed the referee's delay budget, and one of each passed 150 ms. The take-over back to old was in the script, but its log was not seen.
+
+The cases of `testbed/known` ran in the same way with 70bdc2d0 as new, side by side on 8 CPUs each of an idle machine.
+
+| Case | | Old | New |
+|---|---|---|---|
+| `quota` | Longest wait, s | 9.2, 9.7, 6.4 | **6.4, 7.6, 8.0** |
+| `all-move`, all invalid for the phones' own lag | The same | 2.6, 4.7, 2.96 | 0.8, 0.7, 1.4 |
+| | Phones in service, of 125,000 | Over 124,000 | **About 31,700** |
+| `halls`, the first old run invalid | Longest wait, s | 3.1, 4.2, 3.4 | 2.8, **3.05, 3.3** |
+| `hopping` | The same | 3.6, 5.8, 4.9 | 2.1, 2.0, 2.2 |
+| `memory` | Growth on a budget of 256, MiB | 368, 358, 360 | **366, 366, 366** |
+
+So `quota` is as it was. The shorter waits that [were seen before](places-for-a-round.md#the-cases) did not come again.
+
 ## The testers
 
 All were models, and none had written what it tested.
