@@ -45,7 +45,7 @@ still list is the log.
 It may resume only if no other log has begun. The model inquired for sure copies and members, **which misses a log that has come and gone**: a member on a paused keeper
 would go on with a silent gap. So each gateway is a *witness*: it knows since which of a sibling's terms no inquiry has left that sibling out. Every process of the
 copy's last view and of the present one must vouch. Otherwise the log ends, and for 5 s tells each replica that asks which of its entries nobody has had.
-This assumes that a gateway which began a log, or one that answered it, is in one of those two views.
+So must each that has shown on a roll in between, since [it may have been in alone](bugs/groups-400047-unwitnessed-log.md).
 
 ### A cut link between the keepers
 

@@ -879,7 +879,6 @@ fn a_dead_reader_is_not_taken_to_have_had_later_messages() {
 }
 
 #[test]
-#[should_panic(expected = "loss untold")]
 fn a_log_does_not_resume_if_another_has_come_and_gone_on_a_gateway_that_nobody_saw() {
     assert_eq!(moorline_sim::run_groups(179_952_641_400_047).violation, None);
 }
@@ -924,9 +923,89 @@ fn members_are_told_of_a_log_that_began_on_a_lone_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "loss untold")]
 fn members_are_told_of_a_log_on_a_lone_gateway_that_died_before_the_others_were_back() {
     assert_eq!(verdict_after_a_log_on_a_lone_gateway(true), Ok(()));
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lone {
+    /// It has been out for long, and has no message.
+    Idle,
+    /// It has been out for long, and is no new process.
+    Returned,
+    /// It has the number of a member, which takes that back before the keepers hear any judge.
+    Twin,
+}
+
+/// Of seven gateways, the keepers hear nothing until a lone one has come and gone. Returns how many members were lost.
+fn lost_after_an_unheard_gateway(lone: Lone) -> usize {
+    let (mut scene, room, gateways) = room_of(7);
+    drop(attached(&mut scene, gateways[0], room));
+    let (keepers, mut judges): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+    let (last, twin) = (judges.pop().unwrap(), scene.site.add(0));
+    scene.site.kill(twin);
+    let cut_apart = |scene: &Scene, hosts: &[HostId]| {
+        (1..hosts.len()).for_each(|at| scene.site.wires.borrow_mut().cut(&hosts[..at], &hosts[at..]));
+    };
+    let rest = [&keepers[..], &judges].concat();
+    if lone != Lone::Twin {
+        scene.site.wires.borrow_mut().cut(&[last], &rest);
+    }
+    scene.set_pool(keepers.clone());
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    keepers.iter().for_each(|&it| _ = scene.dial_through(it));
+    scene.run_for(3 * SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    scene.run_for(SECOND).unwrap();
+
+    cut_apart(&scene, &gateways);
+    scene.run_for(1400 * MS).unwrap();
+    let let_in_alone = |scene: &mut Scene, host| {
+        scene.site.wires.borrow_mut().faults.clear();
+        cut_apart(scene, &rest);
+        scene.site.wires.borrow_mut().cut(&keepers, &[last, twin]);
+        scene.site.wires.borrow_mut().cut(&Vec::from_iter((host == twin).then_some(last)), &judges);
+        assert!(scene.run_until(3 * SECOND, |scene| scene.site.are_the_cluster(&[host])).unwrap());
+    };
+    let stranger = if lone == Lone::Twin { twin } else { last };
+    if lone == Lone::Twin {
+        scene.site.machines[usize::from(twin.0)].number = scene.site.machine(last).number;
+        scene.site.set_list(twin, &[&rest[..], &[twin]].concat());
+        scene.restart(twin);
+    }
+    if lone != Lone::Idle {
+        let_in_alone(&mut scene, stranger);
+        let mut server = publisher(&scene, stranger, room);
+        server.publish(b"in another log").unwrap();
+        scene.run_for(700 * MS).unwrap();
+        assert_eq!(outcome(&mut server), Poll::Ready(Ok(())));
+        scene.site.world[stranger].endpoint.shut_down();
+        scene.run_for(10 * MS).unwrap();
+    }
+    scene.kill(stranger);
+    if lone == Lone::Twin {
+        let_in_alone(&mut scene, last);
+    }
+    assert_eq!(members_lost(&scene), 0);
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(3 * SECOND).unwrap();
+    scene.settle().unwrap();
+    members_lost(&scene)
+}
+
+#[test]
+fn so_are_they_if_it_had_only_been_out_for_long() {
+    assert_eq!(lost_after_an_unheard_gateway(Lone::Returned), 2);
+}
+
+#[test]
+fn so_are_they_if_it_was_the_twin_of_a_member() {
+    assert_eq!(lost_after_an_unheard_gateway(Lone::Twin), 2);
+}
+
+#[test]
+fn a_log_resumes_after_an_outage_although_a_listed_gateway_stays_away() {
+    assert_eq!(lost_after_an_unheard_gateway(Lone::Idle), 0);
 }
 
 /// Five gateways: a room's two keepers, and the others.

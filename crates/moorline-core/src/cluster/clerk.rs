@@ -193,7 +193,10 @@ impl Clerk {
         let (lease, last) = (self.standing.lease(), self.view.take());
         self.view = lease.map(|(own, _)| match &last {
             Some(last) if last.own == own && (!has_news || last.members == self.enrolled) => last.clone(),
-            _ => Arc::new(View { own, members: self.enrolled.clone() }),
+            Some(last) if last.own == own => {
+                Arc::new(View { own, members: self.enrolled.clone(), sightings: last.sightings.clone() })
+            }
+            _ => Arc::new(View { own, members: self.enrolled.clone(), sightings: self.standing.sightings() }),
         });
         *lock(&self.cluster.0.view) = self.view.clone().zip(lease.map(|(_, until)| until));
         let (judges, leases) = self.standing.judges(now);

@@ -22,6 +22,8 @@ struct Line {
     sent_at: Instant,
     has_version: u64,
     is_leased: bool,
+    /// The last entry of a twin that had the line for a while, and its version. Nothing else would show that it was in.
+    twin: Option<(Entry, u64)>,
 }
 
 pub(super) struct Judge {
@@ -150,11 +152,15 @@ impl Judge {
                     (line.entry, line.version) = (entry, self.version);
                 }
             }
-            _ => {
+            last => {
+                // A process in its first term has had the line before no other.
+                let twin = last.and_then(|it| match it.is_of_sender(beat) {
+                    true => it.twin,
+                    false => (entry.peer.term.count > 0).then_some((it.entry, it.version)),
+                });
                 self.version += 1;
-                let version = self.version;
-                let line =
-                    Line { entry, version, changed_at: now, heard_at: now, sent_at, has_version, is_leased: false };
+                let (version, changed_at, heard_at) = (self.version, now, now);
+                let line = Line { entry, version, changed_at, heard_at, sent_at, has_version, is_leased: false, twin };
                 self.roll.insert(entry.peer.gateway, line);
             }
         }
@@ -175,11 +181,12 @@ impl Judge {
         if version >= self.version {
             return (Vec::new(), (version, self.version));
         }
-        let mut lines = Vec::from_iter(self.roll.values().filter(|line| line.version > version));
-        lines.sort_unstable_by_key(|line| line.version);
-        lines.truncate(page);
-        let last = lines.last().map_or(self.version, |line| line.version);
-        (lines.iter().map(|line| line.entry).collect(), (version, last))
+        let all = self.roll.values().flat_map(|line| line.twin.into_iter().chain([(line.entry, line.version)]));
+        let mut changes = Vec::from_iter(all.filter(|&(_, at)| at > version));
+        changes.sort_unstable_by_key(|&(_, at)| at);
+        changes.truncate(page);
+        let last = changes.last().map_or(self.version, |&(_, at)| at);
+        (changes.into_iter().map(|(entry, _)| entry).collect(), (version, last))
     }
 }
 

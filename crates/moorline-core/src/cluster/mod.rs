@@ -6,7 +6,8 @@
 //!
 //! A gateway is in while it has leases from enough of the judges in force, as `bench` counts them. `standing` asks for them,
 //! `judge` gives them, and `beat` has their messages. `clerk` runs both on one partition, and publishes the view. A
-//! `census` brings a list's judges into force, and `wait` tells the operator what holds that up.
+//! `census` brings a list's judges into force, and `wait` tells the operator what holds that up. `sightings` says who
+//! may have been in while a gateway was out.
 //!
 //! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
 //! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
@@ -25,6 +26,7 @@ mod link;
 mod link_handler;
 pub(crate) mod moves;
 mod part;
+mod sightings;
 mod standing;
 mod view;
 mod wait;

@@ -3,6 +3,7 @@
 use super::beat::{Answer, Beat, Entry, Stamp, Summary, Verdict};
 use super::bench::{Bench, InForce, JUDGES_MAX, Judges, Location, Locations};
 use super::census::Census;
+use super::sightings::Sightings;
 use super::wait::{Cause, Wait};
 use super::{LEASE, Peer, Term};
 use crate::driver::canonical;
@@ -132,6 +133,7 @@ pub(super) struct Standing {
     granted_until: Instant,
     /// The list's judges, and those in force whose addresses are known.
     seats: BTreeMap<u16, Seat>,
+    sightings: Sightings,
     next_beat: Instant,
     /// It has found no way to a sibling. If its paths to its judges are too narrow for links too, it must go out.
     doubts_own_paths: bool,
@@ -153,6 +155,7 @@ impl Standing {
             unheard: Judges::new(),
             granted_until: Instant::default(),
             seats: BTreeMap::new(),
+            sightings: Sightings::default(),
             next_beat: Instant::default(),
             doubts_own_paths: false,
             has_news: false,
@@ -291,6 +294,9 @@ impl Standing {
             return;
         }
         let only_adds = self.in_force.benches().iter().all(|bench| next.benches().contains(bench));
+        if !only_adds {
+            self.sightings.lose_track(self.own.term.count);
+        }
         self.granted_until = self.lease().filter(|_| only_adds).map(|(_, until)| until).unwrap_or_default();
         self.in_force = next;
         self.census.begin_again();
@@ -430,6 +436,7 @@ impl Standing {
             if answer.sent_at <= seat.answered {
                 return;
             }
+            self.sightings.note(answer.judge, answer.stamp.incarnation, self.own.term.count);
             let successor = Hearing { stamp: answer.stamp, ..Hearing::default() };
             seat.former.push(std::mem::replace(&mut seat.current, successor));
         }
@@ -459,11 +466,16 @@ impl Standing {
             seat.is_hurried |=
                 !self.is_large && self.phase == Phase::In && answer.entries.iter().any(|it| it.is_enrolled);
             hearing.roll.extend(answer.entries.iter().map(|entry| (entry.peer.gateway, *entry)));
+            self.sightings.note_all(answer.entries.iter().map(|entry| entry.peer), self.own.term.count);
         }
         hearing.heard_until = hearing.heard_until.max(answer.sent_at + LEASE);
         let has_matured =
             std::mem::replace(&mut hearing.is_early, answer.verdict == Verdict::Early) && !hearing.is_early;
         if answer.verdict == Verdict::Leased && answer.term == self.own.term {
+            if hearing.leased_until <= now {
+                let enrolled = hearing.roll.values().filter(|entry| entry.is_enrolled);
+                self.sightings.note_all(enrolled.map(|entry| entry.peer), self.own.term.count);
+            }
             hearing.leased_until = hearing.leased_until.max(answer.sent_at + LEASE);
         }
         let is_on_its_roll =
@@ -488,6 +500,10 @@ impl Standing {
         let hearings = self.seats.values().flat_map(Seat::hearings).filter(|hearing| hearing.counts);
         let entries = hearings.flat_map(|hearing| hearing.roll.values()).filter(|entry| entry.is_enrolled);
         entries.map(|entry| (entry.peer, canonical(entry.address))).collect()
+    }
+
+    pub fn sightings(&self) -> Arc<Sightings> {
+        Arc::new(self.sightings.clone())
     }
 
     /// Whether it is time for the regular ones.

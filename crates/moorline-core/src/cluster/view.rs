@@ -1,5 +1,8 @@
 //! Who is in, as one gateway sees it.
 
+use super::sightings::Sightings;
+use std::sync::Arc;
+
 /// One stay of a gateway in the cluster. A restart, a take-over or a lapse of its leases begins another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term {
@@ -23,6 +26,8 @@ pub struct Peer {
 pub struct View {
     pub(super) own: Peer,
     pub(super) members: Vec<Peer>,
+    /// As they were when this term began.
+    pub(super) sightings: Arc<Sightings>,
 }
 
 impl View {

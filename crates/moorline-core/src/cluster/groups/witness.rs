@@ -64,8 +64,10 @@ impl Testimony {
 
     /// For a copy of that term, whose last view was `last`. `None` while a witness has yet to speak.
     pub fn rules_out_another_log(&self, term: u32, last: &View, view: &View) -> Option<bool> {
+        // One may have been in alone, and be in neither view.
+        let Some(between) = view.sightings.since(term) else { return Some(false) };
         let mut verdict = Some(true);
-        for process in last.members().iter().chain(view.members()).map(process_of) {
+        for process in last.members().iter().chain(view.members()).map(process_of).chain(between) {
             match self.0.get(&process) {
                 Some(&Some(since)) if since <= term => {}
                 None if !is_replaced(process, view) => verdict = None,
