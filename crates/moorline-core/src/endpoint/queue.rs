@@ -50,7 +50,7 @@ pub(crate) trait Queued {
     fn repeats(&self, earlier: &Self) -> bool;
 
     /// Whether it is still taken once its connection has passed to another process, and sent there.
-    fn follows(&self) -> bool {
+    fn follows(&self, _has_handler: bool) -> bool {
         false
     }
 

@@ -5,6 +5,7 @@ use super::bystanders::Feed;
 use super::steps::TakeOver;
 use crate::harness::*;
 use moorline_core::{ConnectionRef, Endpoint, Handler, Member, Service, Turn};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Waker};
 
@@ -43,9 +44,9 @@ fn a_successors_fin_follows_an_earlier_post_in_version_3() {
     post_and_finish_in_the_successor(|scene| scene.version = 3);
 }
 
-/// It can reach the one phone's latest handler.
+/// It can reach the one phone's latest handler, and says whether handlers finish their members when they are dropped.
 #[derive(Clone, Default)]
-struct Host(Arc<Mutex<Option<Latest>>>);
+struct Host(Arc<Mutex<Option<Latest>>>, Arc<AtomicBool>);
 
 type Place = Mutex<Option<Member>>;
 type Latest = (ConnectionRef, Weak<Place>);
@@ -54,6 +55,18 @@ type Latest = (ConnectionRef, Weak<Place>);
 struct Guest {
     member: Arc<Place>,
     has_joined: bool,
+    finishes_in_drop: Arc<AtomicBool>,
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        self.member
+            .lock()
+            .unwrap()
+            .take_if(|_| self.finishes_in_drop.load(SeqCst))
+            .into_iter()
+            .for_each(Member::finish);
+    }
 }
 
 impl Host {
@@ -75,7 +88,7 @@ impl Service for Host {
         let has_joined = saved == [1];
         let member = Arc::new(Mutex::new(has_joined.then(|| turn.rejoin(STREAM, 0))));
         *self.0.lock().unwrap() = Some((turn.handle(), Arc::downgrade(&member)));
-        Some(Box::new(Guest { member, has_joined }))
+        Some(Box::new(Guest { member, has_joined, finishes_in_drop: self.1.clone() }))
     }
 }
 
@@ -407,9 +420,7 @@ fn a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_th
     assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
 }
 
-/// relays-5
 #[test]
-#[should_panic(expected = "the stream stays open")]
 fn a_members_finish_after_a_hand_over_to_0_2_0_ends_its_stream() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let (old, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
@@ -419,4 +430,40 @@ fn a_members_finish_after_a_hand_over_to_0_2_0_ends_its_stream() {
     scene.deploy();
     scene.world.run_for(SECOND);
     assert!(phone.read_end(STREAM).is_some(), "the stream stays open");
+    assert_eq!(scene.lost_late, 1);
+}
+
+#[test]
+fn a_members_finish_follows_after_the_old_handlers_have_been_dropped() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let (first, member) = (host.latest(), host.take_member());
+    scene.deploy();
+    Ending::MembersFinish.follow(&first, &first, || member);
+    read_logs(&scene.world[scene.gateway].endpoint);
+    Ending::MembersFinish.check(&mut scene, &phone);
+}
+
+#[test]
+fn but_not_one_in_such_a_drop() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    host.1.store(true, SeqCst);
+    scene.deploy();
+    read_logs(&scene.world[scene.gateway].endpoint);
+    scene.world.run_for(SECOND);
+    Ending::MembersFinish.follow(&host.latest(), &host.latest(), || host.take_member());
+    Ending::MembersFinish.check(&mut scene, &phone);
+}
+
+#[test]
+fn every_call_that_comes_after_relaying_has_failed_counts_as_lost() {
+    let (mut scene, host, _phone) = Ending::MembersFinish.scene();
+    let (old, first, member) = (scene.world[scene.gateway].endpoint.clone(), host.latest(), host.take_member());
+    scene.deploy();
+    let late = old.late().unwrap();
+    late.close();
+    let before = late.lost();
+    let posted = (first.post(STREAM, "a post".into()).is_err(), late.lost());
+    let published = (first.group(0).publish(b"a message").is_err(), late.lost());
+    member.finish();
+    assert_eq!((before, posted, published, late.lost()), (0, (true, 1), (true, 2), 3));
 }
