@@ -86,9 +86,7 @@ fn but_the_others_fin_follows_the_posts_that_wait_behind_it() {
     assert_eq!((all.heard(), all.phone.read_end(STREAM)), (b"earlier".into(), Some(Ok(()))));
 }
 
-/// relays-2
 #[test]
-#[should_panic(expected = "a clean end without the post")]
 fn an_older_processs_fin_follows_a_post_just_after_the_last_records() {
     let feed = Feed::default();
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| setup.partitions = 2);
