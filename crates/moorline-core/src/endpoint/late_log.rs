@@ -5,7 +5,7 @@
 
 use super::late::Item;
 use super::{Key, Operation, Queued, lock};
-use crate::Endpoint;
+use crate::{Endpoint, StreamId};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
@@ -60,6 +60,17 @@ struct State {
     logs: Vec<Reader>,
     /// While it is not known which process will serve, none reads.
     is_suspended: bool,
+    /// The members that have left meanwhile, each with the stamp before which it is owed the logs' publications.
+    leavers: Vec<(u64, Key, Leaving)>,
+}
+
+/// Which of a connection's members get no more.
+#[derive(Clone, Copy)]
+pub(super) enum Leaving {
+    /// It is finished.
+    Member(StreamId),
+    /// The connection is closed.
+    All,
 }
 
 struct Reader {
@@ -68,6 +79,9 @@ struct Reader {
     debts: BTreeMap<u64, usize>,
     /// The slots that were given an ending while it was suspended and had something.
     overtaken: BTreeSet<u32>,
+    /// The groups that the items before `scanned` publish to, of those that were unread while it was suspended.
+    published_to: BTreeSet<u64>,
+    scanned: u64,
     is_unreadable: bool,
 }
 
@@ -87,9 +101,28 @@ impl Reader {
         self.log.marks().taken.load(SeqCst)
     }
 
-    /// The next item's stamp and length.
-    fn peek(&mut self) -> Option<(u64, u32)> {
-        let (at, end, mut head) = (self.taken(), self.log.marks().written.load(SeqCst), [0; HEAD_LEN as usize]);
+    /// While it is suspended: whether an unread item is for that group. Each is looked at once, however many members ask.
+    fn has_publication(&mut self, name: u64) -> bool {
+        let end = self.log.marks().written.load(SeqCst);
+        self.scanned = self.scanned.max(self.taken());
+        while self.scanned < end
+            && let Some((_, len)) = self.peek(self.scanned)
+        {
+            let mut written = vec![0; len as usize];
+            if !self.log.read_at(self.scanned + HEAD_LEN, &mut written) {
+                return true;
+            }
+            if let Ok(Item::Publication { group, .. }) = Item::read(&written) {
+                self.published_to.insert(group);
+            }
+            self.scanned += HEAD_LEN + u64::from(len);
+        }
+        self.published_to.contains(&name)
+    }
+
+    /// The stamp and length of the item there.
+    fn peek(&mut self, at: u64) -> Option<(u64, u32)> {
+        let (end, mut head) = (self.log.marks().written.load(SeqCst), [0; HEAD_LEN as usize]);
         if at == end || self.is_unreadable {
             return None;
         }
@@ -125,7 +158,8 @@ impl Endpoint {
     #[doc(hidden)]
     pub fn inherit_late_log(&self, log: Arc<dyn LateLog>) {
         let mut state = lock(&self.0.inherited.state);
-        state.logs.push(Reader { log, debts: BTreeMap::new(), overtaken: BTreeSet::new(), is_unreadable: false });
+        let (debts, overtaken, published_to) = Default::default();
+        state.logs.push(Reader { log, debts, overtaken, published_to, scanned: 0, is_unreadable: false });
         state.is_suspended = true;
         self.0.inherited.has_any.store(true, SeqCst);
     }
@@ -141,8 +175,16 @@ impl Endpoint {
     pub fn resume_late_logs(&self) {
         self.with_late_logs(|state| {
             state.is_suspended = false;
-            _ = self.read_logs(&mut state.logs, None);
-            state.logs.iter_mut().for_each(|reader| reader.overtaken.clear());
+            state.leavers.sort_by_key(|&(stamp, ..)| stamp);
+            for (stamp, connection, leaving) in std::mem::take(&mut state.leavers) {
+                _ = self.read_logs(&mut state.logs, None, stamp);
+                self.end_ahead(connection, leaving);
+            }
+            _ = self.read_logs(&mut state.logs, None, u64::MAX);
+            for reader in &mut state.logs {
+                reader.overtaken.clear();
+                reader.published_to.clear();
+            }
         });
         lock(&self.0.inherited.state).is_suspended = false;
     }
@@ -156,8 +198,8 @@ impl Endpoint {
     /// Takes what the logs hold now, as a task would, and lets go of those that are over.
     #[doc(hidden)]
     pub fn poll_late_logs(&self, context: &Context<'_>) -> Poll<()> {
-        let is_pending = self.with_late_logs(|State { logs, is_suspended }| {
-            let is_pending = *is_suspended || self.read_logs(logs, Some(context)).is_pending();
+        let is_pending = self.with_late_logs(|State { logs, is_suspended, .. }| {
+            let is_pending = *is_suspended || self.read_logs(logs, Some(context), u64::MAX).is_pending();
             logs.retain(|reader| !reader.is_over());
             is_pending
         });
@@ -168,18 +210,43 @@ impl Endpoint {
     /// Returns false if some must wait for a take-over's outcome. It then goes ahead of the endings in `connection`'s queue.
     #[inline]
     pub(super) fn catch_up_with_late(&self, connection: Option<Key>) -> bool {
-        let is_behind = self.with_late_logs(|State { logs, is_suspended }| {
+        let is_behind = self.with_late_logs(|State { logs, is_suspended, .. }| {
             if !logs.iter().any(Reader::has_unread) {
                 return false;
             }
             let behind = logs.iter_mut().filter(|reader| reader.has_unread());
             match is_suspended {
                 true => behind.for_each(|reader| reader.overtaken.extend(connection.map(|key| key.slot))),
-                false => _ = self.read_logs(logs, None),
+                false => _ = self.read_logs(logs, None, u64::MAX),
             }
             *is_suspended
         });
         is_behind != Some(true)
+    }
+
+    /// The same ahead of a member's finish. Returns the call's stamp if a publication to its group must wait.
+    #[inline]
+    pub(super) fn catch_up_with_group(&self, name: u64) -> Option<u64> {
+        self.with_late_logs(|State { logs, is_suspended, .. }| {
+            if !*is_suspended {
+                _ = logs.iter().any(Reader::has_unread).then(|| self.read_logs(logs, None, u64::MAX));
+                return None;
+            }
+            let stamp = logs.first()?.log.stamp();
+            logs.iter_mut().any(|reader| reader.has_publication(name)).then_some(stamp)
+        })?
+    }
+
+    /// Has members get what earlier processes have published before `stamp`, or else before now, and no more. The caller has
+    /// queued their ending, which has taken all that it could.
+    pub(super) fn end_behind_late(&self, connection: Key, leaving: Leaving, stamp: Option<u64>) {
+        let put_off = self.with_late_logs(|State { logs, is_suspended, leavers }| {
+            let behind = logs.iter().find(|reader| *is_suspended && reader.has_unread());
+            behind.map(|reader| leavers.push((stamp.unwrap_or_else(|| reader.log.stamp()), connection, leaving)))
+        });
+        if put_off.flatten().is_none() {
+            self.end_ahead(connection, leaving);
+        }
     }
 
     /// `None` if there are none, or if this thread is reading them already.
@@ -201,9 +268,9 @@ impl Endpoint {
         Some(outcome)
     }
 
-    /// Takes what the logs hold now, in the order of its calls. Only with a `task` does a log wait for room. The others
-    /// then pass it, up to an ending, which first fetches all that is older.
-    fn read_logs(&self, readers: &mut [Reader], task: Option<&Context<'_>>) -> Poll<()> {
+    /// Takes what the logs hold now, in the order of its calls, up to the stamp `until`. Only with a `task` does a log wait for
+    /// room. The others then pass it, up to an ending, which first fetches all that is older.
+    fn read_logs(&self, readers: &mut [Reader], task: Option<&Context<'_>>, until: u64) -> Poll<()> {
         if let Some(context) = task {
             for reader in &mut *readers {
                 reader.debts.retain(|&name, &mut len| self.group(name).poll_room(context, len).is_pending());
@@ -216,7 +283,8 @@ impl Endpoint {
         let is_due = |reader: &Reader, goal| !reader.is_unreadable && reader.taken() < goal;
         while (0..readers.len()).any(|index| !is_held[index] && is_due(&readers[index], goals[index])) {
             let free = readers.iter_mut().enumerate().filter(|&(index, _)| !is_held[index]);
-            let heads = free.filter_map(|(index, reader)| Some((reader.peek()?, index)));
+            let heads = free.filter_map(|(index, reader)| Some((reader.peek(reader.taken())?, index)));
+            let heads = heads.filter(|&((stamp, _), _)| stamp <= until);
             let Some(((stamp, len), index)) = heads.min_by_key(|&((stamp, _), _)| stamp) else { break };
             let (reader, task) = (&mut readers[index], task.filter(|_| Some(stamp) > forced_until));
             if task.is_some() && !reader.debts.is_empty() {

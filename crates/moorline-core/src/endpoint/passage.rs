@@ -55,7 +55,9 @@ impl Operation {
             Self::Post { stream, ref data, .. } => post(stream, data),
             Self::Overflow(stream) => post(stream, &[]),
             Self::FinishPosts(stream) => call(FINISH, stream.0, 0, &[]),
-            Self::Left { stream, fin, is_behind, .. } => call(LEFT, stream.0, fin.into(), &[is_behind.into()]),
+            Self::Left { stream, fin, behind, .. } => {
+                call(LEFT, stream.0, fin.into(), behind.map(u64::to_be_bytes).as_slice().as_flattened())
+            }
             Self::Dropped(stream) => call(LEFT, stream.0, 0, &[]),
             Self::ResetStream(stream, code) => call(RESET, stream.0, code, &[]),
             Self::StopStream(stream, code) => call(STOP, stream.0, code, &[]),
@@ -105,7 +107,7 @@ impl Operation {
         let (stream, setting) = (StreamId(first), Some(first).filter(|&it| it != NONE));
         Ok(match number {
             FINISH => Self::FinishPosts(stream),
-            LEFT => Self::Left { stream, fin: second != 0, is_behind: from == [1], _group: None },
+            LEFT => Self::Left { stream, fin: second != 0, behind: from.try_get_u64().ok(), _group: None },
             RESET => Self::ResetStream(stream, second),
             STOP => Self::StopStream(stream, second),
             PRIORITY => Self::SetPriority(stream, second as i32),

@@ -3,6 +3,7 @@
 use super::Group;
 use super::roster::{Effects, Index, Publisher, Roster};
 use crate::connection::Connection;
+use crate::endpoint::late_log::Leaving;
 use crate::endpoint::{Key, Operation};
 use crate::{Endpoint, StreamId};
 use std::task::{Context, Poll};
@@ -18,8 +19,10 @@ impl Endpoint {
         }
     }
 
-    /// The part of an [`Operation::Left`] with a FIN that any thread can do.
-    pub(in crate::endpoint) fn finish_member_ahead(&self, connection: Key, stream: StreamId) {
+    /// The part of an [`Operation::Left`] with a FIN, or of a close, that any thread can do. Groups are not behind the queue,
+    /// so the next publication could otherwise come first.
+    pub(in crate::endpoint) fn end_ahead(&self, connection: Key, leaving: Leaving) {
+        let Leaving::Member(stream) = leaving else { return self.end_members_ahead(connection) };
         for (group, index) in self.local_seats_of(connection) {
             group.change(|roster, effects| {
                 if Group::holder(roster, index) == Some((connection, stream)) {
@@ -61,15 +64,18 @@ impl Group {
     /// [`Member::finish`](super::Member::finish) in a local group. It goes by the connection's queue too if the group's
     /// record has been written, and only by that if late publications must come first.
     pub(super) fn finish_member(&self, index: Index) -> (Key, StreamId) {
-        let is_behind = !self.0.endpoint.catch_up_with_late(None);
+        let behind = self.0.endpoint.catch_up_with_group(self.name());
         let (is_saved, (connection, stream)) = self.change(|roster, effects| {
-            if !is_behind {
+            if behind.is_none() {
                 roster.end_at_head(index, true, effects);
             }
             (roster.is_saved, self.vacating(roster, index, Roster::drop_handle))
         });
-        if is_saved || is_behind {
-            self.tell(connection, Operation::Left { stream, fin: true, is_behind, _group: Some(self.clone()) });
+        if is_saved || behind.is_some() {
+            self.tell(connection, Operation::Left { stream, fin: true, behind, _group: Some(self.clone()) });
+        }
+        if behind.is_some() {
+            self.0.endpoint.end_behind_late(connection, Leaving::Member(stream), behind);
         }
         (connection, stream)
     }

@@ -387,9 +387,7 @@ fn a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up() {
     assert_eq!(play(true), whole, "a reader that keeps up was reset");
 }
 
-/// relays-3
 #[test]
-#[should_panic(expected = "no FIN")]
 fn a_member_that_finishes_in_a_second_freeze_gets_its_fin_although_another_group_has_a_late_message() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let first = host.latest();
@@ -406,9 +404,7 @@ fn a_member_that_finishes_in_a_second_freeze_gets_its_fin_although_another_group
     assert_eq!(phone.read_end(STREAM), Some(Ok(())), "no FIN");
 }
 
-/// relays-4
 #[test]
-#[should_panic(expected = "it has heard more")]
 fn a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_the_commit() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let (old, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
@@ -418,6 +414,32 @@ fn a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_th
     scene.world.run_for(SECOND);
     assert_eq!(phone.read_end(STREAM), Some(Ok(())));
     assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
+}
+
+#[test]
+fn nor_does_one_whose_connection_is_closed_in_the_freeze() {
+    let (mut scene, host, phone) = Ending::MembersClose.scene();
+    let first = host.latest();
+    first.group(0).publish(b"earlier").unwrap();
+    scene.after_last_copy = Box::new(move || first.close_with_members(0, "").unwrap());
+    publish_behind(Ending::MembersClose, (scene, phone), None);
+}
+
+#[test]
+fn an_ending_in_a_second_freeze_comes_between_an_older_processs_publications() {
+    let cases = [Ending::MembersFinish, Ending::MembersClose].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (ending, fails) in cases {
+        let (mut scene, host, phone) = ending.scene();
+        let first = host.latest();
+        scene.deploy();
+        let (second, mut member) = (host.latest(), (ending == Ending::MembersFinish).then(|| host.take_member()));
+        let group = first.group(0);
+        scene.after_last_copy = Box::new(move || ending.follow(&first, &second, || member.take().unwrap()));
+        scene.before_commit = Box::new(move || group.publish(b" secret").unwrap());
+        scene.fails_at_commit = fails;
+        assert_eq!(TakeOver::new(&mut scene, None).run().0.is_err(), fails);
+        ending.check(&mut scene, &phone);
+    }
 }
 
 #[test]
