@@ -1,7 +1,8 @@
 //! The groups' part in what an old process sends [late](crate::take_over::Late).
 
 use super::Group;
-use super::roster::{Effects, Index, Publisher, Roster};
+use super::member::NOBODY;
+use super::roster::{Effects, Index, Place, Publisher, Roster};
 use crate::connection::Connection;
 use crate::endpoint::late_log::Leaving;
 use crate::endpoint::{Key, Operation};
@@ -27,6 +28,24 @@ impl Endpoint {
             group.change(|roster, effects| {
                 if Group::holder(roster, index) == Some((connection, stream)) {
                     roster.finish_late(index, false, effects);
+                }
+            });
+        }
+    }
+
+    /// In a successor that has forgotten a copy of a connection. The next copy has the same key, so the members that the
+    /// application has kept of this one must be nobody's.
+    pub(crate) fn detach_members(&self, connection: Key) {
+        for (group, index) in self.local_seats_of(connection) {
+            group.change(|roster, _| {
+                if Group::holder(roster, index).is_none_or(|(holder, _)| holder != connection) {
+                    return;
+                }
+                group.forget_seat(connection, index);
+                roster.entry(index).connection = NOBODY;
+                // Any other subscription ends when it is dropped.
+                if roster.entry(index).place == Place::Parked {
+                    roster.end_subscription(index);
                 }
             });
         }

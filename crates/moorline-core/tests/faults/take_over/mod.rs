@@ -2,6 +2,7 @@
 
 mod bystanders;
 mod calls;
+mod earlier_copies;
 mod gateway;
 mod late_endings;
 mod late_merge;
