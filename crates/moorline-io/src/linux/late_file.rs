@@ -34,7 +34,7 @@ impl LateFile {
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         // A write past it would raise SIGXFSZ.
         if getrlimit(Resource::Fsize).current.is_some() {
-            return Err(io::Error::other("the size of this process's files is limited"));
+            return Err(io::Error::other("the size of this process's files is limited (`ulimit -f`)"));
         }
         let file = File::from(memfd_create("moorline-late", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         file.write_all_at(&[0; size_of::<LateMarks>()], 0)?;

@@ -3,7 +3,7 @@
 use super::{refusal, successor};
 use crate::players::Players;
 use crate::site::{Gateway, PATIENCE, Site, block_on, unshared};
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -42,6 +42,28 @@ fn a_successor_with_another_boot_clock_is_refused() {
     block_on(async {
         let mut players = Players::join(&client, old.address).await;
         assert!(last_words(new).contains("boot clock"));
+        players.play().await.unwrap();
+    });
+}
+
+#[test]
+fn a_gateway_that_can_have_no_log_of_late_calls_serves_on_until_its_limit_is_lifted() {
+    let site = Site::new();
+    let (old, client) = (site.gateway(""), site.client());
+    let limit_files = |current| {
+        let limit = Rlimit { current, maximum: getrlimit(Resource::Fsize).maximum };
+        prlimit(Some(old.pid()), Resource::Fsize, limit).unwrap();
+    };
+    block_on(async {
+        let mut players = Players::join(&client, old.address).await;
+        limit_files(Some(1 << 30));
+        let new = Gateway::spawn(successor(&site, old.address, ""));
+        let mut lines = std::iter::repeat_with(|| new.await_log(""));
+        let verdict = lines.find(|line| line.contains("listening on") || line.starts_with("error: ")).unwrap();
+        assert!(verdict.contains("ulimit -f"), "{verdict}");
+        players.play().await.unwrap();
+        limit_files(None);
+        let _new = Gateway::start(successor(&site, old.address, ""));
         players.play().await.unwrap();
     });
 }

@@ -30,7 +30,7 @@ fn a_successors_fin_follows_the_predecessors_earlier_post() {
     post_and_finish_in_the_successor(|_| {});
 }
 
-/// A known issue: the post waits for the old process's next call.
+/// A known issue, once 0.2.0 has served between the two: the post waits for the old process's next call.
 #[test]
 #[should_panic(expected = "a clean end without the post")]
 fn a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log() {
