@@ -1,5 +1,8 @@
 //! What becomes of a room's log, and of the messages that it was sent, when gateways fail.
 
+#[path = "room_logs/exits.rs"]
+mod exits;
+
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{Dial, Direction, Handler, Metric, Publisher, SendError, StreamId, Turn};
 use moorline_sim::Violation;
@@ -1025,7 +1028,6 @@ fn join_on(scene: &mut Scene, gateway: HostId) {
 
 /// Nobody is killed: each is replaced only once it says that it may exit.
 #[test]
-#[should_panic(expected = "accepted lost")]
 fn keepers_that_are_stopped_while_cut_off_lose_no_message_of_a_phone() {
     let (mut scene, keepers, others) = kept_room();
     join_on(&mut scene, others[0]);

@@ -17,7 +17,7 @@ pub struct Owed {
     pub late: usize,
     /// A cluster's group has yet to confirm something that was published here, or the place of a member that has moved.
     pub messages: bool,
-    /// It is leaving its cluster, and has yet to hand some group's log over.
+    /// It is leaving its cluster, and has yet to hand some group's log over. If it is out, a sibling's messages may wait for one.
     pub logs: bool,
 }
 
@@ -36,7 +36,7 @@ impl fmt::Display for Owed {
             (tasks > 0).then(|| format!("ended connections whose streams tasks have yet to accept and drop ({tasks})")),
             (late > 0).then(|| format!("posts and publications that the successor lacks ({late})")),
             messages.then(|| "messages that their groups have not confirmed".into()),
-            logs.then(|| "groups' logs that no other gateway has taken".into()),
+            logs.then(|| "groups' logs that no other gateway has taken, and that others' messages may wait for".into()),
             self.is_nothing().then(|| "nothing".into()),
         ];
         formatter.write_str(&Vec::from_iter(parts.into_iter().flatten()).join("; "))

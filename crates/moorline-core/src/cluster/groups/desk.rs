@@ -242,7 +242,7 @@ impl Desk {
                 lock(&self.cluster.groups().siblings).finish();
             }
             let list = cx.endpoint().settings().siblings.clone();
-            lock(&self.cluster.groups().siblings).newcomers.note_list(|gateway| list.contains_key(&gateway));
+            lock(&self.cluster.groups().siblings).note_list(|gateway| list.contains_key(&gateway));
             let goes_on = lock(&self.cluster.groups().siblings).probe(&self.cluster);
             self.next_probe = if goes_on { now + PROBE_EVERY } else { Instant::NEVER };
         }
@@ -375,7 +375,9 @@ impl Desk {
             }),
             Frame::Relayed { to, .. } => lock(siblings).way_to(cluster, to).iter().for_each(|way| way.send(&frame)),
             Frame::Doubt { name, epoch, senders } => {
-                at.home(name, |homes, _| homes.answer_doubt(name, epoch, &senders).iter().for_each(|it| way.send(it)));
+                at.home(name, |homes, _| {
+                    homes.answer_doubt(name, epoch, way.gateway, &senders).iter().for_each(|it| way.send(it))
+                });
             }
             Frame::Gave { name, epoch, forgotten, senders, orphan } => {
                 at.any_replica(name, |it, cx| match orphan {
@@ -393,7 +395,7 @@ impl Desk {
                     way.send(&Frame::NoDoubt { name, epoch });
                 }
             }
-            Frame::NoDoubt { name, epoch } => at.home(name, |it, _| it.ended.on_no_doubt(name, epoch, way.gateway)),
+            Frame::NoDoubt { name, epoch } => at.home(name, |it, _| it.on_no_doubt(name, epoch, way.gateway)),
             Frame::Behind { name, ticket } => {
                 if cluster.with_replica(name, |it, _| it.on_behind(ticket, way)).is_none() {
                     way.send(&Frame::Waited { name, ticket, has_passed: true });
@@ -414,6 +416,11 @@ impl Desk {
             Frame::InTheWay { name } => at.replica(name, |it, _| it.give_up_cut_off_places()),
             Frame::Ping { count } => way.send(&Frame::Pong { count }),
             Frame::Pong { count } => way.on_answer(count),
+            Frame::Parting { stay } if ring.view.is_none() && cluster.has_no_doubt() => {
+                way.send(&Frame::Settled { stay })
+            }
+            Frame::Parting { .. } => {}
+            Frame::Settled { stay } => way.link.iter().for_each(|link| lock(siblings).on_settled(link, stay)),
             Frame::Finished {} => way.link.iter().for_each(|link| lock(siblings).on_finished(link)),
             Frame::LinkEnded {} => lock(siblings).probe_ways_to(way.gateway),
             Frame::Absent { name } => {

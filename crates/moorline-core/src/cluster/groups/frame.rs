@@ -221,6 +221,10 @@ kinds! {
     /// The sender's count of departures has risen.
     52 Ping { count: u64 },
     53 Pong { count: u64 },
+    /// The sender is out in that stay of its own, and would exit with its copies.
+    54 Parting { stay: u64 },
+    /// Answers that if the sender is out too, and none of its members' messages has gone to a log with no answer.
+    55 Settled { stay: u64 },
 }
 
 fields! {

@@ -110,9 +110,20 @@ impl Homes {
     }
 
     /// `None` while a copy here may yet turn out to be the last, or has yet to hear how far it was read.
-    pub fn answer_doubt(&mut self, name: u64, epoch: u64, senders: &[u64]) -> Option<Frame<'static>> {
-        let has_copy = self.copies.get(&name).is_some_and(|copy| copy.log().epoch() == epoch);
+    pub fn answer_doubt(&mut self, name: u64, epoch: u64, asker: u16, senders: &[u64]) -> Option<Frame<'static>> {
+        self.copies_of(name, epoch).for_each(|copy| copy.note_doubt(asker, true));
+        let has_copy = self.copies_of(name, epoch).next().is_some();
         self.ended.answer_doubt(name, epoch, senders, has_copy)
+    }
+
+    pub fn on_no_doubt(&mut self, name: u64, epoch: u64, gateway: u16) {
+        self.copies_of(name, epoch).for_each(|copy| copy.note_doubt(gateway, false));
+        self.ended.on_no_doubt(name, epoch, gateway);
+    }
+
+    fn copies_of(&mut self, name: u64, epoch: u64) -> impl Iterator<Item = &mut LogCopy> {
+        let all = self.copies.get_mut(&name).into_iter().chain(self.ended.copies_of(name));
+        all.filter(move |copy| copy.log().epoch() == epoch)
     }
 
     fn serve(&mut self, scope: Scope<'_>, endpoint: &Endpoint, name: u64, request: Request) {

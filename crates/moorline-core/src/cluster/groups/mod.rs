@@ -209,12 +209,23 @@ impl Cluster {
         self.groups().trays.iter().for_each(|tray| tray.note_news());
     }
 
-    /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs.
+    /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs. A gateway that is out keeps them
+    /// while a sibling that stays may need to hear what became of its messages.
     pub fn has_handed_over_logs(&self) -> bool {
+        let may_be_asked = lock(&self.groups().siblings).may_be_asked();
         self.all_shards(|Shard { ring, homes, .. }| {
-            let holds_nothing = |view: &Arc<_>| homes.is_empty() && !homes.ended.is_needed_in(view);
-            ring.is_leaving && (ring.do_all_leave || ring.view.as_ref().is_none_or(holds_nothing))
+            let is_needed = match &ring.view {
+                Some(view) => !ring.do_all_leave && (!homes.is_empty() || homes.ended.is_needed_in(view)),
+                None => may_be_asked && !(homes.is_empty() && homes.ended.is_empty()),
+            };
+            ring.is_leaving && !is_needed
         })
+    }
+
+    /// Whether no member here, or on its way from here, has sent a message that has had no answer.
+    fn has_no_doubt(&self) -> bool {
+        self.moves().is_none_or(|moves| moves.ledger().unanswered() == 0)
+            && self.all_shards(|shard| !shard.replicas.have_doubt())
     }
 
     /// Whether that gateway may come back, however long it has been out.

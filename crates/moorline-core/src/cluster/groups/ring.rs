@@ -5,7 +5,7 @@ use super::frame::Frame;
 use super::inquiry::{Inquiry, Rivals};
 use super::newcomers::Newcomers;
 use super::way::Way;
-use super::witness::{Statement, Testimony, Witness, process_of};
+use super::witness::{Process, Statement, Testimony, Witness, process_of};
 use crate::cluster::view::first_for;
 use crate::cluster::{Cluster, Link, Peer, Term, View};
 use crate::{Instant, MILLISECOND, Micros};
@@ -135,6 +135,8 @@ pub(super) struct Siblings {
     first_view: Option<Arc<View>>,
     /// The last of the term before, and until when an inquiry waits for its gateways.
     stragglers: Option<(Arc<View>, Instant)>,
+    /// While it is out: the other processes of its last view, but for those that have since said that they are settled.
+    unsettled: BTreeSet<Process>,
     inquiry: Option<Inquiry>,
     /// The groups whose logs it has sent away with no answer, or was home to when it went out, oldest first.
     mislaid: VecDeque<u64>,
@@ -143,6 +145,10 @@ pub(super) struct Siblings {
 
 fn process(link: &Link) -> (u16, u64) {
     (link.gateway(), link.0.incarnation)
+}
+
+fn is_linked(ways: &BTreeMap<u16, Vec<Arc<Way>>>, it: Process) -> bool {
+    ways.get(&it.0).into_iter().flatten().flat_map(|way| &way.link).any(|link| process(link) == it)
 }
 
 impl Siblings {
@@ -241,6 +247,31 @@ impl Siblings {
         self.statuses.entry(process(link)).and_modify(|status| status.has_finished = true);
     }
 
+    pub fn on_settled(&mut self, link: &Link, stay: u64) {
+        if stay == self.ring.stay {
+            self.unsettled.remove(&process(link));
+        }
+    }
+
+    pub fn note_list(&mut self, is_listed: impl Fn(u16) -> bool) {
+        self.newcomers.note_list(&is_listed);
+        let newcomers = &self.newcomers;
+        self.unsettled.retain(|&(gateway, _)| is_listed(gateway) || newcomers.never_listed().any(|it| it == gateway));
+    }
+
+    /// Whether a sibling's messages may wait for the copies that have lapsed here. One that was leaving and has no link is
+    /// taken to have exited, or the last gateways of a cluster never could. The release before asks nothing.
+    pub fn may_be_asked(&self) -> bool {
+        let has_no_use = |it: &Process| {
+            self.statuses.get(it).is_some_and(|status| {
+                status.has_finished
+                    || status.is_leaving && !is_linked(&self.ways, *it)
+                    || !self.statements.contains_key(it)
+            })
+        };
+        self.ring.view.is_some() || !self.unsettled.iter().all(has_no_use)
+    }
+
     /// For a gateway that leaves and knows of none that stays: the members that it has yet to hear.
     fn may_all_be_leaving(&self) -> impl Iterator<Item = u16> {
         let view = self.ring.view.as_ref().filter(|_| self.own.is_leaving);
@@ -322,7 +353,12 @@ impl Siblings {
             self.send_status(way);
             way.ping(self.ring.departures.latest());
         }
-        !(self.ways.is_empty() && self.unreachable.is_empty())
+        for gateway in self.unsettled.iter().filter(|_| self.own.is_leaving).map(|&(gateway, _)| gateway) {
+            self.way_to(cluster, gateway)
+                .into_iter()
+                .for_each(|way| way.send(&Frame::Parting { stay: self.ring.stay }));
+        }
+        !(self.ways.is_empty() && self.unreachable.is_empty() && self.unsettled.is_empty())
     }
 
     fn status_of(&self, view: &View, peer: &Peer) -> Option<Status> {
@@ -378,6 +414,8 @@ impl Siblings {
         self.has_changed |= view.as_ref().map(Arc::as_ptr) != self.ring.view.as_ref().map(Arc::as_ptr);
         let term = view.as_ref().map(|view| view.own().term);
         if term != self.ring.term() {
+            let left = self.ring.view.iter().filter(|_| view.is_none()).flat_map(|last| last.members());
+            self.unsettled = left.filter(|peer| peer.gateway != cluster.gateway()).map(process_of).collect();
             let last = self.ring.view.clone().or(self.stragglers.take().map(|(last, _)| last));
             self.stragglers = last.map(|last| (last, now + STRAGGLERS_TIME));
             (self.first_view, self.inquiry, self.cleared, stay) = (view.clone(), None, None, stay + 1);
@@ -406,7 +444,9 @@ impl Siblings {
             self.review_unreachable(view.as_deref());
             self.has_changed = false;
             self.replace_ring(view, stay);
-            let untried = self.may_all_be_leaving().filter(|gateway| !self.unreachable.contains(gateway));
+            // All must hear that it leaves. Its exit may put them out, and they would take that for a cut.
+            let members = self.ring.view.iter().filter(|_| self.own.is_leaving).flat_map(|view| view.gateways());
+            let untried = members.filter(|gateway| !self.unreachable.contains(gateway));
             untried.for_each(|gateway| _ = self.way_to(cluster, gateway));
             cluster.groups().trays.iter().for_each(|tray| tray.note_news());
         }
@@ -418,10 +458,7 @@ impl Siblings {
         if let Some(view) = &view {
             homes.extend(view.members().iter().filter(|peer| self.serves(view, peer)).map(|peer| peer.gateway));
             let is_present = |it| view.members().iter().any(|peer| (peer.gateway, peer.term.incarnation) == it);
-            let is_known = |it: (u16, u64)| {
-                let mut links = self.ways.get(&it.0).into_iter().flatten().flat_map(|way| &way.link);
-                links.any(|link| process(link) == it) || is_present(it)
-            };
+            let is_known = |it| is_linked(&self.ways, it) || is_present(it);
             self.statuses.retain(|&it, _| is_known(it));
             self.statements.retain(|&it, _| is_known(it));
             if self.ring.view.as_ref() != Some(view) {

@@ -8,8 +8,9 @@ use super::letter::Stamp;
 use super::{ASK_VISITS, Fate, Keeper, Kept, LogCopy, Role, Word};
 use crate::cluster::View;
 use crate::cluster::groups::Scope;
+use crate::cluster::groups::frame::Frame;
 use crate::cluster::groups::way::Way;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// How long a gateway that is in waits for keepers during a fault. The group can have no other log meanwhile.
@@ -24,6 +25,8 @@ pub(super) struct Lapse {
     heard: BTreeMap<u64, bool>,
     /// The gateway's stay when it last asked at once.
     asked_in: Option<u64>,
+    /// The gateways whose messages wait for its verdict.
+    askers: BTreeSet<u16>,
     visits: u32,
     visits_in: u32,
     visits_in_vain: u32,
@@ -51,6 +54,9 @@ impl Lapse {
         }
         if self.visits.is_multiple_of(ASK_VISITS) {
             Self::ask(scope, kept);
+            let call = Frame::LastCall { name: kept.log.name(), epoch: kept.log.epoch() };
+            let askers = self.askers.iter().filter(|&&it| scope.ring.is_leaving && scope.ring.has(it));
+            askers.flat_map(|&it| scope.way_to(it)).for_each(|way| way.send(&call));
             // Each witness speaks on a link.
             let witnesses = scope.ring.view.iter().flat_map(|view| view.gateways());
             witnesses.filter(|_| self.is_the_log(kept)).for_each(|gateway| _ = scope.way_to(gateway));
@@ -69,8 +75,20 @@ impl LogCopy {
             Role::Follows(follow) => self.kept.log.seat(&follow.readers),
             Role::Lapsed(_) => return,
         }
-        let (heard, asked_in, visits, visits_in, visits_in_vain) = Default::default();
-        self.role = Role::Lapsed(Lapse { last_view, heard, asked_in, visits, visits_in, visits_in_vain });
+        let (heard, asked_in, askers, visits, visits_in, visits_in_vain) = Default::default();
+        self.role = Role::Lapsed(Lapse { last_view, heard, asked_in, askers, visits, visits_in, visits_in_vain });
+    }
+
+    /// That gateway has a doubt of its log, or no longer.
+    pub fn note_doubt(&mut self, gateway: u16, has_doubt: bool) {
+        if let Role::Lapsed(lapse) = &mut self.role {
+            _ = if has_doubt { lapse.askers.insert(gateway) } else { lapse.askers.remove(&gateway) };
+        }
+    }
+
+    pub fn askers(&self) -> impl Iterator<Item = u16> {
+        let lapse = if let Role::Lapsed(lapse) = &self.role { Some(lapse) } else { None };
+        lapse.into_iter().flat_map(|lapse| lapse.askers.iter().copied())
     }
 
     pub(super) fn on_letter_when_lapsed(&mut self, way: &Way, from: u64, word: &Word<'_>) -> Option<Word<'static>> {

@@ -39,7 +39,9 @@ impl Ended {
 
     /// Whether a gateway that is in may yet ask.
     pub fn is_needed_in(&self, view: &View) -> bool {
-        self.undecided.values().any(|copy| copy.keepers().all(|it| view.has(it)))
+        self.undecided
+            .values()
+            .any(|copy| copy.keepers().all(|it| view.has(it)) || copy.askers().any(|it| view.has(it)))
             || self.logs.values().any(|ended| view.gateways().any(|it| ended.canvass.awaits(it)))
     }
 
@@ -72,10 +74,12 @@ impl Ended {
         self.undecided.get_mut(&(name, ticket))
     }
 
-    /// The gateway `has_copy` if it has one of that log in use.
+    pub fn copies_of(&mut self, name: u64) -> impl Iterator<Item = &mut LogCopy> {
+        self.undecided.range_mut((name, 0)..=(name, u64::MAX)).map(|(_, copy)| copy)
+    }
+
+    /// The gateway `has_copy` if it has one of that log that is in use or undecided.
     pub fn answer_doubt(&mut self, name: u64, epoch: u64, senders: &[u64], has_copy: bool) -> Option<Frame<'static>> {
-        let mut undecided = self.undecided.range((name, 0)..=(name, u64::MAX));
-        let has_copy = has_copy || undecided.any(|(_, copy)| copy.log().epoch() == epoch);
         let Some(ended) = self.logs.get_mut(&(name, epoch)).filter(|it| !(it.orphan.is_some() && has_copy)) else {
             return (!has_copy).then_some(Frame::Unknown { name, epoch });
         };

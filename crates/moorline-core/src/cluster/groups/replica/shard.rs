@@ -30,6 +30,13 @@ impl Replicas {
         self.due.iter().map(|name| self.all[name].unconfirmed()).sum()
     }
 
+    pub fn have_doubt(&self) -> bool {
+        self.due
+            .iter()
+            .flat_map(|name| &self.all[name].seats)
+            .any(|(_, seat)| seat.stream.is_some() && seat.sent.len > 0)
+    }
+
     pub fn keep_places(&self) -> bool {
         self.due.iter().any(|name| self.all[name].keeps_places_for_targets())
     }

@@ -1,0 +1,111 @@
+//! When a keeper that is out, or whose other keeper is, may exit.
+
+use super::*;
+
+fn stop(scene: &Scene, gateway: HostId) {
+    scene.site.world[gateway].endpoint.evacuate(100, Duration::from_secs(5), 0);
+}
+
+fn may_exit(scene: &Scene, gateway: HostId) -> bool {
+    scene.site.world[gateway].endpoint.may_exit()
+}
+
+/// They have been told to stop, and a phone's messages wait for them.
+fn stopped_keepers_behind_a_cut(are_apart: bool) -> (Scene, Vec<HostId>, Vec<HostId>) {
+    let (mut scene, keepers, others) = kept_room();
+    join_on(&mut scene, others[0]);
+    scene.site.wires.borrow_mut().cut(&keepers, &others);
+    if are_apart {
+        scene.site.wires.borrow_mut().cut(&keepers[..1], &keepers[1..]);
+    }
+    scene.run_for(4 * SECOND).unwrap();
+    keepers.iter().for_each(|&it| stop(&scene, it));
+    assert!(!scene.run_until(30 * SECOND, |scene| keepers.iter().any(|&it| may_exit(scene, it))).unwrap());
+    assert!(keepers.iter().all(|&it| scene.site.world[it].endpoint.owed().logs));
+    (scene, keepers, others)
+}
+
+/// They return together, or were apart too and return in turn. Each is replaced as soon as it says that it may exit.
+#[test]
+fn stopped_keepers_owe_their_logs_until_the_cut_has_healed_and_they_have_answered() {
+    let play = |late: Option<usize>| {
+        let (mut scene, mut running, _) = stopped_keepers_behind_a_cut(late.is_some());
+        scene.site.wires.borrow_mut().faults.clear();
+        if let Some(late) = late {
+            scene.site.wires.borrow_mut().cut(&running[late..=late], &scene.gateways);
+            assert!(!scene.run_until(20 * SECOND, |scene| running.iter().any(|&it| may_exit(scene, it))).unwrap());
+            scene.site.wires.borrow_mut().faults.clear();
+        }
+        while !running.is_empty() {
+            let done = |scene: &Scene| running.iter().position(|&it| may_exit(scene, it));
+            assert!(scene.run_until(10 * SECOND, |scene| done(scene).is_some()).unwrap(), "{running:?} cannot exit");
+            scene.restart(running.remove(done(&scene).unwrap()));
+        }
+        scene.run_for(5 * SECOND).unwrap();
+        scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+    };
+    [None, Some(0), Some(1)].into_par_iter().for_each(play);
+}
+
+#[test]
+fn stopped_keepers_do_not_wait_for_gateways_that_are_off_their_list() {
+    let (mut scene, keepers, _) = stopped_keepers_behind_a_cut(false);
+    keepers.iter().for_each(|&it| scene.site.set_list(it, &keepers));
+    assert!(scene.run_until(3 * SECOND, |scene| keepers.iter().all(|&it| may_exit(scene, it))).unwrap());
+}
+
+/// The last ones are out by their turn, with the room's log. Each waits for the one before, or they overlap.
+#[test]
+fn gateways_that_are_stopped_one_after_another_all_exit_promptly() {
+    let play = |(count, first, rest): (u16, usize, u64)| {
+        let (mut scene, room, mut gateways) = room_of(count);
+        let _servers = Vec::from_iter(gateways.iter().map(|&it| attached(&mut scene, it, room)));
+        gateways.rotate_left(first % usize::from(count));
+        for gateway in gateways {
+            stop(&scene, gateway);
+            let has_exited = scene.run_until(3 * SECOND, |scene| may_exit(scene, gateway)).unwrap();
+            assert!(has_exited, "{gateway:?} of {count} stays, from {first} on with {rest} µs between");
+            scene.site.world[gateway].endpoint.shut_down();
+            scene.run_for(5 * MS).unwrap();
+            scene.kill(gateway);
+            scene.run_for(rest).unwrap();
+        }
+    };
+    let starts = [2, 3, 5, 7].into_iter().flat_map(|count| (0..3).map(move |first| (count, first)));
+    let cases = starts.flat_map(|(count, first)| [0, 3 * SECOND].map(|rest| (count, first, rest)));
+    Vec::from_iter(cases).into_par_iter().for_each(play);
+}
+
+/// Only the home has had a link to the others, and their exits put both keepers out.
+#[test]
+fn keepers_exit_promptly_after_gateways_that_they_have_never_spoken_to() {
+    let (mut scene, keepers, others) = kept_room();
+    let room = std::mem::take(&mut scene.record().plan.rooms)[0];
+    let _server = attached(&mut scene, keepers[0], room);
+    for batch in [others, keepers[1..].to_vec(), keepers[..1].to_vec()] {
+        batch.iter().for_each(|&it| stop(&scene, it));
+        assert!(scene.run_until(3 * SECOND, |scene| batch.iter().all(|&it| may_exit(scene, it))).unwrap());
+        batch.iter().for_each(|&it| scene.kill(it));
+        scene.run_for(8 * SECOND).unwrap();
+    }
+}
+
+/// The others' exits put all three out, with the phone's last messages on their way.
+#[test]
+fn keepers_wait_for_a_gateway_that_is_out_with_them_and_has_had_no_answer() {
+    let (mut scene, room, gateways) = room_of(6);
+    drop(attached(&mut scene, gateways[0], room));
+    let (keepers, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+    scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+    join_on(&mut scene, others[0]);
+    others[1..].iter().for_each(|&it| stop(&scene, it));
+    assert!(scene.run_until(3 * SECOND, |scene| others[1..].iter().all(|&it| may_exit(scene, it))).unwrap());
+    others[1..].iter().for_each(|&it| scene.kill(it));
+    scene.site.wires.borrow_mut().faults.insert((others[0], keepers[0]), Some(300 * MS));
+    scene.run_for(4 * SECOND).unwrap();
+    keepers.iter().for_each(|&it| stop(&scene, it));
+    assert!(!scene.run_until(20 * SECOND, |scene| keepers.iter().any(|&it| may_exit(scene, it))).unwrap());
+    others[1..].iter().for_each(|&it| scene.restart(it));
+    assert!(scene.run_until(20 * SECOND, |scene| keepers.iter().all(|&it| may_exit(scene, it))).unwrap());
+    scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+}
