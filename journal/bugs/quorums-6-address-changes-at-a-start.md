@@ -1,4 +1,4 @@
-# A cluster of one stays out if its address changes as it starts (open)
+# A cluster of one stays out if its address changes as it starts
 
 **Found by** a model that tested the membership fixes. Those fixes caused it.
 
@@ -6,6 +6,8 @@
 
 **Cause, by reading.** At a first start both lists' benches get the first generation, so both stay. `is_only_judge` wants a known bench, so the first address was never claimed.
 
-**Fix.** None yet. [The cure proposed for the only judge's replacement](quorums-1-only-judges-replacement.md) may cover it, since a process would claim each address at which it founds a bench.
+**Fix.** [That of the only judge's replacement](quorums-1-only-judges-replacement.md): a gateway that is listed alone claims its address at once.
 
-**Test.** `the_only_judge_enters_although_its_address_changes_as_it_starts` is expected to fail.
+**Test.** `the_only_judge_enters_although_its_address_changes_as_it_starts`, which was an expected failure.
+
+**Cost.** None.

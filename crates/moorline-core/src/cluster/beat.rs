@@ -61,7 +61,7 @@ pub(super) struct Summary {
     pub judges: Judges,
     /// A digest of the list. 0.2.0 sends none.
     pub list: Option<u64>,
-    /// Those that the benches in force have for its number, and at which its process has had answers.
+    /// Those that the benches in force have for its number, and at which its process has been reached.
     pub locations: Locations,
     pub in_force: InForce,
     /// It would not go out if its list's judges came into force.
@@ -93,6 +93,8 @@ pub(super) struct Beat {
     /// How much of the roll of that stamp's judge is in the sender's view.
     pub version: u64,
     pub summary: Summary,
+    /// Its judge cannot see that. 0.2.0 does not say.
+    pub sent_to: Option<Location>,
     /// It has come [padded](Message::encode_padded), and its answer must be.
     pub is_padded: bool,
 }
@@ -137,6 +139,7 @@ impl Message {
                 out.put_u64(beat.sent_at.0);
                 out.put_u64(beat.version);
                 put_summary(&mut out, &beat.summary);
+                beat.sent_to.iter().for_each(|it| out.put_u32(it.0));
             }
             Self::Answer(answer) => {
                 out.put_u8(ANSWER);
@@ -173,7 +176,8 @@ impl Message {
             BEAT => {
                 let (entry, stamp, sent_at, version) = (entry(from)?, stamp(from)?, Instant(from.u64()?), from.u64()?);
                 let (summary, is_padded) = (summary(from, &[entry])?, bytes.len() >= PADDED_LEN);
-                Some(Self::Beat(Beat { entry, stamp, sent_at, version, summary, is_padded }))
+                let sent_to = from.u32().map(Location).filter(|&it| it != Location::ANY);
+                Some(Self::Beat(Beat { entry, stamp, sent_at, version, summary, sent_to, is_padded }))
             }
             ANSWER => {
                 let (judge, stamp, term, sent_at) = (from.u16()?, stamp(from)?, term(from)?, Instant(from.u64()?));
@@ -339,7 +343,7 @@ mod tests {
             let rest = [6, 7, 8, 9].map(|word: u64| format!("{word:016x}")).concat();
             hex::decode(format!("01{entry}{rest}030101000a00{at_end}")).unwrap()
         };
-        let since_0_2_0 = "000000000000000b0301000000000000000c01000a0000000e01000d010000000f0000";
+        let since_0_2_0 = "000000000000000b0301000000000000000c01000a0000000e01000d010000000f000000000010";
         let [last_releases, ours] = ["", since_0_2_0].map(|end| Message::decode(&beat("15", "", end)).unwrap());
         assert_eq!([last_releases.encode(), ours.encode()], [beat("15", "", ""), beat("15", "", since_0_2_0)]);
         assert_eq!(Message::decode(&beat("17", "ffff", &format!("{since_0_2_0}ffffff"))), Some(ours));

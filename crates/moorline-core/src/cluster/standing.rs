@@ -118,9 +118,11 @@ pub(super) struct Standing {
     own: Peer,
     /// `None` until a list has had it.
     address: Option<SocketAddr>,
-    /// When its list last changed that.
+    /// When a list first had it.
+    listed_at: Instant,
+    /// Later beats have named that address.
     moved_at: Instant,
-    /// Where answers have reached it. A list proves nothing: a replacement may start with its predecessor's.
+    /// Where beats and answers have reached it. A list proves nothing: a replacement may start with its predecessor's.
     locations: BTreeSet<Location>,
     phase: Phase,
     is_large: bool,
@@ -145,6 +147,7 @@ impl Standing {
         Self {
             own: Peer { gateway, term: Term { incarnation, count: 0 } },
             address: None,
+            listed_at: Instant::NEVER,
             moved_at: Instant::default(),
             locations: BTreeSet::new(),
             phase: Phase::Out,
@@ -167,9 +170,17 @@ impl Standing {
     }
 
     pub fn set_list(&mut self, now: Instant, list: Arc<HashMap<u16, SocketAddr>>) {
-        if let Some(&address) = list.get(&self.own.gateway).filter(|&&it| Some(it) != self.address) {
-            (self.address, self.moved_at) = (Some(address), now);
+        if self.seats.iter().any(|(judge, seat)| list.get(judge).is_some_and(|&it| it != seat.address)) {
+            self.locate_judges();
         }
+        if let Some(&address) = list.get(&self.own.gateway).filter(|&&it| Some(it) != self.address) {
+            self.moved_at = if self.address.replace(address).is_some() { now } else { Instant::default() };
+            self.listed_at = self.listed_at.min(now);
+        }
+        // Nobody else need ever reach a gateway that is listed alone. But it takes no other process's place in that way.
+        let alone_at = list.get(&self.own.gateway).filter(|_| list.len() == 1).map(|&it| Location::of(it));
+        let is_named = |at: &Location| self.named().any(|it| it == *at);
+        self.locations.extend(alone_at.filter(|at| !is_named(at)));
         self.is_large = list.len() > SMALL_MAX;
         if self.census.set_list(list.iter().map(|(&gateway, &address)| (gateway, Location::of(address))).collect()) {
             self.hurry();
@@ -181,6 +192,23 @@ impl Standing {
         }
         self.list = list;
         self.seat_judges();
+    }
+
+    /// 0.2.0's judges count at any address, so their replacements could be a second majority beside it. Before that can be, it binds
+    /// them to where it has asked them. It does so no sooner, since a list that is wrong then binds everybody.
+    fn locate_judges(&mut self) {
+        let located = |bench: &Bench| {
+            let at = |judge| self.seats.get(judge).map(|seat: &Seat| Location::of(seat.address));
+            Some(Bench { locations: bench.judges.iter().map(at).collect::<Option<_>>()?, ..bench.clone() })
+        };
+        let unlocated = self.in_force.benches().iter().filter(|it| it.locations.contains(&Location::ANY));
+        self.enforce(unlocated.filter_map(located).fold(self.in_force.clone(), |all, bench| all.with(bench)));
+    }
+
+    /// The locations that the benches in force have for its number.
+    fn named(&self) -> impl Iterator<Item = Location> {
+        let judges = self.in_force.benches().iter().flat_map(Bench::located_judges);
+        judges.filter(|it| it.0 == self.own.gateway).map(|it| it.1)
     }
 
     fn seat_judges(&mut self) {
@@ -254,6 +282,10 @@ impl Standing {
             Phase::Entering if now < self.leased_until() => self.phase = Phase::In,
             _ => {}
         }
+        let is_cut_off = || now >= self.in_force.quorum_until(self.latest(|it| it.heard_until));
+        if self.phase == Phase::Out && now - self.listed_at >= LEASE && is_cut_off() {
+            self.locate_judges();
+        }
         if self.is_list_pending() {
             self.seat_judges();
         }
@@ -268,6 +300,7 @@ impl Standing {
 
     /// Takes a beat that is no replay.
     pub fn on_beat(&mut self, now: Instant, beat: &Beat) {
+        self.locations.extend(beat.sent_to);
         // A gateway that has been replaced at another address is off the list too.
         let Entry { peer, address, .. } = beat.entry;
         if self.in_force.is_known() || self.census.location_of(peer.gateway) == Some(Location::of(address)) {
@@ -352,6 +385,7 @@ impl Standing {
             sent_at: now,
             stamp: Stamp::default(),
             version: 0,
+            sent_to: None,
             is_padded: false,
             summary: self.summary(now),
         };
@@ -422,13 +456,13 @@ impl Standing {
                 self.seats.insert(peer.gateway, Seat::new(address));
             }
         }
-        let is_only_judge = || self.in_force.is_known() && self.in_force.judges().all(|it| it == self.own.gateway);
-        if (answer.judge != self.own.gateway || is_only_judge()) && answer.sent_at > self.moved_at {
+        let is_own = answer.judge == self.own.gateway;
+        if !is_own && answer.sent_at > self.moved_at {
             self.locations.extend(self.address.map(Location::of));
         }
         let Some(seat) = self.seats.get_mut(&answer.judge) else { return };
         let may_second = answer.verdict == Verdict::Early
-            && answer.judge != self.own.gateway
+            && !is_own
             && answer.summary.list.is_some()
             && answer.summary.in_force.is_known()
             && self.phase == Phase::In;
@@ -445,10 +479,11 @@ impl Standing {
         seat.answered = seat.answered.max(answer.sent_at);
         let hearing = &mut seat.current;
         // Its beats to itself pass no network.
-        if answer.judge == self.own.gateway {
+        if is_own {
             hearing.locations.clear();
         }
         let asked_at = (answer.sent_at > seat.moved_at).then(|| Location::of(seat.address));
+        let asked_at = asked_at.filter(|at| !is_own || self.locations.contains(at));
         hearing.locations.extend(answer.summary.locations.iter().copied().chain(asked_at));
         hearing.locations.sort_unstable();
         hearing.locations.dedup();
@@ -541,11 +576,12 @@ impl Standing {
             }
             (seat.sent_at, seat.is_hurried) = (now, false);
             let Hearing { stamp, version, .. } = seat.current;
+            let sent_to = (judge != entry.peer.gateway).then(|| Location::of(seat.address));
             (
                 judge,
                 seat.address,
                 seat.lane,
-                Beat { entry, sent_at: now, stamp, version, is_padded, summary: summary.clone() },
+                Beat { entry, sent_at: now, stamp, version, sent_to, is_padded, summary: summary.clone() },
             )
         };
         self.seats.iter_mut().filter(|(_, seat)| is_due(seat)).map(beat).collect()
@@ -565,12 +601,10 @@ impl Standing {
 
     pub fn summary(&self, now: Instant) -> Summary {
         let Census { bench, digest, has_word, .. } = &self.census;
-        let judges = self.in_force.benches().iter().flat_map(Bench::located_judges);
-        let named = judges.filter(|it| it.0 == self.own.gateway).map(|it| it.1);
         Summary {
             judges: bench.judges.clone(),
             list: Some(*digest),
-            locations: named.filter(|at| self.locations.contains(at)).collect(),
+            locations: self.named().filter(|at| self.locations.contains(at)).collect(),
             in_force: self.in_force.clone(),
             is_ready: self.phase != Phase::In || now < bench.majority_until(self.latest(|it| it.leased_until)),
             has_word: *has_word,

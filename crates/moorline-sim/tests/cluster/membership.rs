@@ -305,7 +305,6 @@ fn list_with_new_addresses(hosts: &[HostId], moved: u8) -> std::collections::Has
 }
 
 #[test]
-#[should_panic(expected = "they stay out")]
 fn a_list_of_new_addresses_can_be_applied_by_restarts_alone() {
     let (mut site, hosts) = cluster::<3>();
     let list = list_with_new_addresses(&hosts, 0);

@@ -35,7 +35,8 @@ fn they_get_their_locations_once_most_of_them_agree_although_one_is_down() {
         let (now, peer) = (Instant(10), Peer { gateway, ..standing.own });
         let (entry, stamp) = (Entry { peer, address: address_of(gateway), is_enrolled: true }, Stamp::default());
         let summary = standing.summary(now);
-        standing.on_beat(now, &Beat { entry, sent_at: now, stamp, version: 0, summary, is_padded: false });
+        standing
+            .on_beat(now, &Beat { entry, sent_at: now, stamp, version: 0, summary, sent_to: None, is_padded: false });
         standing.take_census(now);
         assert_eq!(standing.in_force.is_only(&standing.census.bench), are_most);
     }
@@ -69,37 +70,70 @@ fn play(side: &mut [Standing], from: Instant) -> Instant {
     now
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Split {
+    AfterTheUpgrade,
+    AmidIt,
+    /// The replacements start with the new list, and nobody else gets it.
+    AmidItWithNoReload,
+    /// The new list comes before the small side has missed its judges.
+    AmidItWithAnEarlyReload,
+}
+
+fn list_of(machines: [u8; 5]) -> Arc<HashMap<u16, SocketAddr>> {
+    Arc::new((0..).zip(machines.map(|it| ([10, 0, 0, it], 443).into())).collect())
+}
+
+fn start(now: Instant, gateway: u16, machines: [u8; 5]) -> Standing {
+    let mut standing = Standing::new(gateway, 1 + u64::from(machines[usize::from(gateway)]));
+    standing.set_list(now, list_of(machines));
+    standing
+}
+
+fn is_in(standing: &Standing, now: Instant) -> bool {
+    standing.lease().is_some_and(|(_, until)| now < until)
+}
+
 /// Five are upgraded from 0.2.0. Gateways 3 and 4 are cut off, and 0 and 1 are replaced on their side.
-fn replace_two_judges_in_a_split(is_split_amid_the_upgrade: bool) {
-    let list_of = |machines: [u8; 5]| Arc::new((0..).zip(machines.map(|it| ([10, 0, 0, it], 443).into())).collect());
+fn replace_two_judges_in_a_split(split: Split) {
     let (old, new) = ([0, 1, 2, 3, 4], [5, 6, 2, 3, 4]);
-    let start = |now, gateway: u16, machines: [u8; 5]| {
-        let mut standing = Standing::new(gateway, 1 + u64::from(machines[usize::from(gateway)]));
-        standing.set_list(now, list_of(machines));
-        standing
-    };
     let mut large = Vec::from_iter((0..5).map(|gateway| start(Instant(1), gateway, old)));
     large.iter_mut().for_each(|it| hear_the_last_release(it, 0..5));
-    let now = if is_split_amid_the_upgrade { Instant(3) } else { play(&mut large, Instant(3)) };
+    let now = if split == Split::AfterTheUpgrade { play(&mut large, Instant(3)) } else { Instant(3) };
     let mut small = large.split_off(3);
     play(&mut large, now);
-    let now = play(&mut small, now);
-    small.iter_mut().for_each(|it| it.set_list(now, list_of(new)));
+    let now = if split == Split::AmidItWithAnEarlyReload { now } else { play(&mut small, now) };
+    small.iter_mut().filter(|_| split != Split::AmidItWithNoReload).for_each(|it| it.set_list(now, list_of(new)));
     small.extend([0, 1].map(|gateway| start(now, gateway, new)));
     play(&mut large, now);
     let now = play(&mut small, now);
-    let is_in = |it: &Standing| it.lease().is_some_and(|(_, until)| now < until);
-    assert!(large.iter().all(is_in));
-    assert!(!small.iter().any(is_in), "both sides are in");
+    assert!(large.iter().all(|it| is_in(it, now)));
+    assert!(!small.iter().any(|it| is_in(it, now)), "both sides are in");
 }
 
 #[test]
 fn judges_that_are_replaced_in_a_split_after_an_upgrade_found_no_second_cluster() {
-    replace_two_judges_in_a_split(false);
+    replace_two_judges_in_a_split(Split::AfterTheUpgrade);
 }
 
 #[test]
-#[should_panic(expected = "both sides are in")]
 fn nor_do_judges_that_are_replaced_in_a_split_that_began_amid_the_upgrade() {
-    replace_two_judges_in_a_split(true);
+    [Split::AmidIt, Split::AmidItWithNoReload, Split::AmidItWithAnEarlyReload]
+        .into_iter()
+        .for_each(replace_two_judges_in_a_split);
+}
+
+/// Gateway 0 was replaced before the upgrade, and gateway 4 has missed that list.
+#[test]
+fn a_stale_address_that_a_split_amid_the_upgrade_has_bound_keeps_nobody_out_and_goes_with_its_list() {
+    let (stale, list) = ([0, 1, 2, 3, 4], [5, 1, 2, 3, 4]);
+    let mut all = Vec::from_iter((0..5).map(|it| start(Instant(1), it, if it == 4 { stale } else { list })));
+    all.iter_mut().for_each(|it| hear_the_last_release(it, 0..5));
+    play(&mut all[..4], Instant(3));
+    let now = play(&mut all[4..], Instant(3));
+    let now = play(&mut all, now);
+    assert!(all.iter().all(|it| is_in(it, now) && it.is_list_pending()));
+    all[4].set_list(now, list_of(list));
+    let now = play(&mut all, now);
+    assert!(all.iter().all(|it| is_in(it, now) && it.in_force.is_only(&it.census.bench)));
 }

@@ -168,13 +168,11 @@ fn the_only_judges_replacement_founds_no_second_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "two gateways are in as number 0")]
 fn nor_does_an_only_judges_replacement_that_starts_with_the_old_list() {
     replace_the_only_judge_in_a_split(true);
 }
 
 #[test]
-#[should_panic(expected = "it stays out")]
 fn the_only_judge_enters_although_its_address_changes_as_it_starts() {
     let mut site = Site::new(1);
     let host = site.add(0);
