@@ -64,7 +64,7 @@ pub(super) struct Summary {
     /// Those that the benches in force have for its number, and at which its process has been reached.
     pub locations: Locations,
     pub in_force: InForce,
-    /// It would not go out if its list's judges came into force.
+    /// It has been reached where its list has it, and would not go out if that list's judges came into force.
     pub is_ready: bool,
     /// Its operator has said that the gateways which its list lacks are stopped.
     pub has_word: bool,

@@ -211,6 +211,11 @@ impl Standing {
         judges.filter(|it| it.0 == self.own.gateway).map(|it| it.1)
     }
 
+    /// Its stamps are still fresh, but the address may be mistyped. A bench with that could not be retired.
+    fn has_moved_unheard(&self) -> bool {
+        self.moved_at > Instant::default() && self.address.is_some_and(|it| !self.locations.contains(&Location::of(it)))
+    }
+
     fn seat_judges(&mut self) {
         let (wanted, count) =
             (|| self.in_force.judges().chain(self.census.bench.judges.iter().copied()), self.seats.len());
@@ -601,12 +606,13 @@ impl Standing {
 
     pub fn summary(&self, now: Instant) -> Summary {
         let Census { bench, digest, has_word, .. } = &self.census;
+        let has_their_leases = || now < bench.majority_until(self.latest(|it| it.leased_until));
         Summary {
             judges: bench.judges.clone(),
             list: Some(*digest),
             locations: self.named().filter(|at| self.locations.contains(at)).collect(),
             in_force: self.in_force.clone(),
-            is_ready: self.phase != Phase::In || now < bench.majority_until(self.latest(|it| it.leased_until)),
+            is_ready: !self.has_moved_unheard() && (self.phase != Phase::In || has_their_leases()),
             has_word: *has_word,
             unheard: self.unheard.clone(),
             unseated: self.unseated().take(JUDGES_MAX).collect(),

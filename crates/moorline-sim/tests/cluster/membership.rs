@@ -319,6 +319,22 @@ fn a_list_of_new_addresses_can_be_applied_by_restarts_alone() {
 }
 
 #[test]
+fn going_back_from_a_list_whose_addresses_reach_nobody_brings_all_in_again() {
+    for offset in (0..300).step_by(50) {
+        let (mut site, hosts) = cluster::<3>();
+        run(&mut site, offset * MS);
+        for host in hosts {
+            site.world[host].owns_subnets = false;
+            site.world[host].endpoint.set_siblings(list_with_new_addresses(&hosts, 1));
+            run(&mut site, offset * MS);
+        }
+        run(&mut site, 4 * SECOND);
+        hosts.iter().for_each(|&host| site.set_list(host, &hosts));
+        within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts));
+    }
+}
+
+#[test]
 fn links_are_dialled_at_the_addresses_of_a_reloaded_list() {
     let (mut site, hosts) = cluster::<3>();
     let list = list_with_new_addresses(&hosts, 0);
