@@ -132,6 +132,7 @@ async fn serve(arguments: &Arguments, ferry: Ferry) -> Result<()> {
 }
 
 fn reload(arguments: &Arguments, ferry: &Ferry) -> Result<()> {
+    gateway::refuse_pipes([&arguments.cert, &arguments.key])?;
     let (tls, chain_fault) = gateway::read_tls(&arguments.cert, &arguments.key)?;
     chain_fault.map_or_else(|| Ok(ferry.set_tls(&tls)?), Err)
 }

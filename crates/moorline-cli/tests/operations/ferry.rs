@@ -36,6 +36,10 @@ fn a_phone_falls_back_to_tcp_and_keeps_its_connection_through_a_take_over() {
     site.write("cert.pem", "damaged");
     ferry.signal(Signal::HUP);
     ferry.await_log("reload refused");
+    std::fs::remove_file(site.path("cert.pem")).unwrap();
+    site.make_pipe("cert.pem");
+    ferry.signal(Signal::HUP);
+    ferry.await_log("cert.pem is a pipe");
     ferry.signal(Signal::TERM);
     assert!(ferry.await_exit().success());
 }

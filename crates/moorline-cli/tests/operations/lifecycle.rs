@@ -58,6 +58,20 @@ fn a_connection_lives_through_a_whole_roll_of_the_secret() {
 }
 
 #[test]
+fn a_reload_waits_for_no_pipe_and_the_operators_word_takes_no_missing_file_for_one() {
+    let site = Site::new();
+    let mut gateway = site.gateway("");
+    fs::remove_file(site.path("key.pem")).unwrap();
+    gateway.signal(Signal::USR2);
+    assert!(gateway.await_log("reload refused").contains("key.pem"));
+    site.make_pipe("key.pem");
+    gateway.signal(Signal::HUP);
+    assert!(gateway.await_log("reload refused").contains("key.pem is a pipe"));
+    gateway.signal(Signal::TERM);
+    assert!(gateway.await_exit().success());
+}
+
+#[test]
 fn a_reload_with_one_bad_file_changes_nothing() {
     let site = Site::new();
     site.write("list", "1 127.0.0.1:1\n");

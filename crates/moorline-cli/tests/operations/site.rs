@@ -30,6 +30,10 @@ impl Site {
         fs::write(self.path(name), text).unwrap();
     }
 
+    pub fn make_pipe(&self, name: &str) {
+        assert!(Command::new("mkfifo").arg(self.path(name)).status().unwrap().success());
+    }
+
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_moorline"));
         command.args(words.split_whitespace()).current_dir(self.0.path()).env_remove("MOORLINE_LOG");
