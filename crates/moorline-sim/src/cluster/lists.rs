@@ -94,6 +94,23 @@ impl<'a> Operator<'a> {
         self.settle()
     }
 
+    /// Adds gateways to a sound cluster, and reloads the others without waiting for them. That must put nobody out.
+    pub fn grow_in_haste(&mut self) -> Verdict {
+        let count = self.rng.random_range(1..self.site.machines.len().min(JUDGES));
+        self.newest = self.all().into_iter().choose_multiple(&mut self.rng, count).into_iter().collect();
+        self.settle()?;
+        let (old, span) = (self.newest.clone(), pick(&mut self.rng, &[MS, 300 * MS]));
+        self.take(Step::Add);
+        for host in (&self.newest - &old).into_iter().chain(old.clone()) {
+            self.give(host, self.newest.clone(), !old.contains(&host));
+            self.site.run_for(self.rng.random_range(0..span))?;
+        }
+        self.settle()?;
+        let out = self.newest.iter().find(|&&host| self.site.terms_ended(host) > 0);
+        demand!(out.is_none(), "needless out", "{out:?} went out as the list grew");
+        Ok(())
+    }
+
     fn settle(&mut self) -> Verdict {
         self.take(Step::Mend);
         self.stop(&(&self.all() - &self.newest));

@@ -1,7 +1,8 @@
 //! Gateways in a cluster: a [`Site`] for scripted tests, and seeds that put one through faults.
 //!
 //! Every seed is judged on the invariant after each event, on its links' order, and on healing in time. A mild one has
-//! only what must put no healthy gateway out. Then `lists` puts a second cluster through any changes of its list.
+//! only what must put no healthy gateway out. Then `lists` puts a second cluster through any changes of its list,
+//! and grows a third.
 
 mod courier;
 mod faults;
@@ -42,8 +43,11 @@ const HASTE_MAX: u64 = 80;
 /// Runs one seed of a cluster. The same seed always gives the same report.
 pub fn run_cluster(seed: u64) -> Report {
     let mut run = Run::new(seed);
-    let (verdict, panic) =
-        panics::watch(|| run.play().and_then(|()| lists::Operator::new(seed, &mut run.trace).play()));
+    let (verdict, panic) = panics::watch(|| {
+        run.play()?;
+        lists::Operator::new(seed, &mut run.trace).play()?;
+        lists::Operator::new(seed, &mut run.trace).grow_in_haste()
+    });
     for diary in run.site.machines.iter().map(|machine| machine.couriers[0].diary()) {
         diary.events.iter().for_each(|(event, count)| *run.reached.entry(event).or_default() += count);
     }
