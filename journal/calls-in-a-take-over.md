@@ -21,7 +21,7 @@ what came after them. From the commit on, posts, publications and the FINs behin
 | Keep the refusal, and hide it if the take-over fails | The caller has been told `Gone`, and has dropped what it had. |
 | Let settings lapse | A lost `abort` or `set_receive_rate` is a wrong answer. |
 | Let every call follow after the commit too | My first plan. But a task that gets `Moved` drops its streams and its connection, and a program may close all in `on_replaced`. Each would end what the successor serves. |
-| Let a `finish` follow for ever | A feeder that finishes when its handler's channel closes would cut the successor's stream with a clean FIN. So it follows only until the old handler is dropped. |
+| Let a `finish` follow for ever | A feeder that finishes when its handler's channel closes would cut the successor's stream with a clean FIN. So it follows only until the old handler is dropped. A member's [goes on following](bugs/relays-5-late-finish-vanishes.md). |
 | Pass a writer's sends as posts | A saved handler with a live writer has not saved where that writer is. Its connection ends, as before. |
 
 ## The fence

@@ -21,32 +21,33 @@ Only the last was built. The others were weighed on paper.
 
 - The old process writes each item with `pwrite`, and then calls the line to have the successor read on. A server that lacks the log, as after a roll-back, refuses that call.
   Nobody will read the log again then, so the rest goes by the line, as before, and none goes twice.
-- Each item has the boot clock's time, and the reader merges the logs by it. My first version had an ending read the other logs first, which [was no order](bugs/ledges-1-to-11-the-late-log.md).
+- Each item has the boot clock's time, and the reader merges the logs by it. My first version had an ending read the other logs first, which [was no order](bugs/ledges-2-logs-without-an-order.md).
 - A driver reads as fast as groups have room, and a thread of its own does every 50 ms, for a writer that is paused or dead. A lock (flock(2)) tells when the log is over.
 - A finish, a close, a join, a new writer or a drain's close first reads all logs to their ends, on the caller's thread. The items join the connections' own queues and the groups'
   own logs. There is no second queue and nothing is held, which is what went wrong with the fence.
 - A full group takes what such an ending fetches. The reader then stands in that group's line for as many bytes before it moves `released`, by which the old process counts its room.
-- The successor can serve before the old process knows of the commit. So after the last records, each call copies its connection's queue to the log. If the take-over
-  is abandoned, nobody reads that log, and the queue still has everything.
+- The successor can serve before the old process knows of the commit. So after the last records, each call copies its connection's queue to the log. Calls between a worker's records
+  and that moment [get records too](bugs/relays-2-post-after-the-last-records.md). If the take-over is abandoned, nobody reads that log, and the queue still has everything.
 - From a second take-over's last round until its outcome, neither process reads. An ending in that time notes its connection, and whoever serves afterwards puts the
-  items ahead of it in the queue. A member's finish then goes by the queue too, and resets a stream whose member the successor has not brought back.
+  items ahead of it in the queue. A member's finish that must follow a publication to its group [has a stamp](bugs/relays-4-heard-after-a-finish-in-the-freeze.md), and resets a stream whose member the successor has not brought back.
 
 ## The checks
 
 The nine scripts that broke the fence each passed one run on real processes, and so did parked-1's script and its control. Seven scripted scenes and one test on real sockets failed without the log.
+After the fixes of ledges-1 to 11, two runs of that tester's soak, with 96 processes, kills, pauses and failed deploys, found nothing wrong.
 
 ## The cost
 
 - One `pwrite` for each late item, and two `pread`s. While it waits, an item is in memory twice, and the file's copy is in no budget.
 - While an old process lives, each ending takes one more lock, and that thread wakes 20 times a second. Otherwise a queued call has one more load, and an ending two.
-- One descriptor for each old process that lives, and one thread while any does. The freeze has one more job for each worker.
+- One descriptor for each old process that lives, and one thread while any does.
 - A publication that waits for room holds up its own process's later items. Other processes' items [pass it](bugs/relays-1-full-group-holds-other-logs.md), up to an ending.
 - None of this was timed.
 
 ## What remains
 
-- 0.2.0 has no log, so the race stays to it and from it. So it does without `memfd_create`, or under a limit on the size of files, where a write would raise SIGXFSZ.
-- A member that finishes in a second take-over's last round, while an older process has unread items, can hear what is published until that finish is applied.
+- 0.2.0 has no log, so the race stays to it and from it. Without `memfd_create`, or under a limit on the size of files, where a write would raise SIGXFSZ, a take-over is refused.
+- A member that finishes in a second take-over's last round, while an older process has unread items, can hear what its own process publishes until the group is saved.
 - A successor's own posts can still pass late ones. Only endings read on.
 - Two old processes in different time namespaces are ordered only to within their clocks' difference, which a take-over allows to be 50 ms.
-- Over 16 MiB of late posts for one connection can overflow its queue, and reset the stream (ledges-10).
+- Over 16 MiB of late posts for one connection can overflow its queue, and reset the stream ([ledges-10](bugs/ledges-10-late-backlog-resets.md)).

@@ -12,10 +12,14 @@ that message runs. Its post was then refused, and `a_new_writer_keeps_one_thread
 **Fix.** The worker's thread notes what a writer queues while its own connection's handler runs. If the running call is among those, a post first applies them.
 My first version did so for any call of the turn, and lost the same byte again: one closure's `finish` refused the next closure's post, which had been queued first.
 
-My second had [ledges-7](ledges-1-to-11-the-late-log.md).
+My second had [ledges-7](ledges-7-finish-passes-a-closure.md).
 
 **What remains.** If another thread's write to that stream waits behind a message or a closure, the writer's calls stay behind it, and the post passes all of them.
 `a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure` is expected to fail.
+
+Queueing the post behind them would pass that test, and I did not build it, since no order is right. Call the closure's own post X, the other thread's write W, and the running
+call's two A and B. The other thread has X before W. The writer has W before A, and the call has A before B. But the closure cannot run inside the call, so the handler makes B before X.
+Queueing B only moves the fault, to two of the handler's own posts, which is the likelier pair to matter. Refusing B breaks no order, and loses it for a program that ignores a post's result.
 
 **Tests.** `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` was an expected failure. The test after it has further messages in the queue.
 

@@ -15,3 +15,7 @@ and the successor reads it whatever becomes of the writer.
 **What remains.** An old process that is killed before its last calls have published loses those confirmed bytes, and their receivers get no error. The bug's script shows that,
 and still fails. The bytes are only in that process, as in any server that is killed, and the successor cannot know whom they were for.
 `publish_waiting` has no error to give, and still just returns. A task that relays after the successor has gone has nobody to relay to.
+
+**The log does not help with that.** Its lock tells the successor that the old process has died, but no call was ever made for those bytes, and only the application knows where they would
+have gone. Resetting the groups of the connections that stayed behind would miss every relay by a post or through another group. Resetting every stream would end all phones' work whenever
+an old process is killed. Either would still come too late for a receiver whose stream had ended before the kill. Neither was built.

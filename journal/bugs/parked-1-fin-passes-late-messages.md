@@ -12,8 +12,16 @@ and the successor reads on there ahead of any ending.
 **Tests.** `a_successors_fin_follows_the_predecessors_earlier_post` was an expected failure. The others in `late_endings.rs`, and
 `a_successors_fins_follow_what_an_earlier_process_has_just_posted` on real sockets, failed without the log.
 
-**What remains.** 0.2.0 neither writes nor reads a log, so the race stays in a deploy from it or to it. So it does where the process can have no such file, which it logs.
+**Where no log can be made**, as under `ulimit -f`, the server now refuses the take-over and serves on. It had warned, and used the socket. A log that stops at the limit would only put the race off.
+`a_gateway_that_can_have_no_log_of_late_calls_serves_on_until_its_limit_is_lifted` shows it on real processes.
 
-**The cost.** See the log's entry.
+**What remains.** 0.2.0 neither writes nor reads a log, so the race stays in a deploy from it or to it, and for an old process that has outlived one. So it does behind a write to the log that
+the kernel has refused for want of memory. With 0.2.0, each cure is worse:
 
-**Without a log** it stays open. `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log` and `a_successors_fin_follows_an_earlier_post_in_version_3` are expected to fail.
+- As a successor it sends a FIN without asking anybody, and confirms a post to a finished stream like any other. A reset would race that FIN too. So a late post would have to wait
+  for its answer, which takes seconds during its next deploy, or be refused, which loses every late post where the race loses few.
+- As a predecessor it keeps an accepted post where no other process can see it. So each ending would have to wait for that process's exit, which is the fence.
+
+**The cost.** See the log's entry. A server without `memfd_create` or `/proc`, or with a limit on the size of files, must be drained or have the limit lifted.
+
+**With 0.2.0** it stays open. `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log` and `a_successors_fin_follows_an_earlier_post_in_version_3` are expected to fail.

@@ -1,6 +1,6 @@
 # relays-1: one old process's full group held up every other old process's posts
 
-**Found by** a model that tested the take-over fixes on real processes. The fix of [ledges-2](ledges-1-to-11-the-late-log.md) caused it, and it was never released.
+**Found by** a model that tested the take-over fixes on real processes. The fix of [ledges-2](ledges-2-logs-without-an-order.md) caused it, and it was never released.
 
 **How it showed.** Two processes had been replaced, and one published to a full group. The other's post to a phone in no group took 3 to 9 s, in 4 of 4 runs.
 If it relayed 24 MB meanwhile, the burst reset a healthy reader (ledges-10).

@@ -489,3 +489,40 @@ fn every_call_that_comes_after_relaying_has_failed_counts_as_lost() {
     member.finish();
     assert_eq!((before, posted, published, late.lost()), (0, (true, 1), (true, 2), 3));
 }
+
+/// What remains of relays-3.
+#[test]
+#[should_panic(expected = "no FIN")]
+fn a_member_that_is_not_brought_back_gets_its_own_groups_late_message_and_its_fin() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let mut member = Some(host.take_member());
+    scene.after_last_copy = Box::new(move || Ending::MembersFinish.follow(&first, &first, || member.take().unwrap()));
+    scene.service = Arc::new(Feed::default());
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read(STREAM), Reading { data: b"earlier".into(), end: Some(Ok(())) }, "no FIN");
+}
+
+/// What remains of relays-4: the logs are suspended, and the group has yet to be saved.
+#[test]
+#[should_panic(expected = "it has heard more")]
+fn a_member_whose_finish_waits_for_an_older_publication_does_not_hear_its_own_processs_next() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let (second, mut member, due) = (host.latest(), Some(host.take_member()), Arc::<Place>::default());
+    let taken = due.clone();
+    scene.before_last_round = Box::new(move || *due.lock().unwrap() = member.take());
+    scene.at_each_step = Box::new(move || {
+        if let Some(member) = taken.lock().unwrap().take() {
+            Ending::MembersFinish.follow(&first, &first, || member);
+            _ = second.group(0).publish(b" secret");
+        }
+    });
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read_end(STREAM), Some(Ok(())));
+    assert_eq!(phone.read(STREAM).data, b"earlier", "it has heard more");
+}
