@@ -28,8 +28,8 @@ Only the last was built. The others were weighed on paper.
 - A full group takes what such an ending fetches. The reader then stands in that group's line for as many bytes before it moves `released`, by which the old process counts its room.
 - The successor can serve before the old process knows of the commit. So after the last records, each call copies its connection's queue to the log. Calls between a worker's records
   and that moment [get records too](bugs/relays-2-post-after-the-last-records.md). If the take-over is abandoned, nobody reads that log, and the queue still has everything.
-- From a second take-over's last round until its outcome, neither process reads. An ending in that time notes its connection, and whoever serves afterwards puts the
-  items ahead of it in the queue. A member's finish that must follow a publication to its group [has a stamp](bugs/relays-4-heard-after-a-finish-in-the-freeze.md), and resets a stream whose member the successor has not brought back.
+- From a second take-over's last round until its outcome, neither process reads. An ending in that time queues a mark with its stamp, and whoever serves afterwards puts the
+  earlier items ahead of it in the queue. A member's finish that must follow a publication to its group [has a stamp](bugs/relays-4-heard-after-a-finish-in-the-freeze.md), and resets a stream whose member the successor has not brought back.
 
 ## The checks
 

@@ -7,10 +7,10 @@
 **Cause.** A `Left` in the last records was only queued, and late publications were read before a worker applied it. A close in those records had the same fault.
 
 **Fix.** The import fixes the member's end. If an older process's publications must come first, the finish has a stamp, and whoever serves afterwards ends the member when its reading
-of the logs reaches that. A close does the same, with the time of its import.
+of the logs reaches that. A close [does the same](batons-2-later-calls-pass-a-close.md).
 
 **What remains.** It takes an older process with unread items in a second deploy's last round. A member that waits for those can hear what its own process publishes before the group
-is saved, or just after the take-over is abandoned. A closed one can also hear the older process until the import. Closing the group at the call would cure the finish, and was not tried.
+is saved, or just after the take-over is abandoned. Closing the group at the call would cure that, and was not tried.
 
 **Tests.** `a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_the_commit` was an expected failure. `nor_does_one_whose_connection_is_closed_in_the_freeze` and
 `an_ending_in_a_second_freeze_comes_between_an_older_processs_publications` failed without the fix.

@@ -53,7 +53,7 @@ impl Connection {
     /// Returns whether some must wait for their turn.
     /// It fails if the stream is no longer the handler's behind those, or if a close comes ahead of one.
     pub(super) fn apply_posts(&mut self, cx: &mut Context, stream: StreamId) -> Result<bool, SendError> {
-        cx.endpoint().catch_up_with_late(Some(self.key));
+        cx.endpoint().catch_up_with_late(None);
         let may_have_any = cx.batch.is_some() || cx.endpoint().directory().is_scheduled(self.key);
         if !may_have_any || !self.streams.is_fed_by_handler(stream) {
             return Ok(false);
@@ -120,7 +120,7 @@ impl Connection {
         if self.close_awaits_queue() {
             return;
         }
-        cx.endpoint().catch_up_with_late(Some(self.key));
+        cx.endpoint().catch_up_with_late(None);
         let is_write = |it: &Operation| it.writes() || it.excuses().is_some() || it.is_handlers_join();
         let some_wait = self.apply_early(cx, is_write) && self.is_open();
         self.close(cx, code, reason);
@@ -137,7 +137,7 @@ impl Connection {
         {
             return rest.insert(close, operation);
         }
-        _ = cx.endpoint().push_ahead_of(self.key, operation, Some(|_, queued| queued.is_close()));
+        _ = cx.endpoint().push_ahead_of(self.key, operation, Some(&|_, queued| queued.is_close()));
     }
 
     fn has_queued(&self, cx: &mut Context, is_wanted: impl Fn(&Operation) -> bool) -> bool {

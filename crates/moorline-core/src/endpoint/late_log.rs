@@ -77,7 +77,7 @@ struct Reader {
     log: Arc<dyn LateLog>,
     /// By name, what groups have taken although they were full.
     debts: BTreeMap<u64, usize>,
-    /// The slots that were given an ending while it was suspended and had something.
+    /// The slots whose queues have an [`Operation::Overtaking`].
     overtaken: BTreeSet<u32>,
     /// The groups that the items before `scanned` publish to, of those that were unread while it was suspended.
     published_to: BTreeSet<u64>,
@@ -148,9 +148,10 @@ impl Reader {
     }
 }
 
-/// Whether `queued` would keep a late operation from its stream.
-fn shuts_out(late: &Operation, queued: &Operation) -> bool {
-    queued.is_close() || queued.is_ending() && queued.sending_half() == late.sending_half().or(late.excuses())
+/// Whether a late operation with that stamp was called before an ending that would keep it from its stream.
+fn goes_ahead(late: &Operation, stamp: u64, queued: &Operation) -> bool {
+    matches!(*queued, Operation::Overtaking(stream, called)
+        if stamp <= called && (stream.is_none() || stream == late.sending_half().or(late.excuses())))
 }
 
 impl Endpoint {
@@ -207,21 +208,24 @@ impl Endpoint {
     }
 
     /// Takes all that earlier processes have accepted, ahead of an ending. The caller holds no lock of a group or a queue.
-    /// Returns false if some must wait for a take-over's outcome. It then goes ahead of the endings in `connection`'s queue.
+    /// If some must wait for a take-over's outcome, it returns the stamp for an [`Operation::Overtaking`] in `connection`'s queue.
     #[inline]
-    pub(super) fn catch_up_with_late(&self, connection: Option<Key>) -> bool {
-        let is_behind = self.with_late_logs(|State { logs, is_suspended, .. }| {
-            if !logs.iter().any(Reader::has_unread) {
-                return false;
-            }
-            let behind = logs.iter_mut().filter(|reader| reader.has_unread());
+    pub(super) fn catch_up_with_late(&self, connection: Option<Key>) -> Option<u64> {
+        self.with_late_logs(|State { logs, is_suspended, .. }| {
+            let stamp = logs.iter().find(|reader| reader.has_unread())?.log.stamp();
             match is_suspended {
-                true => behind.for_each(|reader| reader.overtaken.extend(connection.map(|key| key.slot))),
+                true => logs.iter_mut().for_each(|reader| reader.overtaken.extend(connection.map(|key| key.slot))),
                 false => _ = self.read_logs(logs, None, u64::MAX),
             }
-            *is_suspended
+            is_suspended.then_some(stamp)
+        })?
+    }
+
+    /// The predecessor has queued an [`Operation::Overtaking`] there.
+    pub(super) fn note_overtaking(&self, connection: Key) {
+        self.with_late_logs(|state| {
+            state.logs.iter_mut().for_each(|reader| _ = reader.overtaken.insert(connection.slot))
         });
-        is_behind != Some(true)
     }
 
     /// The same ahead of a member's finish. Returns the call's stamp if a publication to its group must wait.
@@ -299,17 +303,24 @@ impl Endpoint {
                     forced_until = Some(stamp);
                     is_held.fill(false);
                 }
-                Some(item) => is_held[index] = self.take_item(reader, item, len, task).is_pending(),
+                Some(item) => is_held[index] = self.take_item(reader, item, (stamp, len), task).is_pending(),
             }
         }
         let is_in_debt = readers.iter().any(|reader| !reader.debts.is_empty());
         if is_in_debt || is_held.contains(&true) { Poll::Pending } else { Poll::Ready(()) }
     }
 
-    fn take_item(&self, reader: &mut Reader, item: Item<'_>, len: u32, task: Option<&Context<'_>>) -> Poll<()> {
+    fn take_item(
+        &self,
+        reader: &mut Reader,
+        item: Item<'_>,
+        (stamp, len): (u64, u32),
+        task: Option<&Context<'_>>,
+    ) -> Poll<()> {
         match item {
             Item::Operation(key, operation) => {
-                self.push_late(key, operation, reader.overtaken.contains(&key.slot).then_some(shuts_out));
+                let goes_ahead = |late: &_, queued: &_| goes_ahead(late, stamp, queued);
+                self.push_late(key, operation, reader.overtaken.contains(&key.slot).then_some(&goes_ahead));
             }
             Item::Publication { group, sender, message } => match task {
                 Some(context) => ready!(self.group(group).poll_publish_late(context, sender, message)),
@@ -326,6 +337,6 @@ impl Endpoint {
     /// Ahead of a drain's close. Returns whether the connection must first have another turn.
     pub(super) fn has_late_writes(&self, key: Key) -> bool {
         self.0.inherited.has_any.load(SeqCst)
-            && (!self.catch_up_with_late(Some(key)) || self.directory().has_operation(key, Operation::writes))
+            && (self.catch_up_with_late(None).is_some() || self.directory().has_operation(key, Operation::writes))
     }
 }

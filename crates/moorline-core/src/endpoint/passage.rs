@@ -25,6 +25,7 @@ const ALLOWANCE: u8 = 12;
 const UPDATE_KEYS: u8 = 13;
 const DATAGRAM: u8 = 14;
 const REPLACED: u8 = 15;
+const OVERTAKING: u8 = 16;
 
 const NONE: u64 = u64::MAX;
 
@@ -78,6 +79,7 @@ impl Operation {
                 });
                 call(DATAGRAM, 0, 0, &[&bytes, &datagram.0[..]].concat())
             }
+            Self::Overtaking(stream, stamp) => call(OVERTAKING, stream.map_or(NONE, |it| it.0), stamp, &[]),
             Self::Fail(_) => call(REPLACED, 0, 0, &[]),
             // A group's record says what each member is owed, and unread bytes are offered again.
             Self::Supply(_) | Self::ResumeReading(_) | Self::Excuse(..) => Passage::Needless,
@@ -125,6 +127,7 @@ impl Operation {
                 Self::Datagram(Box::new((Bytes::copy_from_slice(from), options)))
             }
             REPLACED => Self::replaced(),
+            OVERTAKING => Self::Overtaking(setting.map(StreamId), second),
             _ => return Err(Unfit::Unreadable),
         })
     }

@@ -83,7 +83,7 @@ impl QueueMemory {
 }
 
 /// Whether a new operation goes ahead of a queued one.
-pub(crate) type AheadOf<O> = Option<fn(&O, &O) -> bool>;
+pub(crate) type AheadOf<'a, O> = Option<&'a dyn Fn(&O, &O) -> bool>;
 
 pub(crate) type Operations<O> = SmallVec<[O; INLINE]>;
 
@@ -149,7 +149,7 @@ impl<O: Queued> Queue<O> {
 
     /// Puts it ahead of the first that `must_follow`, or last.
     #[cold]
-    pub fn insert(&mut self, operation: O, must_follow: fn(&O, &O) -> bool, memory: &QueueMemory) {
+    pub fn insert(&mut self, operation: O, must_follow: &dyn Fn(&O, &O) -> bool, memory: &QueueMemory) {
         let Self { posted, droppable, .. } = *self;
         let mut all = self.take(memory);
         all.insert(all.iter().position(|it| must_follow(&operation, it)).unwrap_or(all.len()), operation);

@@ -526,3 +526,58 @@ fn a_member_whose_finish_waits_for_an_older_publication_does_not_hear_its_own_pr
     assert_eq!(phone.read_end(STREAM), Some(Ok(())));
     assert_eq!(phone.read(STREAM).data, b"earlier", "it has heard more");
 }
+
+#[test]
+fn a_member_that_is_not_brought_back_gets_no_fin_without_what_was_published_before_its_late_finish() {
+    for (is_behind, is_successors) in [(false, false), (false, true), (true, false)] {
+        let (mut scene, host, phone) = Ending::MembersFinish.scene();
+        let (first, member) = (host.latest(), host.take_member());
+        if is_behind {
+            // The group's record then has it.
+            let group = first.group(0);
+            scene.before_last_round = Box::new(move || group.publish(b"earl").unwrap());
+        }
+        scene.service = Arc::new(Feed::default());
+        scene.deploy();
+        let new = scene.world[scene.gateway].endpoint.clone();
+        let group = if is_successors { new.group(0) } else { first.group(0) };
+        group.publish(if is_behind { b"ier" } else { b"earlier" }).unwrap();
+        member.finish();
+        read_logs(&new);
+        scene.world.run_for(SECOND);
+        let Reading { data, end } = phone.read(STREAM);
+        assert!(matches!(end, Some(Err(_))) || (data, end) == (b"earlier".into(), Some(Ok(()))));
+    }
+}
+
+#[test]
+fn an_older_processs_later_calls_stay_behind_a_close_in_a_second_freeze() {
+    let cases = [Ending::Close, Ending::MembersClose].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((ending, fails), is_before_import) in cases.flat_map(|it| [(it, false), (it, true)]) {
+        let (mut scene, host, phone) = ending.scene();
+        let (first, mut member) = (host.latest(), ending.is_members().then(|| host.take_member()));
+        scene.keeps_old_handlers = true;
+        scene.deploy();
+        let (second, older) = (host.latest(), first.clone());
+        let close = move || {
+            ending.follow(&first, &second, || unreachable!());
+            _ = (!ending.is_members()).then(|| second.post(STREAM, " dropped".into()));
+        };
+        let mut go_on = move || match member.take() {
+            Some(member) => {
+                member.group().publish(b" later").unwrap();
+                member.finish();
+            }
+            None => older.post(STREAM, " later".into()).and(older.finish(STREAM)).unwrap(),
+        };
+        if is_before_import {
+            scene.after_last_copy = Box::new(move || (close(), go_on()).1);
+        } else {
+            (scene.after_last_copy, scene.before_commit) = (Box::new(close), Box::new(go_on));
+        }
+        scene.fails_at_commit = fails;
+        assert_eq!(TakeOver::new(&mut scene, None).run().0.is_err(), fails);
+        ending.check(&mut scene, &phone);
+        assert_ne!(phone.read_end(STREAM), Some(Ok(())), "{ending:?}");
+    }
+}
