@@ -4,6 +4,9 @@
 /// window, which is all that an ordinary phone on a lossy path has waiting.
 pub(crate) const FLOOR: u64 = 16 << 10;
 
+/// What an ordinary handshake takes until it is finished.
+pub(crate) const HANDSHAKE_SIZE: u64 = 12 << 10;
+
 /// What happens once more than this many sixteenths of the budget are held.
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {

@@ -87,15 +87,24 @@ fn nor_do_they_behind_a_deep_queue() {
     assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs");
 }
 
+/// The strangers prove their addresses. What the gateway's end frees is what it had on the heap.
 #[test]
-#[should_panic(expected = "are not counted")]
 fn abandoned_handshakes_count_against_the_memory_budget() {
-    let (mut world, strangers) = gateway_and_strangers(1);
+    const BUDGET: u64 = 32 << 20;
+    const HELD: u64 = 15 << 20;
+    let (mut world, _client, server) = World::connected(|config| config.memory_budget = BUDGET);
+    world.credentials = Credentials::new(100);
+    world[SERVER].endpoint.set_server_tls(world.credentials.server().build().unwrap());
+    let _charge = world.turn(&server, |turn| turn.charge(HELD as usize));
+    let strangers = world.add_client(|_| {});
     let ip = world[strangers].address.ip();
     world.lose(move |it| is_unheard(it, ip, true));
-    flood(&mut world, strangers, 200 * MS);
-    let [handshakes, held] = [Metric::Handshakes, Metric::HeldBytes].map(|it| world[SERVER].count(it));
-    assert!(held >= handshakes * 4000, "{handshakes} handshakes are not counted");
+    flood(&mut world, strangers, 2500 * MS);
+    let [handshakes, refused] = [Metric::Handshakes, Metric::RefusedForMemory].map(|it| world[SERVER].count(it));
+    assert!(!world.turn(&server, |turn| turn.is_short_of_memory()), "they slow established streams");
+    let (heap, left) = (-allocation_counter::measure(|| world.kill(SERVER)).bytes_current as u64, BUDGET - HELD);
+    assert!((left / 4 * 3..left).contains(&heap), "{handshakes} handshakes took {heap} bytes of {left}");
+    assert!(refused > 0);
 }
 
 #[test]

@@ -21,6 +21,9 @@ const HELD_MAX: usize = 32;
 /// RFC 9000 7.2.
 const FIRST_ID_LEN_MIN: usize = 8;
 const ANSWER_SIZE_MAX: usize = 256;
+/// A partition has room for so many however small the memory budget is, or a trickle of abandoned ones would keep
+/// everybody out. With portable sockets it gets every dial.
+const HANDSHAKES_BESIDE_BUDGET: usize = 512;
 
 /// An admitted handshake, which may have finished since.
 pub(super) struct Begun {
@@ -124,7 +127,15 @@ impl Partition {
 
     /// This partition's share of the endpoint's unfinished handshakes.
     fn handshakes_max(&self) -> usize {
-        (self.endpoint.config().handshakes_max as usize).div_ceil(self.endpoint.partitions())
+        (self.endpoint.config().handshakes_max as usize)
+            .div_ceil(self.endpoint.partitions())
+            .min(self.handshakes_that_fit())
+    }
+
+    /// Its share of those that the memory budget has room for.
+    fn handshakes_that_fit(&self) -> usize {
+        let all = self.endpoint.handshakes_that_fit().try_into().unwrap_or(usize::MAX);
+        (all / self.endpoint.partitions()).max(HANDSHAKES_BESIDE_BUDGET)
     }
 
     /// Whether handshakes have a quarter of the places that they could have. Each takes a connection's place too.
@@ -218,7 +229,9 @@ impl Partition {
         let (refused, cause) = match () {
             () if !self.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
             () if self.has_no_free_place() => (Refused::Overloaded, Metric::RefusedForConnections),
-            () if self.memory_is_short() => (Refused::Overloaded, Metric::RefusedForMemory),
+            () if self.memory_is_short() || self.cx.handshakes.len() >= self.handshakes_that_fit() => {
+                (Refused::Overloaded, Metric::RefusedForMemory)
+            }
             () if self.is_uplink_full() => (Refused::Overloaded, Metric::RefusedForUplink),
             () => (Refused::Overloaded, Metric::RefusedForTime),
         };
