@@ -12,7 +12,6 @@
 
 **What is left.** Those phones waited up to 2.7 s, where P5 gives 2 s and three round trips, since the challenges have backed off by the time that the tunnel answers.
 
-`it_reaches_tcp_as_soon_if_that_udp_drops_large_datagrams` and `and_if_the_udp_of_both_networks_does` are expected to fail. **Their longest waits are 4.3 and 5 s**, so 2.7 s is no bound. Those were not traced.
-The first needs a tunnel that is slow to open: 100 ms at the ferry, beside round trips of 50 ms. Their control is `a_phone_with_new_addresses_finds_the_network_whose_udp_works`.
+Waits of up to 5 s had [another cause](dials-11-server-has-no-id-for-the-tunnel.md).
 
 **Cost.** None measured.

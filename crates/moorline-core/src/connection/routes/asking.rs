@@ -118,8 +118,10 @@ impl Connection {
             }
             let is_next = connection.is_next(cx.now, routes, &routes.others[at]);
             if let Some(number) = routes.search.as_mut().filter(|_| is_next).and_then(|it| it.follow_up(cx.now)) {
-                // Earlier challenges may have cost the server its last ID. New ones go with this.
-                if number % SERVERS_SPARES == 0 {
+                // Earlier challenges may have cost the server its last ID. New ones go with this. Only some are
+                // counted here, and a tunnel comes after all routes by UDP, so its first always has them.
+                let Other { route, challenged_at, .. } = routes.others[at];
+                if number % SERVERS_SPARES == 0 || (route.is_tcp() && challenged_at == Instant::default()) {
                     connection.cold.ids.local.rescue();
                 }
                 connection.challenge_route(cx, routes, at, false);

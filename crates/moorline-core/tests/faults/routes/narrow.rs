@@ -167,13 +167,19 @@ fn a_phone_with_new_addresses_finds_the_network_whose_udp_works() {
 }
 
 #[test]
-#[should_panic(expected = "it has waited beside a route that works")]
 fn it_reaches_tcp_as_soon_if_that_udp_drops_large_datagrams() {
     expect_no_long_wait_after_new_addresses(|it| !is_up(it) && (is_on(it, WIFI) || is_too_large(it)));
 }
 
 #[test]
-#[should_panic(expected = "it has waited beside a route that works")]
 fn and_if_the_udp_of_both_networks_does() {
     expect_no_long_wait_after_new_addresses(|it| !is_up(it) && is_too_large(it));
+}
+
+/// The routes by UDP answer first, and the search's challenges have backed off by the tunnel's turn.
+#[test]
+#[should_panic(expected = "it has waited beside a route that works")]
+fn and_on_a_longer_path() {
+    let wait = wait_after_new_addresses(60 * MS, 0, |it| !is_up(it) && is_too_large(it));
+    assert!(wait <= 2 * SECOND + 6 * 60 * MS, "it has waited beside a route that works for {wait} µs");
 }
