@@ -52,7 +52,7 @@ All were models, and none had written what it tested.
 | The memory budget, and pollers | surges-1 to 8 | 1, 4, 6 and 7 |
 | Dials, routes, the ferry, C and C# | radios-1 to 4 | 3 |
 
-So they found 66 bugs, and these cures had caused 23. Three cures were undone: [refusals by network](large-networks.md), [pollers' parts](bugs/handsets-3-and-4-late-pollers.md),
+So they found 66 bugs, and these cures had caused 23. Three cures were undone: [refusals by network](large-networks.md), [pollers' parts](bugs/handsets-3-pollers-share-by-order.md),
 and [a mover's trust in an orphan](bugs/partings-7-mover-and-an-orphan.md). relays-3, partings-3, quorums-6 and [one that a control found](bugs/ops-13-new-addresses-by-restarts.md) are the regressions that stay, since the bugs that their causes cured were worse.
 No new tester has tried the cures of stewards-4, radios-4, relays-1 beyond its finder's scripts, or heirs-3 and 4 beyond theirs.
 

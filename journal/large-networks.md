@@ -22,7 +22,7 @@ Nobody is refused who was admitted before, and nothing changes until a few netwo
 ## Why it was taken back
 
 A model that tested it paused an application for 10 s, while 130 phones behind one NAT held 92% of the budget. Phones from elsewhere were still admitted, the budget was passed, and 96 of the 130 lost their
-connections. Without it, all newcomers are refused and nobody is ended (surges-1). A limit on the whole would cure that, but a stranger's connections can grow up to any such limit.
+connections. Without it, all newcomers are refused and nobody is ended ([surges-1](bugs/surges-1-newcomers-end-a-paused-network.md)). A limit on the whole would cure that, but a stranger's connections can grow up to any such limit.
 Memory is either kept for those who are in or promised to those who may come, and P5 puts the first ahead. A cure must bound what one network may hold, which needs credit that the budget backs.
 
 ## What it left

@@ -7,6 +7,6 @@
 **Cause.** The phone sent 13 datagrams in 3 s, and only the last reached the worker. The path loses nothing, so the socket dropped the others. Its message was among them, 1.3 s after the move. The probe that got through, 1.7 s later, had no stream data,
 probably because a probe repeats the oldest packet. So the gateway took the phone for an idle one, whose move can wait, and answered after 1.3 s more.
 
-**Still open.** An untried cure is to have each probe repeat the oldest stream data too.
+**Still open.** We had each probe that would repeat other frames repeat the oldest stream data too. The wait was 3.03 s as before, so that guess at the cause is probably wrong.
 
 **Test.** `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` is expected to fail.
