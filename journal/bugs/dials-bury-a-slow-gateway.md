@@ -31,3 +31,10 @@ A longer dial would break "`GroupLost` within 7 s of a cut". With 600 ms, two lo
 **The first of those passed by luck.** A change to beats made its cluster form 90 ms sooner, and 17 dials failed. Of ten seeds, six failed before that change too, and eight after it, with 130 failed dials.
 With the first repeat after up to 390 ms, two dials failed in those ten, and 450 to 600 ms did no better. So it now waits that long, and reaches it at 44 gateways. A dial still outlasts two lost packets.
 A lost Initial costs a list of seven or more up to half as long again.
+
+**What still fails, traced.** At 100 times as slow, 12 of 12 seeds passed. At 300, 21 seeds were read, and in two a dial failed. Each had every link within 1.3 s, lost no member, and kept the slow gateway in.
+The three failed dials that were logged were the slow gateway's own, to a sibling whose link was already up the other way, so groups and moves ignored them.
+In the one that was followed, the sibling answered each datagram at once. The slow gateway read its sockets up to 0.9 s late, and a dial has 2 s for a Retry and a handshake.
+
+**Open.** A dial's timeout counts its own gateway's lateness, so one with no second link could fail too. Not telling users of a needless dial's end would pass the test and leave that, and a longer dial breaks the promise above.
+`nor_does_its_own_lateness_ever_fail_a_dial` is expected to fail.

@@ -55,23 +55,32 @@ fn nor_does_one_that_takes_ten_seconds() {
     assert_eq!(first_start(2, 8, 10 * SECOND), [0, 0], "early members got code 3");
 }
 
+fn dial_a_slow_gateway(seed: u64, slowdown: u64) {
+    const COUNT: u16 = 50;
+    let mut scene = Scene::new(seed, COUNT, 1, 1 << 30);
+    let hosts = scene.gateways.clone();
+    let slow = &mut scene.site.world[hosts[20]];
+    (slow.costs, slow.slowdown) = (Costs::GATEWAY, slowdown);
+    scene.record().plan = Plan { rooms: (0..200).collect(), streams: 3, ..Plan::default() };
+    scene.set_pool(hosts[..8].to_vec());
+    assert!(scene.run_until(10 * SECOND, |it| it.site.are_the_cluster(&hosts)).unwrap());
+    (0..10).for_each(|_| _ = scene.dial());
+    scene.run_for(5 * SECOND).unwrap();
+    let failed: u64 = hosts.iter().map(|&host| crate::events(&scene.site, host, "a dial failed")).sum();
+    let [links, lost] = [Metric::ClusterLinks, Metric::ClusterMembersLost].map(|it| scene.count(it));
+    assert_eq!((links, lost, failed), ((COUNT * (COUNT - 1)).into(), 0, 0), "seed {seed}, {slowdown} times as slow");
+}
+
 #[test]
 fn a_slow_gateway_that_everybody_dials_at_once_gets_its_links_and_costs_no_member() {
-    const COUNT: u16 = 50;
-    [100, 300].into_par_iter().for_each(|slowdown| {
-        let mut scene = Scene::new(1, COUNT, 1, 1 << 30);
-        let hosts = scene.gateways.clone();
-        let slow = &mut scene.site.world[hosts[20]];
-        (slow.costs, slow.slowdown) = (Costs::GATEWAY, slowdown);
-        scene.record().plan = Plan { rooms: (0..200).collect(), streams: 3, ..Plan::default() };
-        scene.set_pool(hosts[..8].to_vec());
-        assert!(scene.run_until(10 * SECOND, |it| it.site.are_the_cluster(&hosts)).unwrap());
-        (0..10).for_each(|_| _ = scene.dial());
-        scene.run_for(5 * SECOND).unwrap();
-        let failed: u64 = hosts.iter().map(|&host| crate::events(&scene.site, host, "a dial failed")).sum();
-        let [links, lost] = [Metric::ClusterLinks, Metric::ClusterMembersLost].map(|it| scene.count(it));
-        assert_eq!((links, lost, failed), ((COUNT * (COUNT - 1)).into(), 0, 0), "{slowdown} times as slow");
-    });
+    [100, 300].into_par_iter().for_each(|slowdown| dial_a_slow_gateway(1, slowdown));
+}
+
+/// About one seed in ten shows it: journal/bugs/dials-bury-a-slow-gateway.md.
+#[test]
+#[should_panic(expected = "300 times as slow")]
+fn nor_does_its_own_lateness_ever_fail_a_dial() {
+    (11..70).for_each(|seed| dial_a_slow_gateway(seed, 300));
 }
 
 #[test]
