@@ -32,8 +32,8 @@ A longer dial would break "`GroupLost` within 7 s of a cut". With 600 ms, two lo
 With the first repeat after up to 390 ms, two dials failed in those ten, and 450 to 600 ms did no better. So it now waits that long, and reaches it at 44 gateways. A dial still outlasts two lost packets.
 A lost Initial costs a list of seven or more up to half as long again.
 
-**What still fails, traced.** At 100 times as slow, 12 of 12 seeds passed. At 300, 21 seeds were read, and in two a dial failed. Each had every link within 1.3 s, lost no member, and kept the slow gateway in.
-The three failed dials that were logged were the slow gateway's own, to a sibling whose link was already up the other way, so groups and moves ignored them.
+**What still fails, traced.** At 100 times as slow, 12 of 12 seeds passed. At 300, one dial failed in 3 of 27 seeds. Each had every link within 1.3 s, lost no member, and kept the slow gateway in.
+All three dials were the slow gateway's own, to a sibling whose link was already up the other way, so groups and moves ignored them.
 In the one that was followed, the sibling answered each datagram at once. The slow gateway read its sockets up to 0.9 s late, and a dial has 2 s for a Retry and a handshake.
 
 **Open.** A dial's timeout counts its own gateway's lateness, so one with no second link could fail too. Not telling users of a needless dial's end would pass the test and leave that, and a longer dial breaks the promise above.

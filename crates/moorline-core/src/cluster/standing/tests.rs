@@ -137,3 +137,16 @@ fn a_stale_address_that_a_split_amid_the_upgrade_has_bound_keeps_nobody_out_and_
     let now = play(&mut all, now);
     assert!(all.iter().all(|it| is_in(it, now) && it.in_force.is_only(&it.census.bench)));
 }
+
+/// Gateway 4 runs 0.2.0, and has missed the list that removed 5 and 6. They might as well be cut off, and a cluster.
+#[test]
+#[should_panic(expected = "they are out")]
+fn a_stale_list_on_the_last_release_puts_no_upgraded_gateway_out() {
+    let mut upgraded = Vec::from_iter((0..4).map(|it| start(Instant(1), it, [0, 1, 2, 3, 4])));
+    upgraded.iter_mut().for_each(|it| hear_the_last_release(it, 0..5));
+    let now = play(&mut upgraded, Instant(3));
+    assert!(upgraded.iter().all(|it| is_in(it, now)));
+    hear_the_last_release(&mut upgraded[0], 4..7);
+    let now = play(&mut upgraded, now);
+    assert!(upgraded.iter().all(|it| is_in(it, now)), "they are out");
+}
