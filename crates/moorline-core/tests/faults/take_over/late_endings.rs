@@ -581,3 +581,26 @@ fn an_older_processs_later_calls_stay_behind_a_close_in_a_second_freeze() {
         assert_ne!(phone.read_end(STREAM), Some(Ok(())), "{ending:?}");
     }
 }
+
+#[test]
+fn after_a_call_that_0_2_0_could_not_take_a_later_finish_or_post_resets_its_stream() {
+    for ending in [Ending::MembersFinish, Ending::Finish] {
+        let (mut scene, host, phone) = ending.scene();
+        let (old, first) = (scene.world[scene.gateway].endpoint.clone(), host.latest());
+        let (member, same) = (ending.is_members().then(|| host.take_member()), first.clone());
+        scene.version = 3;
+        scene.before_commit = Box::new(move || same.set_priority(STREAM, 1).unwrap());
+        scene.deploy();
+        match member {
+            Some(member) => member.finish(),
+            None => assert!(first.post(STREAM, "a post".into()).is_err()),
+        }
+        let mut written = Vec::new();
+        old.late().unwrap().write(&mut written);
+        assert!(!written.is_empty(), "the successor is told nothing");
+        let context = Context::from_waker(Waker::noop());
+        assert!(scene.world[scene.gateway].endpoint.poll_take_late(&context, &mut &written[..]).is_ready());
+        scene.world.run_for(SECOND);
+        assert!(matches!(phone.read_end(STREAM), Some(Err(_))), "{ending:?}");
+    }
+}
