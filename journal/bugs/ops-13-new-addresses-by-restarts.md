@@ -7,7 +7,7 @@ After the second restart of three, that bench had no majority.
 
 **Fix.** [A beat says where it was sent](quorums-1-only-judges-replacement.md), and the process that it reaches claims that address.
 
-**Test.** `a_list_of_new_addresses_can_be_applied_by_restarts_alone`, which was an expected failure.
+**Test.** `a_list_of_new_addresses_can_be_applied_by_restarts_alone`, which was an expected failure. Three real gateways also went from IPv4 to IPv6 in that way, in one run.
 
 **What is left.** The machines must answer at both addresses until the list is in force, as they do with a wildcard `--listen`. One that has lost its old address is a replacement, and
 [cannot be told from a twin](known-7-replaced-judge.md), so those go one at a time.

@@ -19,6 +19,7 @@ and each of its own leases brings that bench. The replacements are then other ju
 
 **Test.** `nor_do_judges_that_are_replaced_in_a_split_that_began_amid_the_upgrade` was an expected failure. It now also plays no reload, and an early one.
 The simulator has no 0.2.0, so it plays `Standing` alone, with judges that give every lease.
+On real processes, two gateways went from 0.2.0 and back, each paused for 2 s after its upgrade. So did three, one of which listed all by IPv6. All were in after each step, in one run of each.
 
 **Cost.** If a gateway goes out amid the upgrade with a stale list, its addresses bind everybody until the lists are alike. A judge at another address counts as down meanwhile, and if most are, the mended list needs the operator's word.
 `a_stale_address_that_a_split_amid_the_upgrade_has_bound_keeps_nobody_out_and_goes_with_its_list` plays the usual case. Other names for the same machines do no harm, since [a judge claims each address at which a beat reaches it](quorums-1-only-judges-replacement.md).
