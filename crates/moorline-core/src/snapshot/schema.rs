@@ -713,7 +713,11 @@ schema! {
         7 datagrams_received: u32,
         8 is_application_told: bool,
         9 farewell: Option<Farewell<'a>>,
+        10 repeats: Option<Repeats>,
     }
+
+    /// A close is repeated until it is answered, for at most `patience_us` from its first copy.
+    message Repeats { 1 patience_us: u64, 2 copies: u8, 3 first_at: Time, 4 next_at: Time, }
 
     /// The end of a layer's stream, which tells the peer of the close ahead of the frame.
     message Farewell<'a> { 1 stream: u64, 2 offset: u64, 3 data: Cow<'a, [u8]>, 4 leaves_at: Time, }

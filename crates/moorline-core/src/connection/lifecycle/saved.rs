@@ -1,6 +1,6 @@
 //! A close in the record.
 
-use super::{Ended, Flushing, Lifecycle, Manner, Phase};
+use super::{Ended, Flushing, Lifecycle, Manner, Phase, Repeats};
 use crate::Instant;
 use crate::snapshot::schema::{Closing, WindingDown};
 use crate::snapshot::{Loading, Saved, Saving, saved};
@@ -36,7 +36,8 @@ impl<'a> Saved<'a, Option<Closing<'a>>> for Lifecycle {
 
 saved!(enum Manner => Manner { Graceful, Drain, Abort, Stop });
 saved!(Flushing => Flushing<'a> { frame, manner, deadline });
-// A successor repeats a close only for a peer that speaks.
+saved!(Repeats => Repeats { patience: patience_us, copies, first_at, next_at });
 saved!(Ended => Ended<'a> {
     error, frame, owes_close, has_sent_ahead, until, is_until_final, datagrams_received, is_application_told, farewell,
-} afresh { tells_from: Instant::default(), repeats: None });
+    repeats,
+} afresh { tells_from: Instant::default() });

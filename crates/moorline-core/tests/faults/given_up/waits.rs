@@ -409,6 +409,33 @@ fn a_quiet_phone_gets_its_servers_code_after_an_outage_that_ends_within_the_clos
     }
 }
 
+/// A server closes, and passes through its record as in a take-over.
+fn closed_and_reloaded(is_lost: bool) -> (World, App) {
+    let (mut world, client, server) = World::connected(|_| {});
+    world.quieten();
+    world.lose(move |_| is_lost);
+    server.connection.close(7, "").unwrap();
+    world.expect(RTT / 2, |_| server.error().is_some());
+    let (now, partition) = (world.now, server.connection.partition().unwrap());
+    assert_eq!(world[SERVER].partition(partition).reload_all(now).len(), 1);
+    world.heal();
+    (world, client)
+}
+
+#[test]
+fn a_close_that_is_answered_after_a_take_over_leaves_nothing_behind() {
+    let (mut world, _) = closed_and_reloaded(false);
+    world.expect(SECOND, |world| world[SERVER].endpoint.is_idle());
+}
+
+#[test]
+fn a_close_that_is_lost_before_a_take_over_is_repeated_after_it() {
+    let (mut world, client) = closed_and_reloaded(true);
+    world.expect(SECOND, |_| client.error().is_some());
+    assert!(matches!(client.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
+    world.expect(SECOND, |world| world[SERVER].endpoint.is_idle());
+}
+
 fn end_after_a_lost_close() -> ConnectionError {
     let (mut world, client, server) = World::connected(|_| {});
     world.lose(|datagram| datagram.has(is_close));
