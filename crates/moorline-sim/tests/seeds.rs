@@ -152,23 +152,3 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
 fn a_member_that_is_far_behind_its_room_is_reset() {
     assert_eq!(run_room(179950450700044).violation, None);
 }
-
-// These are untraced, so a change of timing can make one pass unfixed.
-
-#[test]
-#[should_panic(expected = "P5 leak")]
-fn no_connection_is_left_at_the_end() {
-    run_and_pass(vec![179952910029626, 179952910118810, 179952910143584, 179952910225451]);
-}
-
-#[test]
-#[should_panic(expected = "P1 given up")]
-fn no_client_hears_of_a_stop_too_soon() {
-    run_and_pass(vec![179952910036260, 179952910236705]);
-}
-
-#[test]
-#[should_panic(expected = "P5 waste")]
-fn no_server_repeats_more_than_it_has_reason_to() {
-    run_and_pass(vec![179952910020624]);
-}

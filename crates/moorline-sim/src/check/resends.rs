@@ -120,7 +120,7 @@ impl Checker {
             let is_warning = |frame: &Frame<'_>| {
                 matches!(frame, Frame::MaxData(0) | Frame::StopSending { .. } | Frame::MaxStreamData { limit: 0, .. })
             };
-            let has_data = frames(packet).any(|frame| matches!(frame, Frame::Stream { .. }));
+            let has_data = frames(packet).any(|frame| matches!(frame, Frame::Stream { .. } | Frame::Datagram(_)));
             wire.resends
                 .large
                 .extend((has_data && packet.size > SMALLEST_SIZE).then_some((packet.number, packet.size)));

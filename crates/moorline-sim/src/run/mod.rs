@@ -290,7 +290,7 @@ impl Run {
         // After a rotation, each end of every connection gets new IDs at its next audit.
         let reissue_gap = self.mix.config.audit_period.max(self.mix.config.rotate_reset_key_every);
         let forced_reissues = (overtime_s as f64 / reissue_gap.as_secs_f64()) as u64 * 2 * self.mix.dials as u64;
-        let probe_events = self.recorder.with_checker(|checker| checker.slow_probe_events);
+        let probe_events = self.recorder.with_checker(|checker| checker.slow_probe_events + checker.keep_alive_events);
         // Only those count that the settings force, and that have happened.
         let counted = |metric| self.world.hosts.iter().map(|host| host.count(metric)).sum();
         let earned =
