@@ -47,6 +47,9 @@ pub(super) struct Race {
     /// The most that the answer can have taken.
     rtt: Micros,
     has_outlived_absence: bool,
+    /// When the first route was tried, and this end's longest absence since.
+    began: Option<Instant>,
+    longest_absence: Micros,
     /// How many absences of this end's have held the dial up, and when the last of them ended.
     hold_ups: u64,
     held_up_until: Instant,
@@ -183,6 +186,7 @@ impl Connection {
         if race.entrants[at].steps == 0 && !race.is_spare(&race.entrants[at]) {
             self.on_entrant_step(cx, race, at);
         }
+        race.began.get_or_insert(race.tried_at);
         race.spare_at.get_or_insert(race.tried_at + PORT_PATIENCE);
         let left = std::mem::replace(&mut self.cold.path.route, race.entrants[at].route);
         self.cold.path.former_socket = None;
@@ -205,6 +209,24 @@ impl Connection {
     /// How often the dial's next step has waited for the end of a long frame or a suspend.
     pub fn dial_hold_ups(&self) -> u64 {
         self.routes().and_then(|routes| routes.race.as_ref()).map_or(0, |race| race.hold_ups)
+    }
+
+    /// Returns this end's longest absence in the dial. Its worker knows only the last, so each timer has that noted.
+    /// The first that takes half of the dial's time, and ends within it, leaves it at least the other half.
+    #[cold]
+    pub fn note_absence_in_dial(&mut self, cx: &Context) -> Micros {
+        let Some(race) = self.routes_mut().and_then(|routes| routes.race.as_mut()) else { return 0 };
+        let last = race.began.map_or(0, |began| cx.was_late.end - cx.was_late.start.max(began));
+        let before = race.longest_absence;
+        race.longest_absence = before.max(last);
+        let half = micros(self.config.handshake_timeout) / 2;
+        if before < half
+            && last >= half
+            && let Some(handshake) = self.cold.handshake.as_mut().filter(|it| it.deadline > cx.was_late.end)
+        {
+            handshake.deadline = handshake.deadline.max(cx.was_late.end + half);
+        }
+        before.max(last)
     }
 
     /// A dial's time is up. It begins anew, but only once, if this end was away for the second half of that time or more.

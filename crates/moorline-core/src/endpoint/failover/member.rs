@@ -3,7 +3,7 @@
 use super::order::{is_hopeless, is_unanswered};
 use super::{Current, FailoverRef, State};
 use crate::connection::{Application, Connection, Context, Event, Target};
-use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
+use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, SECOND, Turn, micros};
 use std::net::SocketAddr;
 use std::sync::MutexGuard;
 
@@ -11,6 +11,9 @@ use std::sync::MutexGuard;
 const ANSWER_SLACK: Micros = 50 * MILLISECOND;
 /// A dial's limit passes in so many parts, of which one absence of this end's takes one at most.
 const LIMIT_PARTS: u64 = 4;
+/// Half of the time that a ferry or a server gives a handshake by default. After such an absence a dial may have to begin
+/// anew, for which the rest of its limit is too short.
+const SLEEP_MIN: Micros = 5 * SECOND;
 
 /// What a failover's connections tell each other. They may be on different threads.
 enum Signal {
@@ -57,6 +60,8 @@ pub(super) struct Member {
     part_ends: Instant,
     /// The connection's [`dial_hold_ups`](Connection::dial_hold_ups) that have been made up for.
     hold_ups: u64,
+    /// Its limit has passed, but so has an absence of [`SLEEP_MIN`].
+    has_slept: bool,
 }
 
 fn signal(connection: &ConnectionRef, signal: Signal) {
@@ -88,6 +93,7 @@ impl Member {
             parts_passed: 0,
             part_ends: Instant::NEVER,
             hold_ups: 0,
+            has_slept: false,
         }
     }
 
@@ -125,6 +131,9 @@ impl Member {
                 (Some(Signal::Succeed), Role::Standby(_)) => return self.claim(turn),
                 _ => {}
             },
+            (Event::Closed(_), Role::Overdue) if self.has_slept => {
+                self.on_dial_overslept(turn, &turn.connection.dial_timeout_error());
+            }
             (Event::Closed(_), Role::Overdue) => self.on_dial_failed(turn, &turn.connection.dial_timeout_error()),
             (Event::Closed(error), Role::Dialling(_)) if is_unanswered(error) && was_away(turn.cx, self.limit) => {
                 self.on_dial_overslept(turn, error);
@@ -159,7 +168,11 @@ impl Member {
             return turn.set_timer(Some(self.part_ends));
         }
         self.role = Role::Overdue;
-        turn.connection.shun_flow(turn.cx);
+        let absence = turn.connection.note_absence_in_dial(turn.cx);
+        self.has_slept = absence >= SLEEP_MIN && self.failover.state().order.has_second_dial();
+        if !self.has_slept {
+            turn.connection.shun_flow(turn.cx);
+        }
         turn.abort(self.failover.0.config.replaced_code, "");
     }
 
@@ -227,7 +240,7 @@ impl Member {
         false
     }
 
-    /// The handshake's own timeout has passed in this end's absence, so the same server gets one more dial.
+    /// This end's absence may have cost it the handshake, so the same server gets one more dial.
     fn on_dial_overslept(&mut self, turn: &Turn<'_>, error: &ConnectionError) {
         if let Some(mut state) = Self::state_as_candidate(&self.failover, turn)
             && state.order.take_second_dial()

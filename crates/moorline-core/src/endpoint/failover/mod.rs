@@ -30,7 +30,7 @@ pub struct FailoverConfig {
     /// How long an address has to complete the handshake before the next is tried, and as much again for each round
     /// that has failed. 2 s, in which the first packet is sent at least three times. A connection that a drain's notice has
     /// made ready waits for as long. A suspend or a long frame of the client's takes a quarter of it at most, and none if
-    /// the dial was waiting for the client.
+    /// the dial was waiting for the client. If a dial runs out of time after a suspend of 5 s, its server gets one more.
     pub dial_timeout: Duration,
     /// The longest random wait before the first dial after a loss, which spreads a dead server's clients out. It doubles
     /// with each round that fails, each refusal for overload, and each connection that lasts under 10 s. 500 ms.

@@ -126,6 +126,10 @@ impl Order {
         self.was_cut_off |= self.round.failed > 1 && self.round.unanswered == self.round.failed;
     }
 
+    pub fn has_second_dial(&self) -> bool {
+        !self.round.has_had_second_dial
+    }
+
     /// True once for each address in a round, so that a client whose every frame is long still gets past a dead server.
     pub fn take_second_dial(&mut self) -> bool {
         !std::mem::replace(&mut self.round.has_had_second_dial, true)

@@ -260,3 +260,56 @@ fn a_dial_to_a_dead_server_ends_although_it_is_suspended_again_and_again() {
         assert_eq!(client.error(), error);
     }
 }
+
+/// A dial by TCP on a path of 150 ms is suspended, and its ferry gives the tunnel up meanwhile.
+fn sleep_in_a_dial_by_tcp(awake: Micros, asleep: Micros, dial: impl FnOnce(&mut World)) -> World {
+    let mut world = World::pair(trust_ferry);
+    let ferry = Ferry::new(&mut world);
+    ferry.state().one_way = 75 * MS;
+    dial(&mut world);
+    ferry.run_for(&mut world, awake);
+    world[CLIENT].paused = true;
+    ferry.end_tunnels();
+    ferry.run_for(&mut world, asleep);
+    world[CLIENT].paused = false;
+    ferry.run_for(&mut world, 6 * SECOND);
+    world
+}
+
+#[test]
+fn a_failover_that_sleeps_while_its_tunnel_opens_keeps_to_its_first_server() {
+    for (awake, asleep) in [300, 450, 600, 750].into_iter().flat_map(|it| [6, 9, 12, 22].map(|s| (it, s))) {
+        let mut world = sleep_in_a_dial_by_tcp(awake * MS, asleep * SECOND, |world| {
+            let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+            dial_first_of_two(world, first);
+        });
+        assert_eq!(world[CLIENT].failures(), [], "{asleep} s from {awake} ms");
+        assert!(is_at_first(&mut world), "{asleep} s from {awake} ms");
+    }
+}
+
+#[test]
+fn a_plain_dial_by_tcp_outlives_a_suspend_that_ends_just_before_its_timeout() {
+    for (awake, asleep) in [300, 450, 600, 750].into_iter().flat_map(|it| [8800, 9200, 9500].map(|ms| (it, ms))) {
+        let mut client = None;
+        let _world = sleep_in_a_dial_by_tcp(awake * MS, asleep * MS, |world| client = Some(world.dial()));
+        let client = client.unwrap();
+        assert!(client.error().is_none() && client.log().established, "{asleep} ms from {awake} ms");
+    }
+}
+
+#[test]
+fn a_failover_that_sleeps_in_each_dial_still_leaves_a_dead_server() {
+    let mut world = World::pair(|_| {});
+    let dead = world[SERVER].address;
+    world.lose(move |it| it.to == dead);
+    let first = Dial::new(world.client_tls(), dead, NAME);
+    dial_first_of_two(&mut world, first);
+    for _ in 0..2 {
+        world.run_for(100 * MS);
+        suspend(&mut world, 6 * SECOND);
+        world.run_for(1600 * MS);
+    }
+    world.run_for(3 * RTT);
+    assert_eq!((world[CLIENT].failures().len(), world[CLIENT].accepted().len()), (1, 1));
+}
