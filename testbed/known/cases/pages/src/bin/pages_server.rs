@@ -66,6 +66,19 @@ async fn serve(connection: &Connection, path: &str) -> Result<&'static str> {
                 Err(_) => "unanswered",
             })
         }
+        // For each stream of the page it opens one, and resets that after COUNT ms and up to 15 more.
+        "abandon" => {
+            for delay_ms in (count..count + 16).cycle() {
+                connection.accept_uni().await?.recv_to_end(99).await?;
+                let mut send = connection.open_uni().await?;
+                send.send_all(&body).await?;
+                tokio::spawn(async move {
+                    sleep(Duration::from_millis(delay_ms.into())).await;
+                    send.reset(23);
+                });
+            }
+            Ok("abandoned")
+        }
         "upload" => {
             let mut upload = connection.accept_uni().await?;
             println!("{path} whole with {}", upload.recv_to_end(1 << 30).await?.len());
