@@ -33,6 +33,8 @@ pub(super) struct Record {
     pub retries: bool,
     /// Phones send no more.
     pub is_quiet: bool,
+    /// Gateways send no ticks.
+    pub is_hushed: bool,
     /// Connections ask to move to these gateways.
     pub targets: Vec<HostId>,
     pub phones: BTreeMap<HostId, PhoneRecord>,
@@ -58,8 +60,9 @@ pub(super) struct Journal(Arc<Mutex<Record>>);
 
 impl Journal {
     pub fn new(rng: StdRng) -> Self {
-        let (is_proved, retries, is_quiet, targets, phones, violation, reached) = Default::default();
-        Self(Arc::new(Mutex::new(Record { is_proved, retries, is_quiet, targets, phones, violation, reached, rng })))
+        let (is_proved, retries, is_quiet, is_hushed, targets, phones, violation, reached) = Default::default();
+        let record = Record { is_proved, retries, is_quiet, is_hushed, targets, phones, violation, reached, rng };
+        Self(Arc::new(Mutex::new(record)))
     }
 
     pub fn open(&self) -> MutexGuard<'_, Record> {
@@ -216,7 +219,9 @@ impl Handler for Served {
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         self.journal.on_timer(turn);
-        turn.send_datagram(&b"tick"[..]).ok();
+        if !self.journal.open().is_hushed {
+            turn.send_datagram(&b"tick"[..]).ok();
+        }
         let record = &mut *self.journal.open();
         if let Some(target) = record.targets.choose(&mut record.rng) {
             turn.move_to_gateway(target.0.into());

@@ -40,8 +40,20 @@ impl Run {
             self.impose(hardship)?;
             self.expect_service(6 * SECOND)?;
         }
+        self.end_tunnels_at_rest()?;
         self.replace_weather(weather);
         Ok(())
+    }
+
+    /// A phone that has had ticks asks why they have stopped, and so shows its new tunnel. One at rest has no such cause.
+    fn end_tunnels_at_rest(&mut self) -> Verdict {
+        _ = writeln!(self.trace, "{:?} all fall silent, and then the ferries stop", self.site.world.now());
+        self.journal.open().is_quiet = true;
+        self.journal.open().is_hushed = true;
+        self.run_for(4 * SECOND)?;
+        self.gateways.iter().for_each(|&host| self.links.lock().stop_ferry(host));
+        self.journal.open().is_hushed = false;
+        self.expect_ticks(RECOVERY)
     }
 
     fn replace_weather(&mut self, (loss, bytes_per_ms): (f64, u64)) -> (f64, u64) {
