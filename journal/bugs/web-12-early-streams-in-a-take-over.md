@@ -19,10 +19,21 @@ A stream that came ahead of a request was confirmed, and nobody read it if the r
 **Fix.** Until a session has its application, at either end, a packet with the FIN of an application's stream is applied and not acknowledged. Its sender repeats it, and
 that copy is acknowledged once the session has begun. To drop the packet instead could drop the request beside it for ever.
 
-**What remains.** The bytes of an early stream that has no FIN are acknowledged, so its sender's close may count them as delivered.
-`an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` is expected to fail.
-
 **Tests.** `a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read` was an expected failure. `a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_…` failed without the fix.
 
 **Cost.** The sender of such a FIN sees one lost packet, and its confirmation comes a repeat later. A client that awaits that confirmation before it sends its request now times out. One test did, and
 now demands no confirmation until the session, and one afterwards. A page sends no stream before `ready`. Not timed.
+
+## The last of it: a stream with no FIN
+
+Its bytes were acknowledged, so its sender's close counted them as delivered. In a scripted test a client of ours posted and closed ahead of its session, and heard `delivered: true`.
+
+**Fix.** A packet that may have a stream's first byte waits as one with its FIN does. One missing byte keeps any sender from confirming the stream, and the ACKs of the rest keep its window open.
+
+**What failed.** With that alone, a client of ours that had 16 streams of one packet ahead of its request never sent the request, since their repairs took its whole window.
+So it now opens no stream until its session has begun, as a page cannot. `open_stream` gives `None`, and `on_streams_available` follows. Withholding every such packet was not built, since any upload would then fill the window.
+[The wait could also keep out the answer](web-14-withheld-acks-hide-a-lost-answer.md).
+
+**Tests.** `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` was an expected failure. `an_early_streams_first_byte_is_never_acknowledged_…` and `a_client_opens_no_stream_ahead_of_its_session_…` are new.
+
+**Cost.** Each early stream costs its sender a lost packet in each round, until the session begins. A client of 0.2.0 that opens ten or more streams before `on_established` can time out.

@@ -225,6 +225,11 @@ impl Handler for Session {
     }
 
     fn on_streams_available(&mut self, turn: &mut Turn<'_>, direction: Direction) {
+        if let Stage::Opening(opening) = &mut self.stage
+            && std::mem::replace(&mut opening.holds_availability[direction as usize], true)
+        {
+            return;
+        }
         self.tell(turn, move |application, turn| application.on_streams_available(turn, direction));
     }
 

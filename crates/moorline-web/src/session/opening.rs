@@ -28,6 +28,8 @@ pub(super) struct Opening {
     /// For the application, in order. A server's are only news of the connection, which a successor can do without.
     held: Vec<Call>,
     pub endings: Vec<(StreamId, Ending)>,
+    /// By direction: `on_streams_available` is among those calls. A client's every try to open a stream draws one.
+    pub holds_availability: [bool; 2],
     /// Has the service take the session even after a stop, since streams may be confirmed ahead of the request.
     expected: Option<Box<dyn Send>>,
 }
@@ -100,6 +102,7 @@ impl Session {
             end: End::Server(layer.clone(), service.clone()),
             held: Vec::new(),
             endings: Vec::new(),
+            holds_availability: [false; 2],
             expected,
         })
     }
@@ -109,6 +112,7 @@ impl Session {
             end: End::Client(headers, application),
             held: Vec::new(),
             endings: Vec::new(),
+            holds_availability: [false; 2],
             expected: None,
         })
     }

@@ -144,9 +144,7 @@ fn a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read() {
     assert!(!is_confirmed || heard(4).contains(&"ahoy.".into()), "nobody has read it");
 }
 
-/// A known issue: only a packet with a FIN waits for the session.
 #[test]
-#[should_panic(expected = "nobody has read it")]
 fn an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read() {
     let (mut world, raw) = scene();
     send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", false);
@@ -178,6 +176,75 @@ fn a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_in_the_sessio
     open_raw(&mut world, raw);
     assert!(is_confirmed(&mut world));
     assert_eq!(heard(4), ["opened", "ahoy."]);
+}
+
+#[test]
+fn an_early_streams_first_byte_is_never_acknowledged_however_it_is_cut_and_the_bytes_far_behind_it_are() {
+    for prefix in [&b"\x40\x41\0"[..], b"\xc0\0\0\0\0\0\0\x41\xc0\0\0\0\0\0\0\0"] {
+        let (written, first) = ([prefix, &pattern(100)].concat(), prefix.len());
+        for order in permutations(&[(0, first), (first, first + 1), (first + 1, 50), (50, written.len())]) {
+            let (mut world, raw) = scene();
+            for (from, to) in order {
+                send(&mut world, raw, 4, from, &written[from..to], false);
+                let is_it = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
+                let sent =
+                    world.wire.iter().flat_map(|it| &it.packets).rfind(|it| it.frames().any(is_it)).unwrap().number;
+                world[raw].send(&[Frame::Ping]);
+                world.quieten();
+                let covers = |it: Frame<'_>| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&sent)));
+                if from == first || from == 50 {
+                    assert_eq!(world[raw].has_received(covers), from == 50, "{from}..{to}");
+                }
+            }
+        }
+    }
+}
+
+/// A client of ours that has finished its handshake, and has yet to hear the server's settings.
+fn ahead_of_its_session() -> (World, App) {
+    let mut world = world_with(with_layer);
+    let browser = dial(&mut world, URL);
+    world.run_for(RTT + RTT / 4);
+    assert!(world.turn(&browser, |turn| turn.peer().is_some()) && !browser.log().established);
+    (world, browser)
+}
+
+#[test]
+fn a_client_opens_no_stream_ahead_of_its_session_and_is_told_once_when_it_may() {
+    let (mut world, browser) = ahead_of_its_session();
+    assert!(world.turn(&browser, |turn| turn.opener().is_none()));
+    for _ in 0..2000 {
+        assert_eq!(world.turn(&browser, |turn| turn.open_stream(Unidirectional)), None);
+    }
+    assert_eq!(browser.log().streams_available, 0);
+    world.quieten();
+    assert_eq!(browser.log().streams_available, 1);
+    let server = world[SERVER].accepted()[0].clone();
+    world.expect_working(&browser, &server);
+}
+
+#[test]
+fn a_servers_first_streams_do_not_keep_out_its_answer_when_that_is_lost() {
+    let sizes = [1, 3, 6, 10, 24, 96].into_iter().flat_map(|count| [10, 1100, 5000, 50_000].map(|len| (count, len)));
+    let loads = sizes.flat_map(|(count, len)| [(count, len, false), (count, len, true)]);
+    for ((count, len, fin), losses) in loads.flat_map(|load| (1..=3).map(move |losses| (load, losses))) {
+        let (mut world, browser) = ahead_of_its_session();
+        let from = world[SERVER].address;
+        let is_answer = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(0), .. });
+        world.treat(losses, Fate::Lose, move |datagram| datagram.from == from && datagram.frames().any(is_answer));
+        world.expect(SECOND, |world| !world[SERVER].accepted().is_empty());
+        let server = world[SERVER].accepted()[0].clone();
+        let streams = Vec::from_iter((0..count).map(|_| world.open(&server)));
+        if losses == 3 {
+            streams.iter().for_each(|&stream| world.turn(&server, move |turn| turn.set_priority(stream, 1)));
+        }
+        streams.iter().for_each(|&stream| world.write(&server, stream, pattern(len), fin));
+        let has_begun = world.run_until(SECOND, |_| browser.log().established);
+        assert!(has_begun, "{count} of {len} bytes, FIN: {fin}, {losses} lost");
+        let is_over =
+            |&stream: &StreamId| browser.read_len(stream) == len && server.send_end(stream) == fin.then_some(Ok(()));
+        world.expect(20 * SECOND, |_| streams.iter().all(is_over));
+    }
 }
 
 /// Stops every stream as it hears of it.

@@ -36,9 +36,18 @@ pub(super) struct Order {
 impl Order {
     /// The position of the stream whose lost bytes leave next. Those of one priority alternate, a packet each.
     pub fn next_to_repair(&self, table: &Table) -> Option<usize> {
+        let waiting = || table.filed_under(Interest::Retransmission, self.next_to_repair.get());
+        let priority_at = |position: usize| table.streams()[position].send.priority();
+        // Several streams of a raised priority must not take the others' share by turns.
+        if self.highest > 0
+            && u64::from(self.repairs) == FAIR_SHARE - 1
+            && let Some(position) = waiting().find(|&position| priority_at(position) < self.highest)
+        {
+            return Some(position);
+        }
         let mut best = None;
-        for position in table.filed_under(Interest::Retransmission, self.next_to_repair.get()) {
-            let priority = table.streams()[position].send.priority();
+        for position in waiting() {
+            let priority = priority_at(position);
             if best.is_none_or(|(_, best)| priority > best) {
                 best = Some((position, priority));
             }
