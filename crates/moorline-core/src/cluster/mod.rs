@@ -151,6 +151,7 @@ impl Endpoint {
     /// If those gateways are only cut off, there will be two clusters.
     pub fn vouch_for_list(&self) {
         self.cluster().inspect(|cluster| *lock(&cluster.0.vouched) = Some(self.settings().siblings));
+        self.cluster().into_iter().for_each(Cluster::forget_absent_newcomers);
     }
 }
 

@@ -109,3 +109,40 @@ fn keepers_wait_for_a_gateway_that_is_out_with_them_and_has_had_no_answer() {
     assert!(scene.run_until(20 * SECOND, |scene| keepers.iter().all(|&it| may_exit(scene, it))).unwrap());
     scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
 }
+
+/// It is in, on no list but its own, and stops or dies. Later a room's keepers die, and everybody is out.
+#[test]
+fn a_gateway_that_no_list_has_had_is_waited_for_only_until_it_has_left_or_the_operator_says_so() {
+    for is_killed in [false, true] {
+        let mut scene = Scene::new(1, 4, 2, 1 << 30);
+        let gateways = scene.gateways.clone();
+        let (listed, added) = (&gateways[..3], gateways[3]);
+        scene.set_pool(listed.to_vec());
+        scene.kill(added);
+        for &gateway in listed {
+            scene.site.set_list(gateway, listed);
+            scene.restart(gateway);
+        }
+        scene.run_for(5 * SECOND).unwrap();
+        scene.restart(added);
+        assert!(scene.run_until(5 * SECOND, |scene| scene.site.are_the_cluster(&gateways)).unwrap());
+        if !is_killed {
+            stop(&scene, added);
+            assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, added)).unwrap());
+        }
+        scene.kill(added);
+        scene.run_for(8 * SECOND).unwrap();
+        drop(attached(&mut scene, listed[0], 7));
+        let (keepers, sender): (Vec<_>, Vec<_>) = listed.iter().partition(|it| scene.keepers(7).contains(it));
+        scene.record().plan = Plan { rooms: vec![7], streams: 1, ..Plan::default() };
+        join_on(&mut scene, sender[0]);
+        keepers.iter().for_each(|&it| scene.kill(it));
+        scene.run_for(2 * SECOND).unwrap();
+        scene.record().plan.is_quiet = true;
+        keepers.iter().for_each(|&it| scene.restart(it));
+        let owes_nothing = |scene: &Scene| scene.site.cluster(sender[0]).has_confirmed_all();
+        assert_eq!(scene.run_until(20 * SECOND, owes_nothing).unwrap(), !is_killed);
+        scene.site.world[sender[0]].endpoint.vouch_for_list();
+        assert!(scene.run_until(SECOND, owes_nothing).unwrap());
+    }
+}

@@ -408,6 +408,10 @@ impl Siblings {
         }
     }
 
+    pub fn last_ring(&self) -> Arc<Ring> {
+        self.ring.clone()
+    }
+
     /// The ring at `now`, which must have been read after the frames that it is for had arrived.
     pub fn ring(&mut self, cluster: &Cluster, now: Instant) -> Arc<Ring> {
         let (view, mut stay) = (cluster.view(now), self.ring.stay);
@@ -459,7 +463,8 @@ impl Siblings {
             homes.extend(view.members().iter().filter(|peer| self.serves(view, peer)).map(|peer| peer.gateway));
             let is_present = |it| view.members().iter().any(|peer| (peer.gateway, peer.term.incarnation) == it);
             let is_known = |it| is_linked(&self.ways, it) || is_present(it);
-            self.statuses.retain(|&it, _| is_known(it));
+            let gone = self.statuses.extract_if(.., |&it, _| !is_known(it));
+            gone.filter(|(_, status)| status.is_leaving).for_each(|(it, _)| self.newcomers.note_exit(it));
             self.statements.retain(|&it, _| is_known(it));
             if self.ring.view.as_ref() != Some(view) {
                 self.witness.follow(view);
