@@ -146,3 +146,45 @@ fn a_gateway_that_no_list_has_had_is_waited_for_only_until_it_has_left_or_the_op
         assert!(scene.run_until(SECOND, owes_nothing).unwrap());
     }
 }
+
+/// All gateways lose each other, and one keeper or both are stopped. The phone's gateway is back so much later than the rest.
+#[test]
+fn a_keeper_that_was_stopped_in_an_outage_waits_for_those_that_are_back_after_it() {
+    let failure = |(count, stopped, outage, lag): (u16, usize, u64, u64)| {
+        let (mut scene, room, gateways) = room_of(count);
+        drop(attached(&mut scene, gateways[0], room));
+        let (keepers, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+        scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+        join_on(&mut scene, others[0]);
+        (1..gateways.len()).for_each(|at| scene.site.wires.borrow_mut().cut(&gateways[..at], &gateways[at..]));
+        scene.run_for(2 * SECOND).unwrap();
+        scene.record().plan.is_quiet = true;
+        let mut running = keepers[..stopped].to_vec();
+        running.iter().for_each(|&it| stop(&scene, it));
+        scene.run_for(outage).unwrap();
+        for span in [lag, 20 * SECOND] {
+            scene
+                .site
+                .wires
+                .borrow_mut()
+                .faults
+                .retain(|&(from, to), _| span == lag && [from, to].contains(&others[0]));
+            for _ in (0..span).step_by(5 * MS as usize) {
+                scene.run_for(5 * MS).unwrap();
+                Vec::from_iter(running.extract_if(.., |it| may_exit(&scene, *it)))
+                    .into_iter()
+                    .for_each(|it| scene.restart(it));
+            }
+        }
+        assert_eq!(running, [], "they cannot exit");
+        scene
+            .settle()
+            .and_then(|()| scene.record().judge_acknowledged())
+            .err()
+            .map(|it| (count, stopped, outage, lag, it))
+    };
+    let kinds = [(3, 1), (3, 2), (5, 1), (5, 2)].into_iter();
+    let times = [(2000, 0), (2100, 0), (2200, 0), (2000, 4000), (2000, 12_000)];
+    let cases = kinds.flat_map(|(count, stopped)| times.map(|(outage, lag)| (count, stopped, outage * MS, lag * MS)));
+    assert_eq!(Vec::from_iter(cases).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}

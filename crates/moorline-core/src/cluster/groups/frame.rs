@@ -221,9 +221,9 @@ kinds! {
     /// The sender's count of departures has risen.
     52 Ping { count: u64 },
     53 Pong { count: u64 },
-    /// The sender is out in that stay of its own, and would exit with its copies.
+    /// The sender has been out, and in that stay of its own would exit with its copies.
     54 Parting { stay: u64 },
-    /// Answers that if the sender is out too, and none of its members' messages has gone to a log with no answer.
+    /// Answers that if the sender is out, and none of its members' messages has gone to a log with no answer.
     55 Settled { stay: u64 },
 }
 

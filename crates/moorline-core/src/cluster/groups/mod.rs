@@ -209,16 +209,17 @@ impl Cluster {
         self.groups().trays.iter().for_each(|tray| tray.note_news());
     }
 
-    /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs. A gateway that is out keeps them
-    /// while a sibling that stays may need to hear what became of its messages.
+    /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs. A gateway that has been out keeps
+    /// them while a sibling that stays may need to hear what became of its messages.
     pub fn has_handed_over_logs(&self) -> bool {
-        let may_be_asked = lock(&self.groups().siblings).may_be_asked();
+        let (stay, unsettled) = lock(&self.groups().siblings).may_be_in_doubt();
         self.all_shards(|Shard { ring, homes, .. }| {
-            let is_needed = match &ring.view {
-                Some(view) => !ring.do_all_leave && (!homes.is_empty() || homes.ended.is_needed_in(view)),
-                None => may_be_asked && !(homes.is_empty() && homes.ended.is_empty()),
-            };
-            ring.is_leaving && !is_needed
+            let is_needed_in = |view: &Arc<_>| !homes.is_empty() || homes.ended.is_needed_in(view);
+            let may_ask = |&gateway: &u16| !ring.has(gateway) && (!homes.is_empty() || homes.ended.awaits(gateway));
+            ring.is_leaving
+                && ring.stay == stay
+                && (ring.do_all_leave || !ring.view.as_ref().is_some_and(is_needed_in))
+                && !unsettled.iter().any(may_ask)
         })
     }
 

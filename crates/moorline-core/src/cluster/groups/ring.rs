@@ -5,7 +5,7 @@ use super::frame::Frame;
 use super::inquiry::{Inquiry, Rivals};
 use super::newcomers::Newcomers;
 use super::way::Way;
-use super::witness::{Process, Statement, Testimony, Witness, process_of};
+use super::witness::{Process, Statement, Testimony, Witness, is_replaced, process_of};
 use crate::cluster::view::first_for;
 use crate::cluster::{Cluster, Link, Peer, Term, View};
 use crate::{Instant, MILLISECOND, Micros};
@@ -135,7 +135,8 @@ pub(super) struct Siblings {
     first_view: Option<Arc<View>>,
     /// The last of the term before, and until when an inquiry waits for its gateways.
     stragglers: Option<(Arc<View>, Instant)>,
-    /// While it is out: the other processes of its last view, but for those that have since said that they are settled.
+    /// The other processes of each view that it has gone out from, until they are settled, replaced or back. While it is
+    /// leaving, one that is back may yet go again before it has asked.
     unsettled: BTreeSet<Process>,
     inquiry: Option<Inquiry>,
     /// The groups whose logs it has sent away with no answer, or was home to when it went out, oldest first.
@@ -259,17 +260,16 @@ impl Siblings {
         self.unsettled.retain(|&(gateway, _)| is_listed(gateway) || newcomers.never_listed().any(|it| it == gateway));
     }
 
-    /// Whether a sibling's messages may wait for the copies that have lapsed here. One that was leaving and has no link is
-    /// taken to have exited, or the last gateways of a cluster never could. The release before asks nothing.
-    pub fn may_be_asked(&self) -> bool {
-        let has_no_use = |it: &Process| {
-            self.statuses.get(it).is_some_and(|status| {
-                status.has_finished
-                    || status.is_leaving && !is_linked(&self.ways, *it)
-                    || !self.statements.contains_key(it)
-            })
-        };
-        self.ring.view.is_some() || !self.unsettled.iter().all(has_no_use)
+    /// The present stay, and the gateways whose messages may wait for the copies that have lapsed here.
+    pub fn may_be_in_doubt(&self) -> (u64, Vec<u16>) {
+        let has_no_use = |&it: &Process| self.statuses.get(&it).is_some_and(|&status| self.will_not_ask(it, status));
+        (self.ring.stay, self.unsettled.iter().filter(|it| !has_no_use(it)).map(|&(gateway, _)| gateway).collect())
+    }
+
+    /// One that was leaving and has no link is taken to have exited, or the last gateways of a cluster never could. The
+    /// release before asks nothing.
+    fn will_not_ask(&self, it: Process, status: Status) -> bool {
+        status.has_finished || status.is_leaving && !is_linked(&self.ways, it) || !self.statements.contains_key(&it)
     }
 
     /// For a gateway that leaves and knows of none that stays: the members that it has yet to hear.
@@ -353,7 +353,8 @@ impl Siblings {
             self.send_status(way);
             way.ping(self.ring.departures.latest());
         }
-        for gateway in self.unsettled.iter().filter(|_| self.own.is_leaving).map(|&(gateway, _)| gateway) {
+        let absent = self.unsettled.iter().map(|&(gateway, _)| gateway).filter(|&gateway| !self.ring.has(gateway));
+        for gateway in absent.filter(|_| self.own.is_leaving) {
             self.way_to(cluster, gateway)
                 .into_iter()
                 .for_each(|way| way.send(&Frame::Parting { stay: self.ring.stay }));
@@ -418,8 +419,8 @@ impl Siblings {
         self.has_changed |= view.as_ref().map(Arc::as_ptr) != self.ring.view.as_ref().map(Arc::as_ptr);
         let term = view.as_ref().map(|view| view.own().term);
         if term != self.ring.term() {
-            let left = self.ring.view.iter().filter(|_| view.is_none()).flat_map(|last| last.members());
-            self.unsettled = left.filter(|peer| peer.gateway != cluster.gateway()).map(process_of).collect();
+            let left = self.ring.view.iter().flat_map(|last| last.members());
+            self.unsettled.extend(left.filter(|peer| peer.gateway != cluster.gateway()).map(process_of));
             let last = self.ring.view.clone().or(self.stragglers.take().map(|(last, _)| last));
             self.stragglers = last.map(|last| (last, now + STRAGGLERS_TIME));
             (self.first_view, self.inquiry, self.cleared, stay) = (view.clone(), None, None, stay + 1);
@@ -463,8 +464,15 @@ impl Siblings {
             homes.extend(view.members().iter().filter(|peer| self.serves(view, peer)).map(|peer| peer.gateway));
             let is_present = |it| view.members().iter().any(|peer| (peer.gateway, peer.term.incarnation) == it);
             let is_known = |it| is_linked(&self.ways, it) || is_present(it);
-            let gone = self.statuses.extract_if(.., |&it, _| !is_known(it));
-            gone.filter(|(_, status)| status.is_leaving).for_each(|(it, _)| self.newcomers.note_exit(it));
+            for (it, status) in Vec::from_iter(self.statuses.extract_if(.., |&it, _| !is_known(it))) {
+                if self.will_not_ask(it, status) {
+                    self.unsettled.remove(&it);
+                }
+                if status.is_leaving {
+                    self.newcomers.note_exit(it);
+                }
+            }
+            self.unsettled.retain(|&it| !is_replaced(it, view) && (self.own.is_leaving || !is_present(it)));
             self.statements.retain(|&it, _| is_known(it));
             if self.ring.view.as_ref() != Some(view) {
                 self.witness.follow(view);

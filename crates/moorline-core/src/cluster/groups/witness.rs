@@ -14,7 +14,7 @@ pub(super) fn process_of(peer: &Peer) -> Process {
     (peer.gateway, peer.term.incarnation)
 }
 
-fn is_replaced(process: Process, view: &View) -> bool {
+pub(super) fn is_replaced(process: Process, view: &View) -> bool {
     view.has(process.0) && !view.members().iter().any(|peer| process_of(peer) == process)
 }
 

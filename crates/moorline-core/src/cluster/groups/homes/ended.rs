@@ -45,6 +45,11 @@ impl Ended {
             || self.logs.values().any(|ended| view.gateways().any(|it| ended.canvass.awaits(it)))
     }
 
+    /// Whether it has anything that a gateway which is away may ask about.
+    pub fn awaits(&self, gateway: u16) -> bool {
+        !self.undecided.is_empty() || self.logs.values().any(|ended| ended.canvass.awaits(gateway))
+    }
+
     pub fn add(&mut self, copy: LogCopy, fate: Fate) {
         let (name, epoch) = (copy.log().name(), copy.log().epoch());
         match fate {
