@@ -23,8 +23,8 @@ pub(super) fn prove(line: &Line, keyring: Option<&Keyring>) -> Vec<Proof> {
 pub(super) fn check(line: &Line, proofs: &[Proof], keyring: &Keyring) -> io::Result<()> {
     let is_proved = |secret: &Secret| proofs.iter().any(|proof| hmac::verify(&key(line), &secret.bytes, proof).is_ok());
     let mut secrets = keyring.secrets().iter().filter(|secret| secret.stage != Stage::Retired);
-    let cause =
-        "the successor is in another PID namespace, and does not prove that it has the running server's keyring";
+    let cause = "the successor does not prove that it has the running server's keyring, and is in another PID namespace \
+         or cannot be looked up in /proc, as for want of descriptors";
     let is_trusted = secrets.any(is_proved) || line.is_in_our_pid_namespace();
     is_trusted.then_some(()).ok_or_else(|| io::Error::other(cause))
 }

@@ -604,3 +604,18 @@ fn after_a_call_that_0_2_0_could_not_take_a_later_finish_or_post_resets_its_stre
         assert!(matches!(phone.read_end(STREAM), Some(Err(_))), "{ending:?}");
     }
 }
+
+/// batons-4: only an ending reads the logs first.
+#[test]
+#[should_panic(expected = "it has heard more")]
+fn a_member_does_not_hear_what_the_successor_publishes_after_its_late_finish() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let member = host.take_member();
+    scene.deploy();
+    member.finish();
+    host.latest().group(0).publish(b"secret").unwrap();
+    read_logs(&scene.world[scene.gateway].endpoint);
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read_end(STREAM), Some(Ok(())));
+    assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
+}

@@ -1,0 +1,13 @@
+# batons-4 (open): a member that an old process has finished hears the successor's next message
+
+**Found by** a model that tested the take-over fixes on real processes.
+
+**How it showed.** Up to 5% of the members that a replaced process finished heard a later publication ahead of their FIN. Nothing was lost.
+
+**Cause.** The finish is in [the log](../late-calls-in-shared-memory.md) when it returns, and takes effect when the successor reads it. The successor's own publications do not read on first.
+[ledges-6](ledges-6-heard-after-a-late-finish.md) ordered it only against the old processes' publications. A script shows this cause, and the tester's runs were not traced to it.
+
+**What lost on paper.** Each publication could read on, as an ending does. That forces late publications into full groups, so a steady publisher in the successor would let an old one overfill
+a slow group at each turn, as in [relays-1](relays-1-full-group-holds-other-logs.md). It would also put one lock around all publications while an old process lives.
+
+**Test.** `a_member_does_not_hear_what_the_successor_publishes_after_its_late_finish` is expected to fail.
