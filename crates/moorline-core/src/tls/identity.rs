@@ -59,6 +59,18 @@ pub fn certificates_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>
     if ends.count() > chain.len() { Err(unusable(WHAT, "a PEM section has no BEGIN line")) } else { Ok(chain) }
 }
 
+/// The parser skips OpenSSL's other forms of a certificate. Roots can do without some, but a chain cannot.
+pub(super) fn chain_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+    for label in ["TRUSTED CERTIFICATE", "X509 CERTIFICATE"] {
+        let begin = format!("-----BEGIN {label}-----");
+        if normalized(text).split(|byte| *byte == b'\n').any(|line| line.starts_with(begin.as_bytes())) {
+            let cause = format!("one is saved as {label}; convert it with `openssl x509`");
+            return Err(unusable("cannot read the certificates", cause));
+        }
+    }
+    certificates_from_pem(text)
+}
+
 /// The first private key in the text, in PKCS#8, SEC1 or PKCS#1 form.
 ///
 /// # Errors

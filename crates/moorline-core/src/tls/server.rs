@@ -1,7 +1,7 @@
 //! A server's TLS settings.
 
 use super::chain::{self, Dated};
-use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
+use super::identity::{Credentials, chain_from_pem, private_key_from_pem, root_store};
 use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
 use super::rehearsal::{Demand, KnownDemand};
@@ -62,7 +62,7 @@ impl ServerTls {
     /// # Errors
     /// If either cannot be read. The error says which, and why.
     pub fn from_pem(cert_pem: &[u8], key_pem: &[u8]) -> Result<ServerTlsBuilder, ConfigError> {
-        Ok(Self::builder(certificates_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
+        Ok(Self::builder(chain_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
     }
 
     /// The user's client verifier is opaque, so it is assumed to be slow and to ask for certificates.

@@ -74,6 +74,9 @@ fn a_damaged_intermediate_is_refused() {
         kept.map(|(_, line)| format!("{line}\n")).collect::<String>()
     };
     chain.assert_refused(&without_line(0), "no BEGIN line");
+    for label in ["TRUSTED CERTIFICATE", "X509 CERTIFICATE"] {
+        chain.assert_refused(&chain.intermediate.replace("CERTIFICATE", label), label);
+    }
     chain.assert_refused(&without_line(3), "certificate 2 of the chain is damaged");
     chain.assert_refused(&stranger.intermediate, "certificate 2 of the chain did not sign the certificate");
 }
