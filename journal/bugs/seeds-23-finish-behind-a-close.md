@@ -11,4 +11,4 @@ which could pass off a part as the whole. So none was owed, and the server right
 
 **What is left.** In the first seed the plain stop was the application's own `stop`, which is told at once. Had that overtaken the bytes, the rule would have failed wrongly. No seed has shown that, so it has no excuse.
 
-**Tests.** Both seeds are in `failed_seeds.txt`. The planted bug `early-stop-told-at-once` is still caught.
+**Tests.** Both seeds are in `failed_seeds.txt`. The planted bug `early-stop-told-at-once` is still caught by this rule, at seed 685.

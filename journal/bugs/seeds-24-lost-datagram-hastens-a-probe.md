@@ -9,4 +9,4 @@ The checker knows that rule, but followed only large packets with stream data. T
 
 **Fix.** It follows those too, both when they are lost and when their arrival ends the suspicion.
 
-**Tests.** The seed is in `failed_seeds.txt`. The planted bug `probe-resends-whole-flight` is still caught.
+**Tests.** The seed is in `failed_seeds.txt`. The planted bug `probe-resends-whole-flight` is still caught by this rule, at seed 18.

@@ -9,4 +9,4 @@ which three probe timeouts stretched, so it sent a keep-alive every 290 ms: 217,
 
 **Fix.** A keep-alive earns 20 events. It must only ask for an answer, with nothing in flight, after a silence of the interval that the settings give. So two ends that answer each other for ever earn nothing.
 
-**Tests.** The seed is in `failed_seeds.txt`. The planted bug `spins-on-closed-window` is still caught.
+**Tests.** The seed is in `failed_seeds.txt`. No planted bug was tried against this rule: `spins-on-closed-window` is still caught, but by the panic for a worker that spins.
