@@ -21,7 +21,7 @@
 | Leave each log's last numbers to the successor | It needs a stored format, and a disk that stays. |
 
 **Left.** `moorline gateway` gives up a minute after its deadline, names the logs and exits with 1. The messages are then lost, as after a kill of both keepers.
-A gateway that was out before the keepers were, or was leaving when it was cut off, is not waited for. It owes those messages itself.
+A gateway that was leaving when it was cut off is not waited for. [vigils-1](vigils-1-keeper-exits-as-an-outage-heals.md) and [vigils-2](vigils-2-rolling-restart-beside-a-cut.md) were two more holes.
 
 **Tests.** `keepers_that_are_stopped_while_cut_off_lose_no_message_of_a_phone` lost 28 messages before. `tests/room_logs/exits.rs` has the sibling, and shutdowns one by one. `a_keeper_that_is_out_names_its_logs_unless_the_others_were_stopped_first` has the log and the status of real processes.
 

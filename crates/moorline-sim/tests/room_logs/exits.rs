@@ -188,3 +188,34 @@ fn a_keeper_that_was_stopped_in_an_outage_waits_for_those_that_are_back_after_it
     let cases = kinds.flat_map(|(count, stopped)| times.map(|(outage, lag)| (count, stopped, outage * MS, lag * MS)));
     assert_eq!(Vec::from_iter(cases).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
+
+/// With no judge to spare, the first restart puts the other out, and so ends the log.
+#[test]
+fn a_rolling_restart_waits_for_a_gateway_that_is_cut_off_but_not_for_one_that_was_stopped() {
+    for is_cut_off in [true, false] {
+        let (mut scene, room, gateways) = room_of(3);
+        let _servers = Vec::from_iter(gateways.iter().map(|&it| attached(&mut scene, it, room)));
+        let (keepers, away): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+        if is_cut_off {
+            scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
+            join_on(&mut scene, away[0]);
+            scene.site.wires.borrow_mut().cut(&keepers, &away);
+        } else {
+            stop(&scene, away[0]);
+            assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, away[0])).unwrap());
+            scene.kill(away[0]);
+        }
+        scene.run_for(3 * SECOND).unwrap();
+        stop(&scene, keepers[0]);
+        assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, keepers[0])).unwrap());
+        scene.restart(keepers[0]);
+        scene.run_for(6 * SECOND).unwrap();
+        stop(&scene, keepers[1]);
+        assert_eq!(scene.run_until(10 * SECOND, |scene| may_exit(scene, keepers[1])).unwrap(), !is_cut_off);
+        scene.site.wires.borrow_mut().faults.clear();
+        assert!(scene.run_until(10 * SECOND, |scene| may_exit(scene, keepers[1])).unwrap());
+        scene.restart(keepers[1]);
+        scene.run_for(5 * SECOND).unwrap();
+        scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+    }
+}

@@ -215,7 +215,10 @@ impl Cluster {
         let (stay, unsettled) = lock(&self.groups().siblings).may_be_in_doubt();
         self.all_shards(|Shard { ring, homes, .. }| {
             let is_needed_in = |view: &Arc<_>| !homes.is_empty() || homes.ended.is_needed_in(view);
-            let may_ask = |&gateway: &u16| !ring.has(gateway) && (!homes.is_empty() || homes.ended.awaits(gateway));
+            let may_ask = |&(gateway, was_out): &(u16, bool)| {
+                !ring.has(gateway)
+                    && (was_out && (!homes.is_empty() || homes.ended.has_undecided()) || homes.ended.awaits(gateway))
+            };
             ring.is_leaving
                 && ring.stay == stay
                 && (ring.do_all_leave || !ring.view.as_ref().is_some_and(is_needed_in))

@@ -135,9 +135,9 @@ pub(super) struct Siblings {
     first_view: Option<Arc<View>>,
     /// The last of the term before, and until when an inquiry waits for its gateways.
     stragglers: Option<(Arc<View>, Instant)>,
-    /// The other processes of each view that it has gone out from, until they are settled, replaced or back. While it is
-    /// leaving, one that is back may yet go again before it has asked.
-    unsettled: BTreeSet<Process>,
+    /// The processes that it has lost sight of, and whether that was by going out itself, until they are settled, replaced
+    /// or back. While it is leaving, one that is back may yet go again before it has asked.
+    unsettled: BTreeMap<Process, bool>,
     inquiry: Option<Inquiry>,
     /// The groups whose logs it has sent away with no answer, or was home to when it went out, oldest first.
     mislaid: VecDeque<u64>,
@@ -257,13 +257,18 @@ impl Siblings {
     pub fn note_list(&mut self, is_listed: impl Fn(u16) -> bool) {
         self.newcomers.note_list(&is_listed);
         let newcomers = &self.newcomers;
-        self.unsettled.retain(|&(gateway, _)| is_listed(gateway) || newcomers.never_listed().any(|it| it == gateway));
+        self.unsettled
+            .retain(|&(gateway, _), _| is_listed(gateway) || newcomers.never_listed().any(|it| it == gateway));
     }
 
-    /// The present stay, and the gateways whose messages may wait for the copies that have lapsed here.
-    pub fn may_be_in_doubt(&self) -> (u64, Vec<u16>) {
+    /// The present stay, and the gateways whose messages may wait for the copies that have lapsed here, each with whether this
+    /// one has gone out from beside it.
+    pub fn may_be_in_doubt(&self) -> (u64, Vec<(u16, bool)>) {
         let has_no_use = |&it: &Process| self.statuses.get(&it).is_some_and(|&status| self.will_not_ask(it, status));
-        (self.ring.stay, self.unsettled.iter().filter(|it| !has_no_use(it)).map(|&(gateway, _)| gateway).collect())
+        (
+            self.ring.stay,
+            self.unsettled.iter().filter(|(it, _)| !has_no_use(it)).map(|(it, &was_out)| (it.0, was_out)).collect(),
+        )
     }
 
     /// One that was leaving and has no link is taken to have exited, or the last gateways of a cluster never could. The
@@ -353,7 +358,7 @@ impl Siblings {
             self.send_status(way);
             way.ping(self.ring.departures.latest());
         }
-        let absent = self.unsettled.iter().map(|&(gateway, _)| gateway).filter(|&gateway| !self.ring.has(gateway));
+        let absent = self.unsettled.keys().map(|&(gateway, _)| gateway).filter(|&gateway| !self.ring.has(gateway));
         for gateway in absent.filter(|_| self.own.is_leaving) {
             self.way_to(cluster, gateway)
                 .into_iter()
@@ -420,7 +425,8 @@ impl Siblings {
         let term = view.as_ref().map(|view| view.own().term);
         if term != self.ring.term() {
             let left = self.ring.view.iter().flat_map(|last| last.members());
-            self.unsettled.extend(left.filter(|peer| peer.gateway != cluster.gateway()).map(process_of));
+            self.unsettled
+                .extend(left.filter(|peer| peer.gateway != cluster.gateway()).map(|it| (process_of(it), true)));
             let last = self.ring.view.clone().or(self.stragglers.take().map(|(last, _)| last));
             self.stragglers = last.map(|last| (last, now + STRAGGLERS_TIME));
             (self.first_view, self.inquiry, self.cleared, stay) = (view.clone(), None, None, stay + 1);
@@ -464,6 +470,8 @@ impl Siblings {
             homes.extend(view.members().iter().filter(|peer| self.serves(view, peer)).map(|peer| peer.gateway));
             let is_present = |it| view.members().iter().any(|peer| (peer.gateway, peer.term.incarnation) == it);
             let is_known = |it| is_linked(&self.ways, it) || is_present(it);
+            let last = self.ring.view.iter().flat_map(|last| last.members()).map(process_of);
+            last.filter(|&it| !is_present(it)).for_each(|it| _ = self.unsettled.entry(it).or_default());
             for (it, status) in Vec::from_iter(self.statuses.extract_if(.., |&it, _| !is_known(it))) {
                 if self.will_not_ask(it, status) {
                     self.unsettled.remove(&it);
@@ -472,7 +480,7 @@ impl Siblings {
                     self.newcomers.note_exit(it);
                 }
             }
-            self.unsettled.retain(|&it| !is_replaced(it, view) && (self.own.is_leaving || !is_present(it)));
+            self.unsettled.retain(|&it, _| !is_replaced(it, view) && (self.own.is_leaving || !is_present(it)));
             self.statements.retain(|&it, _| is_known(it));
             if self.ring.view.as_ref() != Some(view) {
                 self.witness.follow(view);

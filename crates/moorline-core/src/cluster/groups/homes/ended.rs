@@ -45,9 +45,13 @@ impl Ended {
             || self.logs.values().any(|ended| view.gateways().any(|it| ended.canvass.awaits(it)))
     }
 
-    /// Whether it has anything that a gateway which is away may ask about.
+    pub fn has_undecided(&self) -> bool {
+        !self.undecided.is_empty()
+    }
+
+    /// Whether that gateway has yet to say that it has no doubt of a log that has ended.
     pub fn awaits(&self, gateway: u16) -> bool {
-        !self.undecided.is_empty() || self.logs.values().any(|ended| ended.canvass.awaits(gateway))
+        self.logs.values().any(|ended| ended.canvass.awaits(gateway))
     }
 
     pub fn add(&mut self, copy: LogCopy, fate: Fate) {
