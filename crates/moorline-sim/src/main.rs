@@ -1,7 +1,7 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::cluster::groups::{run_one_fault, run_split, run_succession};
+use moorline_sim::cluster::groups::{run_one_fault, run_orphans, run_split, run_succession, run_unkept};
 use moorline_sim::{
     Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
     run_seed,
@@ -49,6 +49,12 @@ struct Arguments {
     /// Gives those groups one pause or cut of several gateways, which may cost no phone a message
     #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession"])]
     split: bool,
+    /// Takes one keeper of a room away and kills the other, amid faults of whoever takes their places
+    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split"])]
+    orphans: bool,
+    /// Has every gateway pose as 0.2.0, so that each log has one copy
+    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split", "orphans"])]
+    unkept: bool,
     /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     ferry: bool,
@@ -79,6 +85,8 @@ fn main() -> ExitCode {
         Arguments { one_fault: true, .. } => |seed, _| run_one_fault(seed),
         Arguments { succession: true, .. } => |seed, _| run_succession(seed),
         Arguments { split: true, .. } => |seed, _| run_split(seed),
+        Arguments { orphans: true, .. } => |seed, _| run_orphans(seed),
+        Arguments { unkept: true, .. } => |seed, _| run_unkept(seed),
         Arguments { groups: true, .. } => |seed, _| run_groups(seed),
         Arguments { ferry: true, .. } => |seed, _| run_ferry(seed),
         Arguments { knots: true, .. } => |seed, _| run_knot(seed),

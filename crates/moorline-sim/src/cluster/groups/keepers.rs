@@ -1,10 +1,10 @@
-//! Seeds that aim at a log's keepers: one fault amid a succession, or a fault that takes both and kills nobody.
+//! Seeds that aim at a log's keepers: one fault amid a succession, or faults that take both.
 
 use super::one_fault::Fault;
 use super::{Run, Scene};
 use crate::check::Verdict;
 use crate::choice::pick;
-use crate::world::{MS, SECOND};
+use crate::world::{HostId, MS, SECOND};
 use moorline_core::Micros;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -76,6 +76,49 @@ impl Run {
         self.pass(20 * SECOND)?;
         self.recover()?;
         self.scene.record().judge_acknowledged()?;
+        self.judge_leftovers()
+    }
+
+    /// The one that is left may have gone on meanwhile, with a third. Messages may be lost, but none may be given twice.
+    pub(super) fn play_orphans(&mut self) -> Verdict {
+        self.pass(2 * SECOND)?;
+        let (room, hosts) = (self.scene.record().plan.rooms[0], self.scene.gateways.clone());
+        let all_but = |but: &[HostId]| Vec::from_iter(hosts.iter().copied().filter(|it| !but.contains(it)));
+        let mut keepers = self.scene.keepers(room);
+        keepers.shuffle(&mut self.rng);
+        let [away, doomed, ..] = keepers[..] else { return self.recover() };
+        let hop = self.spread_out();
+        let fault = pick(&mut self.rng, &[Fault::Pause, Fault::CutOff, Fault::Deaf, Fault::Mute]);
+        self.strike(fault, &[away], &all_but(&[away]));
+        let third = |scene: &Scene| scene.keepers(room).into_iter().find(|it| !keepers.contains(it));
+        let awaits_third: bool = self.rng.random();
+        self.scene.run_for(self.rng.random_range(0..1200 * MS))?;
+        // These get no answers.
+        let askers = Vec::from_iter(all_but(&keepers).into_iter().filter(|_| self.rng.random_ratio(1, 3)));
+        self.scene.site.wires.borrow_mut().cut_one_way(&[doomed], &askers);
+        self.scene.run_until(3 * SECOND * u64::from(awaits_third), |scene| third(scene).is_some())?;
+        self.scene.run_for(self.rng.random_range(0..6 * hop + 20 * MS))?;
+        self.scene.kill(doomed);
+        let (third, next) = (third(&self.scene), pick(&mut self.rng, &[Fault::Kill, Fault::Pause, Fault::CutOff]));
+        third.into_iter().for_each(|it| self.strike(next, &[it], &all_but(&[it])));
+        _ = writeln!(self.trace, "{fault:?} {away:?}, {doomed:?} dies, {next:?} {third:?}, no answers to {askers:?}");
+        let span = self.rng.random_range(2 * SECOND..5 * SECOND);
+        self.pass(span)?;
+        let mut order = hosts.clone();
+        order.shuffle(&mut self.rng);
+        for host in order {
+            self.scene.site.wires.borrow_mut().faults.retain(|&(from, to), _| from != host && to != host);
+            self.scene.site.world[host].paused = false;
+            if !self.scene.site.machine(host).is_alive {
+                self.scene.restart(host);
+            }
+            self.add_phones();
+            let span = pick(&mut self.rng, &[0, 0, 300 * MS, 2 * SECOND]);
+            self.pass(span)?;
+        }
+        // An orphan is asked for 5 s.
+        self.pass(5 * SECOND)?;
+        self.recover()?;
         self.judge_leftovers()
     }
 

@@ -95,6 +95,9 @@ enum Weather {
     OneFault,
     Succession,
     Split,
+    Orphans,
+    /// Harsh, with gateways that keep no second copy.
+    Unkept,
 }
 
 /// Runs one seed of a cluster's groups. The same seed always gives the same report.
@@ -122,14 +125,27 @@ pub fn run_split(seed: u64) -> Report {
     run(seed, Some(Weather::Split))
 }
 
+/// The same, with a keeper that is away while the other dies, and more faults around that.
+pub fn run_orphans(seed: u64) -> Report {
+    run(seed, Some(Weather::Orphans))
+}
+
+/// The same in harsh weather, where all pose as the release before. So a log has one copy, and is handed over whole.
+pub fn run_unkept(seed: u64) -> Report {
+    run(seed, Some(Weather::Unkept))
+}
+
 fn run(seed: u64, forced: Option<Weather>) -> Report {
-    let has_lapses = forced == Some(Weather::Harsh) || seed % 10 == 9;
+    let is_unkept = forced == Some(Weather::Unkept);
+    let has_lapses = forced == Some(Weather::Harsh) || seed % 10 == 9 || is_unkept && seed % 2 == 1;
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
     let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
     let weather = if weather == Weather::Planned && seed % 4 == 3 { Weather::Overloaded } else { weather };
-    let weather = forced.unwrap_or(weather);
+    let weather = if is_unkept { Weather::Harsh } else { forced.unwrap_or(weather) };
+    // Enough to lose two, or three.
+    let gateways = if weather == Weather::Orphans { 5 + gateways % 2 * 2 } else { gateways };
     let idle_timeout = scene::IDLE_TIMEOUT * if weather == Weather::Overloaded { 20 } else { 1 };
     let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
     let is_tight = weather == Weather::Harsh && rng.random_ratio(1, 5);
@@ -154,6 +170,9 @@ fn run(seed: u64, forced: Option<Weather>) -> Report {
         trace,
     };
     run.scene.site.wires.borrow_mut().has_detours = seed.is_multiple_of(3);
+    if is_unkept {
+        run.scene.pose_as_last_release();
+    }
     let (verdict, panic) = panics::watch(|| run.play());
     let mut reached = std::mem::take(&mut run.scene.record().reached);
     reached.insert("a log went to a newcomer", run.scene.count(Metric::ClusterLogsHandedOver));
@@ -192,7 +211,7 @@ impl Run {
             Weather::Breaks => &[(Fault::AbortLink, 8)],
             Weather::Harsh if self.has_lapses => &LAPSES,
             Weather::Harsh => &HARSH,
-            Weather::OneFault | Weather::Succession | Weather::Split => &[],
+            Weather::OneFault | Weather::Succession | Weather::Split | Weather::Orphans | Weather::Unkept => &[],
         };
         let faults = Weighted::<Fault>::subset(&mut self.rng, 0.7, &[&MILD, own].concat());
         self.add_phones();
@@ -203,6 +222,7 @@ impl Run {
             Weather::Succession => return self.play_succession(),
             Weather::Split if self.seed % 5 == 4 => return self.play_loss(),
             Weather::Split => return self.play_split(),
+            Weather::Orphans => return self.play_orphans(),
             _ => {}
         }
         let end = self.scene.site.world.now() + STORM;

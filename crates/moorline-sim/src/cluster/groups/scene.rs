@@ -58,6 +58,7 @@ pub struct Scene {
     processes: BTreeMap<HostId, (u64, GameServer)>,
     memory_budget: u64,
     idle_timeout: Duration,
+    poses_as_last_release: bool,
     journal: Journal,
 }
 
@@ -82,8 +83,9 @@ impl Scene {
             Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone(), severed: Vec::new() };
         let balancer = Rc::new(RefCell::new(balancer));
         site.world.set_network(balancer.clone());
+        let (processes, poses_as_last_release) = Default::default();
         let mut scene =
-            Self { site, gateways, balancer, processes: BTreeMap::new(), memory_budget, idle_timeout, journal };
+            Self { site, gateways, balancer, processes, memory_budget, idle_timeout, poses_as_last_release, journal };
         for host in scene.gateways.clone() {
             scene.site.set_list(host, &scene.gateways);
             scene.restart(host);
@@ -94,6 +96,12 @@ impl Scene {
     /// The plan, and what has come of it.
     pub fn record(&self) -> MutexGuard<'_, Record> {
         self.journal.open()
+    }
+
+    /// For all gateways, and their later processes too.
+    pub(super) fn pose_as_last_release(&mut self) {
+        self.poses_as_last_release = true;
+        self.gateways.iter().for_each(|&host| self.site.cluster(host).pose_as_last_release());
     }
 
     /// Has the balancer use those machines.
@@ -130,6 +138,9 @@ impl Scene {
             setup.config.transport.idle_timeout = self.idle_timeout;
             setup.config.memory_budget = self.memory_budget;
         });
+        if self.poses_as_last_release {
+            self.site.cluster(host).pose_as_last_release();
+        }
         self.processes.insert(host, (process, GameServer::default()));
         let orders = self.record().orders.clone();
         self.site.cluster(host).watch_entries(Arc::new(move |epoch, offset, has_come, it| {
