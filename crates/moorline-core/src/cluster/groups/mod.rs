@@ -18,6 +18,7 @@
 
 mod ask;
 mod canvass;
+mod company;
 mod copy;
 mod departures;
 mod desk;
