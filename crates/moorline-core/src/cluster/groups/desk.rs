@@ -2,7 +2,7 @@
 
 use super::ask::Ask;
 use super::frame::Frame;
-use super::homes::{Offer, Watch};
+use super::homes::Offer;
 use super::log::Request;
 use super::replica::{Cx, Replica};
 use super::ring::Ring;
@@ -381,23 +381,12 @@ impl Desk {
             }
             Frame::Gave { name, epoch, forgotten, senders, orphan } => {
                 at.any_replica(name, |it, cx| match orphan {
-                    // It is asked again, until its keeper has found it whole or has dropped it.
-                    Some(orphan) if it.may_have_gone_on(cx.scope, epoch, &orphan) => {}
+                    Some(orphan) if it.may_have_gone_on(cx.scope, epoch, &orphan) => it.on_unknown(epoch, way.gateway),
+                    // Beside the release before, a home may go on alone. A member may yet speak, so it is asked again.
+                    Some(_) if !cx.scope.ring.are_all_upgraded => {}
                     _ => it.on_gave(cx, epoch, forgotten, &senders),
                 });
             }
-            #[cfg(feature = "test-hooks")]
-            Frame::Inquest { .. } if lock(siblings).poses_as_last_release => {}
-            Frame::Inquest { name, keeper } => at.home(name, |homes, scope| {
-                if let Some(is_struck) = homes.ended.struck.has(keeper) {
-                    let watch = Watch::since(keeper, scope.ring);
-                    way.send(&Frame::Evidence { name, ticket: keeper.ticket, is_struck, watch });
-                }
-            }),
-            Frame::Evidence { name, ticket, is_struck, watch } => at.home(name, |homes, _| {
-                let incarnation = way.link.as_ref().map_or(cluster.0.incarnation, |link| link.0.incarnation);
-                homes.ended.on_evidence(name, ticket, (way.gateway, incarnation), is_struck, watch);
-            }),
             Frame::Unknown { name, epoch } => at.any_replica(name, |it, _| it.on_unknown(epoch, way.gateway)),
             Frame::LastCall { name, epoch } => {
                 if !cluster.has_mover_in_doubt(name, epoch)

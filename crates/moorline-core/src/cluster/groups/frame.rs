@@ -2,7 +2,6 @@
 //! kinds that it does not know.
 
 use super::copy::{Keeper, Letter};
-use super::homes::Watch;
 use super::witness::Statement;
 use crate::take_over::put_bytes;
 use crate::wire::Reader;
@@ -226,10 +225,6 @@ kinds! {
     54 Parting { stay: u64 },
     /// Answers that if the sender is out, and none of its members' messages has gone to a log with no answer.
     55 Settled { stay: u64 },
-    /// The sender's copy is an orphan. Asks whether the receiver has had a roster that strikes that keeper off.
-    56 Inquest { name: u64, keeper: Keeper },
-    /// One that may have forgotten does not answer.
-    57 Evidence { name: u64, ticket: u64, is_struck: bool, watch: Option<Watch> },
 }
 
 fields! {

@@ -4,11 +4,9 @@
 //! Whoever leads a log's keepers serves it, whatever the ring says.
 
 mod ended;
-mod inquest;
 mod letters;
 mod unkept;
 
-pub(super) use inquest::Watch;
 pub(super) use unkept::Offer;
 
 use super::Scope;
@@ -235,7 +233,7 @@ impl Homes {
         self.tickets.retain(|&name, (_, way)| way.gateway == asker || !rivals.lose(name));
     }
 
-    pub fn follow(&mut self, scope: Scope<'_>, last: &Arc<Ring>) {
+    pub fn follow(&mut self, scope: Scope<'_>, last: &Ring) {
         let (own, ring) = (scope.cluster.gateway(), scope.ring);
         self.may_serve_waiting = true;
         // One that is leaving may already have said that it holds nothing.
@@ -253,7 +251,7 @@ impl Homes {
                 if copy.leads() {
                     lock(&scope.cluster.groups().siblings).note_mislaid(name);
                 }
-                copy.lapse(Some(last.clone()));
+                copy.lapse(last.view.clone());
             } else if copy.led().is_some_and(|log| log.follow(ring)) {
                 self.log(name).into_iter().for_each(|log| log.dismiss_unreachable(ring, own));
             }

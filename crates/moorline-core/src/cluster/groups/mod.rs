@@ -18,7 +18,6 @@
 
 mod ask;
 mod canvass;
-mod company;
 mod copy;
 mod departures;
 mod desk;

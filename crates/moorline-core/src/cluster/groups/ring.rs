@@ -1,6 +1,5 @@
 //! Which gateway should be each group's home, by the view and by what the siblings have said of themselves.
 
-use super::company::Company;
 use super::departures::Departures;
 use super::frame::Frame;
 use super::inquiry::{Inquiry, Rivals};
@@ -35,13 +34,10 @@ pub(super) struct Ring {
     pub homes: Vec<u16>,
     /// Those of them that are not known to run the release before, which keeps no copies.
     pub keepers: Vec<u16>,
-    /// The other members that have said neither that they serve nor that they leave.
-    pub unheard: Vec<u16>,
     /// Each other member has said that it keeps copies, whether it serves or leaves.
     pub are_all_upgraded: bool,
     pub testimony: Testimony,
     pub departures: Departures,
-    pub company: Arc<Company>,
     pub is_leaving: bool,
     /// Then all serve as homes again, or their last messages would have none.
     pub do_all_leave: bool,
@@ -470,14 +466,7 @@ impl Siblings {
 
     fn replace_ring(&mut self, view: Option<Arc<View>>, stay: u64) {
         let (mut homes, mut keepers, mut testimony) = (Vec::new(), Vec::new(), Testimony::default());
-        let mut company = if stay == self.ring.stay { self.ring.company.clone() } else { Arc::default() };
-        let mut unheard = Vec::new();
         if let Some(view) = &view {
-            if self.ring.view.as_ref() != Some(view) {
-                Arc::make_mut(&mut company).follow(view, |process| self.statements.contains_key(process));
-            }
-            let others = view.members().iter().filter(|peer| peer.gateway != view.own().gateway);
-            unheard.extend(others.filter(|it| !self.serves(view, it) && !self.leaves(view, it)).map(|it| it.gateway));
             homes.extend(view.members().iter().filter(|peer| self.serves(view, peer)).map(|peer| peer.gateway));
             let is_present = |it| view.members().iter().any(|peer| (peer.gateway, peer.term.incarnation) == it);
             let is_known = |it| is_linked(&self.ways, it) || is_present(it);
@@ -524,11 +513,9 @@ impl Siblings {
             view,
             homes,
             keepers,
-            unheard,
             are_all_upgraded,
             testimony,
             departures,
-            company,
             is_leaving,
             do_all_leave: self.do_all_leave,
             is_sound,

@@ -112,7 +112,7 @@ impl LogCopy {
         let (Role::Follows(follow), kept) = (&mut self.role, &mut self.kept) else { return };
         let is_home_lost = follow.is_orphan || !scope.ring.is_live(follow.home.peer());
         if is_home_lost {
-            kept.roster.strike(|keeper| *keeper == follow.home);
+            kept.roster.keepers.retain(|keeper| *keeper != follow.home);
             // Their acks are stale, so each must say where it is.
             follow.readers.iter_mut().for_each(|reader| reader.attempt = None);
             follow.departed.insert(follow.home.gateway);

@@ -9,9 +9,7 @@ use super::{ASK_VISITS, Fate, Keeper, Kept, LogCopy, Role, Word};
 use crate::cluster::View;
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::frame::Frame;
-use crate::cluster::groups::ring::Ring;
 use crate::cluster::groups::way::Way;
-use crate::cluster::groups::witness::{is_replaced, process_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -22,7 +20,7 @@ const WITNESS_VISITS: u32 = 15;
 
 pub(super) struct Lapse {
     /// The last of the copy's term, if it was sure in that.
-    last_ring: Option<Arc<Ring>>,
+    last_view: Option<Arc<View>>,
     /// The tickets that have said that they lapsed, and whether each ranks lower.
     heard: BTreeMap<u64, bool>,
     /// The gateway's stay when it last asked at once.
@@ -71,14 +69,14 @@ impl Lapse {
 }
 
 impl LogCopy {
-    pub fn lapse(&mut self, last_ring: Option<Arc<Ring>>) {
+    pub fn lapse(&mut self, last_view: Option<Arc<View>>) {
         match &self.role {
             Role::Leads(_) => self.kept.log.put_readers_off(self.kept.own.gateway),
             Role::Follows(follow) => self.kept.log.seat(&follow.readers),
             Role::Lapsed(_) => return,
         }
         let (heard, asked_in, askers, visits, visits_in, visits_in_vain) = Default::default();
-        self.role = Role::Lapsed(Lapse { last_ring, heard, asked_in, askers, visits, visits_in, visits_in_vain });
+        self.role = Role::Lapsed(Lapse { last_view, heard, asked_in, askers, visits, visits_in, visits_in_vain });
     }
 
     /// That gateway has a doubt of its log, or no longer.
@@ -88,22 +86,9 @@ impl LogCopy {
         }
     }
 
-    fn as_lapsed(&self) -> Option<&Lapse> {
-        if let Role::Lapsed(lapse) = &self.role { Some(lapse) } else { None }
-    }
-
     pub fn askers(&self) -> impl Iterator<Item = u16> {
-        self.as_lapsed().into_iter().flat_map(|lapse| lapse.askers.iter().copied())
-    }
-
-    pub fn last_ring(&self) -> Option<Arc<Ring>> {
-        self.as_lapsed()?.last_ring.clone()
-    }
-
-    /// Whether another keeper's next process runs the release before, which will never say that it has no copy.
-    pub fn has_lost_keeper_to_last_release(&self, ring: &Ring) -> bool {
-        let has_next = |keeper: Keeper| ring.view.iter().any(|view| is_replaced(process_of(&keeper.peer()), view));
-        self.kept.others().any(|keeper| ring.runs_last_release(keeper.gateway) && has_next(keeper))
+        let lapse = if let Role::Lapsed(lapse) = &self.role { Some(lapse) } else { None };
+        lapse.into_iter().flat_map(|lapse| lapse.askers.iter().copied())
     }
 
     pub(super) fn on_letter_when_lapsed(&mut self, way: &Way, from: u64, word: &Word<'_>) -> Option<Word<'static>> {
@@ -131,16 +116,13 @@ impl LogCopy {
         }
         if !lapse.is_the_log(kept) {
             if lapse.visits_in_vain >= KEEPER_VISITS {
-                self.fate = Fate::StandsAside;
+                (self.fate, lapse.last_view) = (Fate::StandsAside, None);
             }
             return;
         }
         let verdict = |last: &Arc<View>| scope.ring.testimony.rules_out_another_log(kept.own.term, last, view);
-        let last_view =
-            lapse.last_ring.as_ref().filter(|_| self.fate != Fate::StandsAside).and_then(|it| it.view.as_ref());
-        match (last_view.map_or(Some(false), verdict), Keeper::new(scope)) {
+        match (lapse.last_view.as_ref().map_or(Some(false), verdict), Keeper::new(scope)) {
             (Some(true), Some(own)) => {
-                kept.roster.strike(|keeper| *keeper != kept.own);
                 (kept.own, kept.roster.keepers) = (own, vec![own]);
                 self.role = Role::Leads(Lead::begin(kept));
             }

@@ -68,7 +68,7 @@ impl Lead {
     pub fn strike(&mut self, kept: &mut Kept, has_gone: impl Fn(&Keeper) -> bool) {
         while let Some(index) = self.followers.iter().position(|it| has_gone(&it.keeper)) {
             let ticket = self.followers.remove(index).keeper.ticket;
-            kept.roster.strike(|keeper| keeper.ticket == ticket);
+            kept.roster.keepers.retain(|keeper| keeper.ticket != ticket);
             kept.roster.named.take_if(|named| *named == ticket);
             kept.roster.heir.take_if(|heir| *heir == ticket);
             self.relist(kept);
@@ -117,16 +117,13 @@ impl Lead {
         self.sent_version = kept.roster.stamp.version;
         // One that an earlier home has named may have a copy, but is no longer `named` once this reign is accepted.
         let holders = || self.followers.iter().filter(|it| kept.roster.named != Some(it.keeper.ticket));
-        let are_enough = holders().any(|it| !it.is_retiring) || kept.may_go_on_alone(scope);
+        let are_enough = holders().any(|it| !it.is_retiring) || !scope.can_be_kept(kept.log.name());
         self.is_accepted |= are_enough && self.is_heard(kept);
         // One that was struck off may have led, and overwritten what the others had acknowledged here.
         let still_follow = holders().all(|it| it.version >= self.struck_at);
         if are_enough && self.is_accepted && still_follow {
             let version = holders().map(|it| it.version).fold(kept.roster.stamp.version, u64::min);
             kept.log.keep(scope, holders().map(|it| it.head).fold(kept.log.head(), u64::min), version);
-        }
-        if !kept.roster.struck.is_empty() && holders().any(|it| it.version >= self.listed_at) {
-            kept.roster.struck = Vec::new();
         }
     }
 
@@ -137,15 +134,6 @@ impl Lead {
             self.tell_all(kept, || Word::Append { tail, entries: &[] });
         }
         self.search_again(scope, kept);
-    }
-}
-
-impl Kept {
-    /// A member that it has yet to hear could later tell a struck keeper that there was no need to.
-    fn may_go_on_alone(&self, scope: Scope<'_>) -> bool {
-        let (ring, struck) = (scope.ring, &self.roster.struck);
-        let is_third = |&gateway: &u16| struck.iter().any(|keeper| keeper.gateway != gateway);
-        !scope.can_be_kept(self.log.name()) && !(ring.keepers == ring.homes && ring.unheard.iter().any(is_third))
     }
 }
 

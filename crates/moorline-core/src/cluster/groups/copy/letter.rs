@@ -52,16 +52,10 @@ fields! {
         named: Option<u64>,
         /// That of one which is asked to become the home.
         heir: Option<u64>,
-        /// Those that the home has dropped, until another keeper has heard of that. The receiver takes them out.
-        struck: Vec<Keeper>,
     }
 }
 
 impl Roster {
-    pub fn strike(&mut self, has_gone: impl Fn(&Keeper) -> bool) {
-        self.struck.extend(self.keepers.extract_if(.., |keeper| has_gone(keeper)));
-    }
-
     pub fn find(&self, ticket: u64) -> Option<Keeper> {
         self.keepers.iter().copied().find(|keeper| keeper.ticket == ticket)
     }

@@ -17,11 +17,9 @@ mod leading;
 mod letter;
 mod recruiting;
 mod spent;
-mod struck;
 
 pub(super) use letter::{Keeper, Letter, Roster, Tail, Word};
 pub(super) use spent::Spent;
-pub(super) use struck::Struck;
 
 use super::Scope;
 use super::frame::Orphan;

@@ -1,14 +1,12 @@
 //! Logs that another may have followed. Only their keepers know what they gave, so they stay until nobody needs to ask.
 
-use super::inquest::{Inquest, Watch};
 use crate::Endpoint;
 use crate::cluster::View;
 use crate::cluster::groups::Scope;
 use crate::cluster::groups::canvass::Canvass;
-use crate::cluster::groups::copy::{Fate, LogCopy, Spent, Struck};
+use crate::cluster::groups::copy::{Fate, LogCopy, Spent};
 use crate::cluster::groups::frame::{Frame, Orphan, Reading};
 use crate::cluster::groups::log::{Log, Request};
-use crate::cluster::groups::witness::Process;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How long one keeps the entries that it gave, once this gateway is in. All are in by then, if a fault has healed.
@@ -17,19 +15,12 @@ const ENTRY_VISITS: u8 = 50;
 struct EndedLog {
     log: Log,
     /// Its other keeper has died, and may have gone on without it. Only gateways that have stayed in can rule that out,
-    /// so it waits for no other until they have.
+    /// so it waits for no other.
     orphan: Option<Orphan>,
-    inquest: Option<Inquest>,
     /// Until an orphan is asked, the log probably lives, and its readers would not say how far they are.
     is_wanted: bool,
     visits: u8,
     canvass: Canvass,
-}
-
-impl EndedLog {
-    fn caveat(&self) -> Option<Orphan> {
-        self.orphan.clone().filter(|_| !self.inquest.as_ref().is_some_and(Inquest::is_whole))
-    }
 }
 
 #[derive(Default)]
@@ -39,7 +30,6 @@ pub(in crate::cluster::groups) struct Ended {
     /// By name and epoch.
     logs: BTreeMap<(u64, u64), EndedLog>,
     pub spent: Spent,
-    pub struck: Struck,
 }
 
 impl Ended {
@@ -68,7 +58,7 @@ impl Ended {
         let (name, epoch) = (copy.log().name(), copy.log().epoch());
         match fate {
             Fate::StandsAside => _ = self.undecided.insert((name, copy.ticket()), copy),
-            Fate::Ends => self.end(None, None, copy.into_log()),
+            Fate::Ends => self.end(None, copy.into_log()),
             Fate::Lost => {
                 self.spent.note_drop(&copy);
                 if self
@@ -76,17 +66,16 @@ impl Ended {
                     .get(&(name, epoch))
                     .is_none_or(|it| it.orphan.is_some() && it.log.head() < copy.log().head())
                 {
-                    self.end(Some(copy.as_orphan()), Inquest::of(&copy), copy.into_log());
+                    self.end(Some(copy.as_orphan()), copy.into_log());
                 }
             }
             Fate::Stays | Fate::Spare => self.spent.note_drop(&copy),
         }
     }
 
-    fn end(&mut self, orphan: Option<Orphan>, inquest: Option<Inquest>, mut log: Log) {
+    fn end(&mut self, orphan: Option<Orphan>, mut log: Log) {
         log.end();
-        let ended =
-            EndedLog { log, is_wanted: orphan.is_none(), orphan, inquest, visits: 0, canvass: Canvass::default() };
+        let ended = EndedLog { log, is_wanted: orphan.is_none(), orphan, visits: 0, canvass: Canvass::default() };
         self.logs.insert((ended.log.name(), ended.log.epoch()), ended);
     }
 
@@ -103,20 +92,8 @@ impl Ended {
         let Some(ended) = self.logs.get_mut(&(name, epoch)).filter(|it| !(it.orphan.is_some() && has_copy)) else {
             return (!has_copy).then_some(Frame::Unknown { name, epoch });
         };
-        if !std::mem::replace(&mut ended.is_wanted, true) {
-            ended.visits = 0;
-        }
-        ended.log.answer_doubt(senders, ended.caveat())
-    }
-
-    pub fn on_evidence(&mut self, name: u64, ticket: u64, from: Process, is_struck: bool, watch: Option<Watch>) {
-        let is_meant = |ended: &EndedLog| ended.orphan.as_ref().is_some_and(|it| it.keeper.ticket == ticket);
-        let found = self.logs.range_mut((name, 0)..=(name, u64::MAX)).find(|(_, ended)| is_meant(ended));
-        match found {
-            Some((&key, _)) if is_struck => _ = self.logs.remove(&key),
-            Some((_, EndedLog { inquest: Some(inquest), .. })) => inquest.on_denial(from, watch),
-            _ => {}
-        }
+        ended.is_wanted = true;
+        ended.log.answer_doubt(senders, ended.orphan.clone())
     }
 
     pub fn on_attach(&mut self, name: u64, request: &Request) {
@@ -136,13 +113,10 @@ impl Ended {
         let may_return = |gateway| scope.ring.has(gateway) || scope.cluster.may_return(endpoint, gateway);
         for mut copy in std::mem::take(&mut self.undecided).into_values() {
             copy.visit(scope, endpoint);
-            let will_hear = copy.keepers().all(may_return) && !copy.has_lost_keeper_to_last_release(scope.ring);
-            let fate = if will_hear { copy.tend(scope, false) } else { Fate::Lost };
+            let fate = if copy.keepers().all(may_return) { copy.tend(scope, false) } else { Fate::Lost };
             self.add(copy, fate);
         }
-        self.logs.retain(|&(name, epoch), ended| {
-            let has_caveat = ended.caveat().is_some();
-            let EndedLog { log, inquest, is_wanted, visits, canvass, .. } = ended;
+        self.logs.retain(|&(name, epoch), EndedLog { log, orphan, is_wanted, visits, canvass }| {
             *visits = visits.saturating_add(scope.ring.view.is_some().into());
             for gateway in BTreeSet::from_iter(log.reach.awaited().filter(|_| *is_wanted)) {
                 if !may_return(gateway) || scope.ring.runs_last_release(gateway) {
@@ -151,9 +125,7 @@ impl Ended {
                     scope.way_to(gateway).into_iter().for_each(|way| way.send(&Frame::HowFar { name, epoch }));
                 }
             }
-            if has_caveat {
-                // A doubt shows that another log has followed, so all the evidence is from after this one's end.
-                inquest.iter_mut().filter(|_| *is_wanted).for_each(|inquest| inquest.visit(scope, name));
+            if orphan.is_some() {
                 return *visits < ENTRY_VISITS;
             }
             if *visits >= ENTRY_VISITS {

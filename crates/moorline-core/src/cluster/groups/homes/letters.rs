@@ -15,11 +15,8 @@ impl Homes {
         endpoint: &Endpoint,
         name: u64,
         way: &Arc<Way>,
-        mut letter: Letter<'_>,
+        letter: Letter<'_>,
     ) -> Option<Letter<'static>> {
-        if let Word::Copy { roster, .. } | Word::Relist { roster, .. } = &mut letter.word {
-            roster.struck.drain(..).for_each(|keeper| self.ended.struck.note(keeper, scope.ring.view.as_deref()));
-        }
         let (from, to) = (letter.to, letter.from);
         let is_from_lapsed = matches!(letter.word, Word::Holding { lapsed: Some(_), .. });
         let copy = self.copies.get_mut(&name).filter(|copy| copy.ticket() == letter.to);

@@ -84,7 +84,6 @@ impl Replica {
         let mut seats = self.aside.get(&epoch).into_iter().flat_map(|aside| &aside.seats);
         ring.is_leaving && ring.keepers.len() <= 2
             || ring.keepers != ring.homes
-            || !ring.are_all_upgraded
             || !seats.all(|&index| is_whole(&self.seats[index as usize]))
     }
 
