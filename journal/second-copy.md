@@ -88,6 +88,6 @@ To win some back: flush keepers' letters at once, let a keeper's replica read th
 
 ## What is left
 
-A fault that takes [both keepers](both-keepers-away.md) has an entry of its own.
+A fault that takes [both keepers](both-keepers-away.md) has an entry of its own. A keeper that has been out [owes its copies at its exit](bugs/heirs-1-stopped-keepers.md).
 
 A log has one copy from the loss of a keeper until the next has been recruited. It gives nothing meanwhile, but a second fault then loses it.

@@ -4,7 +4,7 @@
 
 **Cause.** A close from outside a turn was only queued, and members' ends were fixed when the worker came to it. Publications are not behind that queue.
 
-**Fix.** The handles' `close` fixes those ends before it returns, as `Member::finish` does. At first `ConnectionRef::close` did too, which [lost messages](partings-1-to-3-closes.md).
+**Fix.** The handles' `close` fixes those ends before it returns, as `Member::finish` does. At first `ConnectionRef::close` did too, which [lost messages](partings-1-close-passes-a-queued-message.md).
 
 **Test.** `a_close_from_another_thread_delivers_nothing_that_is_published_after_its_call` failed before.
 

@@ -12,14 +12,24 @@
 1. The asker has itself been out, and its `Departures` begin anew with each term.
 2. A seat that has moved has no `served_at`, so only the rule that [was undone](partings-7-mover-and-an-orphan.md) could serve. That needs the term in which the copy was kept, and `gone_at` has only a gateway's last departure.
 
-**Why it is open.** An orphan that is believed wrongly has a message heard twice, and both cures widen that belief. Neither was tried.
+**Why it is open.** A cure was built and passed its tests, but too late for anybody to test it from outside. An orphan that is believed wrongly has a message heard twice, so it was reverted.
 
-**Proposed cure.**
+**That cure** is the commit "Find an orphan whole on the word of every gateway that could have gone on", about 300 lines. The orphan's keeper gathers the evidence, so it does not matter where the asker has been.
 
-1. The survivor cannot know what happened while it was out. Let gateways that stayed in say, in their `Unknown`, whether only the dead keeper has followed it out, and believe the orphan on that word.
-2. Keep a few departures for each gateway, by term. Look the orphan's term up there, and pass over its own gateway's later departures.
+1. To go on without this keeper, the dead one needed a third, or none if it was alone.
+2. A roster names the keepers that its home has struck off, until another keeper has heard that. Each gateway remembers such names, and knows when it may have forgotten one.
+3. A gateway that has stayed in since the orphan's last view has had every process that was in meanwhile in its own view. It lists them, from when the orphan's *process* came. So the order of departures does not count, which was [heirs-4](heirs-4-third-keeper-goes-out-too.md).
+4. Each of those must deny having had such a roster, unless the orphan's keeper saw its term end. One that has died, or runs 0.2.0, never does.
+5. The gateway that stayed in is not leaving, and a home that has struck a keeper off does not go on alone while a member has yet to speak. So the dead keeper was not alone.
 
-Either needs fresh seeds of `--groups --split`, and a scene like `a_keeper_that_was_struck_off_has_no_message_given_twice` for its own case.
+| Check of that commit | Result |
+|---|---|
+| The expected failures of heirs-2, partings-7 and heirs-5 | All four pass. |
+| heirs-4's test | Passes. It fails if an admission is ignored, or a suspect is not waited for. |
+| 300 fresh seeds each of `--groups`, `--split`, `--succession` and `--one-fault` | All passed, before the cure of vigils-2 was added. |
+| 100 seeds of `--orphans` | All passed. An orphan was found whole in 3 of 8 that were looked at. |
+
+Nothing tests the second half of rule 5, or a gateway that has forgotten. The cure needs a gateway that stays in, so it does nothing where the loss of two puts all out, as among three or four. It can also delay giving a message up by 5 s.
 
 **Tests.** Both are expected to fail.
 

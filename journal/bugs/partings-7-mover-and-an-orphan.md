@@ -7,7 +7,8 @@
 **Cause.** A gateway trusted the orphan only by what it had seen since it had sent those messages itself.
 
 **Open. Its fix was undone.** In db206f0d the orphan named its own term and its other keeper, and was trusted if the asker had seen that term go, and nobody but the dead keeper since.
-That took the order of the asker's views for the order of the home's. A model that tested it had a third keeper go out 0.2 s after the paused one, and a member heard a message twice in 8 of about 23 runs (heirs-4).
-A silent repeat is worse than the old loss, whose sender has had code 3. A cure must carry `served_at` with the move, in terms that both gateways know.
+That took the order of the asker's views for the order of the home's. A model that tested it had a third keeper go out 0.2 s after the paused one, and a member heard a message twice in 8 of about 23 runs ([heirs-4](heirs-4-third-keeper-goes-out-too.md)).
+A silent repeat is worse than the old loss, whose sender has had code 3.
+The commit "Find an orphan whole on the word of every gateway that could have gone on" cures this too. It had no tester, and [was reverted](heirs-2-orphan-is-distrusted.md).
 
-**Test.** `nor_if_their_members_move_meanwhile` is expected to fail. heirs-4 has no test. Its script passed in all 10 runs that could judge.
+**Test.** `nor_if_their_members_move_meanwhile` is expected to fail.

@@ -16,6 +16,8 @@
 | A `Ping` ahead of each way's first attach too | Built first. At the start of 50 gateways, one of them 300 times as slow, four dials failed. |
 
 **Still open.** A gateway that has itself been out since it sent a message knows nothing of that time, and waits for all. So does one that a member has only just brought the message to.
+No cure was built. One that stayed in could say that the stopped gateway never entered meanwhile, as in [heirs-2](heirs-2-orphan-is-distrusted.md). But in the test four of seven judges are away, so nobody stays in.
+Only the judges' rolls could show it there, and the keepers' restarts lose two of those.
 
 **Test.** `a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper`, which failed before. `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` is expected to fail: that gateway still waits after a minute, and no longer once the stopped one runs. Nothing shows the member that has just moved.
 
