@@ -610,6 +610,31 @@ fn a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one() {
     scene.record().judge_every_call().unwrap();
 }
 
+/// Its gateway hears late of the loss, when another member has joined the next log.
+#[test]
+#[should_panic(expected = "unconfirmed kept")]
+fn a_message_that_is_accepted_after_a_members_greeting_does_not_wait_for_an_earlier_logs_keepers() {
+    let failure = |phase: u64| {
+        let (mut scene, room, gateways) = room_of(7);
+        drop(attached(&mut scene, gateways[0], room));
+        let keepers = scene.keepers(room);
+        let others = Vec::from_iter(gateways.iter().copied().filter(|it| !keepers.contains(it)));
+        scene.set_pool(others.clone());
+        scene.record().plan = Plan { rooms: vec![room], streams: 4, ..Plan::default() };
+        others.iter().for_each(|&it| _ = scene.dial_through(it));
+        scene.run_for(SECOND).unwrap();
+        let late = others[phase as usize % others.len()];
+        let delays = gateways.iter().map(|&from| ((from, late), Some(phase / 5 * 50 * MS)));
+        scene.site.wires.borrow_mut().faults.extend(delays);
+        keepers.iter().for_each(|&it| scene.kill(it));
+        scene.run_for(3 * SECOND).unwrap();
+        let failure = scene.settle().err();
+        assert!(scene.record().judge_without_keepers().is_ok(), "more is amiss in phase {phase}");
+        failure
+    };
+    assert_eq!((10..20).into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}
+
 #[test]
 fn heavy_loss_costs_no_phone_a_message() {
     assert_eq!(run_split(90_019).violation, None);
@@ -668,6 +693,7 @@ fn a_gateway_that_was_stopped_earlier_is_not_taken_for_a_keeper() {
         // A lost member's last message may be newer than another's greeting, and is due only once the keepers are back.
         scene.record().plan.is_quiet = true;
         scene.run_for(6 * SECOND).unwrap();
+        scene.record().judge_without_keepers().unwrap();
         let hearing = scene.record().parties.iter().filter(|it| it.ending.is_none() && it.heard() > 0).count();
         assert_eq!((members_lost(&scene), hearing), (others.len(), others.len()), "the room has not gone on");
         let owe_nothing = |scene: &Scene| others.iter().all(|&it| scene.site.cluster(it).has_confirmed_all());

@@ -7,6 +7,12 @@ use std::time::Duration;
 const GREETING: &[u8] = &[0x00, 0x04, 2, 0x33, 1];
 const CONNECT: &[u8] = b"\x01\x26\0\0\xcf\xd7\x50\x01a\x51\x05/game\x27\x02:protocol\x0cwebtransport";
 
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn streams_that_came_before_a_stop_are_read_and_confirmed_although_their_request_comes_after_it() {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
@@ -20,12 +26,14 @@ async fn streams_that_came_before_a_stop_are_read_and_confirmed_although_their_r
         let page = client.connect(listener.local_addr(), "localhost").await.unwrap();
         let (mut control, mut early) = (page.open_uni().await.unwrap(), page.open_uni().await.unwrap());
         control.send_all(GREETING).await.unwrap();
+        let total = |metric| listener.endpoint().total(metric);
+        // Once the server's own greeting is confirmed, it holds nothing.
+        let _greeting = page.accept_uni().await.unwrap();
+        until(|| total(Metric::HandshakesCompleted) == 1 && total(Metric::HeldBytes) == 0).await;
         early.send_last(&b"\x40\x54\0ahoy"[..]).await.unwrap();
-        while listener.endpoint().total(Metric::HandshakesCompleted) == 0 {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
         let too_soon = tokio::time::timeout(Duration::from_millis(300), early.delivered()).await;
         assert!(too_soon.is_err(), "it has an outcome ahead of its session");
+        until(|| total(Metric::HeldBytes) > 0).await;
         listener.stop();
         let (mut request, _response) = page.open_bi().await.unwrap();
         request.send_all(CONNECT).await.unwrap();

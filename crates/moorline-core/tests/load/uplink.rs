@@ -107,6 +107,26 @@ fn abandoned_handshakes_count_against_the_memory_budget() {
     assert!(refused > 0);
 }
 
+/// The same bytes in the other order.
+#[test]
+#[should_panic(expected = "are not counted")]
+fn they_do_so_when_others_take_memory_after_them() {
+    const BUDGET: u64 = 32 << 20;
+    const HELD: u64 = 15 << 20;
+    let (mut world, _client, server) = World::connected(|config| config.memory_budget = BUDGET);
+    world.credentials = Credentials::new(100);
+    world[SERVER].endpoint.set_server_tls(world.credentials.server().build().unwrap());
+    let strangers = world.add_client(|_| {});
+    let ip = world[strangers].address.ip();
+    world.lose(move |it| is_unheard(it, ip, true));
+    flood(&mut world, strangers, 2500 * MS);
+    let _charge = world.turn(&server, |turn| turn.charge(HELD as usize));
+    world.run_for(200 * MS);
+    let is_short = world.turn(&server, |turn| turn.is_short_of_memory());
+    let heap = -allocation_counter::measure(|| world.kill(SERVER)).bytes_current as u64;
+    assert!(is_short || heap + HELD <= BUDGET, "{heap} bytes of handshakes are not counted");
+}
+
 #[test]
 fn a_flood_that_harms_nobody_has_nobody_refused() {
     let (mut world, strangers) = gateway_and_strangers(1);

@@ -230,7 +230,7 @@ impl Checker {
     }
 
     /// The time that the settings give a handshake.
-    fn handshake_time(&self, end: End) -> Micros {
+    pub(super) fn handshake_time(&self, end: End) -> Micros {
         let of = |end| self.terms.of(end).handshake_timeout.min(self.terms.of(end).idle_timeout);
         of(end).min(of(end.peer())).as_micros() as Micros
     }

@@ -189,17 +189,26 @@ fn crowd_with_loads(loads: [u32; 3]) -> (Scene, [HostId; 3]) {
     (scene, gateways)
 }
 
+/// Each packet draws a lot, so in about one start of 25 a phone has yet to win after 10 s. One in every start is no chance.
 #[test]
 fn connections_follow_their_packets_to_a_full_gateway_only_from_one_that_is_as_full() {
-    for (source, moved) in [(700, 0), (950, 60)] {
+    const STARTS: u64 = 3;
+    let play = |source, start, moved| {
         let (mut scene, [_, full, _]) = crowd_with_loads([source, 950, 0]);
+        run(&mut scene, start * 137 * MS);
         scene.balancer.borrow_mut().pool = vec![full];
         run(&mut scene, 10 * SECOND);
-        // Each packet draws a lot, so one phone in 600 has yet to win after its hundred.
-        assert!(scene.site.world[full].endpoint.connections() + 3 >= moved);
+        let early = scene.site.world[full].endpoint.connections();
         run(&mut scene, 20 * SECOND);
         assert_eq!(scene.site.world[full].endpoint.connections(), moved);
-    }
+        assert_eq!([Metric::ClusterMovesSent, Metric::ClusterMovesRefused].map(|it| scene.count(it)), [moved, 0]);
+        (moved - early, scene.count(Metric::Forwarded))
+    };
+    play(700, 0, 0);
+    let (late, forwarded): (Vec<_>, Vec<_>) = (0..STARTS).map(|start| play(950, start, 60)).unzip();
+    assert!(late.iter().sum::<u64>() < STARTS, "{late:?} were left after 10 s");
+    // docs/cluster.md says about 16 for each. This is four deviations above the mean.
+    assert!(forwarded.iter().sum::<u64>() <= STARTS * 60 * 22, "{forwarded:?} were forwarded");
 }
 
 #[test]

@@ -65,7 +65,14 @@ fn a_gateway_that_restarts_while_the_three_lowest_are_down_learns_that_five_judg
 }
 
 /// Splits, restarts and reloads in any order. Returns for how many steps the lists differed and somebody was in.
-fn push_under_faults(seed: u64, site: &mut Site, mut hosts: Vec<HostId>, mut unpushed: Vec<HostId>) -> usize {
+fn push_under_faults(seed: u64, site: &mut Site, hosts: Vec<HostId>, unpushed: Vec<HostId>) -> usize {
+    let reached = push_safely(seed, site, hosts.clone(), unpushed);
+    assert!(site.are_the_cluster(&hosts), "seed {seed}");
+    reached
+}
+
+/// The same, but all may stay out.
+fn push_safely(seed: u64, site: &mut Site, mut hosts: Vec<HostId>, mut unpushed: Vec<HostId>) -> usize {
     let (mut rng, list, mut reached) = (StdRng::seed_from_u64(seed), hosts.clone(), 0);
     unpushed.shuffle(&mut rng);
     for _ in 0..12 {
@@ -85,7 +92,6 @@ fn push_under_faults(seed: u64, site: &mut Site, mut hosts: Vec<HostId>, mut unp
     site.wires.borrow_mut().faults.clear();
     unpushed.into_iter().for_each(|host| site.set_list(host, &list));
     run(site, 5 * SECOND);
-    assert!(site.are_the_cluster(&list), "seed {seed}");
     reached
 }
 
@@ -105,6 +111,20 @@ fn any_number_of_higher_numbers_can_be_added_at_once_under_faults() {
         push_under_faults(seed, &mut site, all, old)
     };
     assert!((0..70).into_par_iter().map(push).sum::<usize>() > 200);
+}
+
+/// Two clusters would fail it with another message.
+#[test]
+#[should_panic(expected = "they stay out")]
+fn any_number_of_stopped_gateways_can_be_removed_at_once_under_faults() {
+    let stays_out = |&seed: &u64| {
+        let (mut site, mut hosts) = site_of(seed, 7 + seed as u16 % 5);
+        hosts.shuffle(&mut StdRng::seed_from_u64(seed));
+        hosts.drain(..2 + seed as usize % 4).for_each(|host| site.kill(host));
+        push_safely(seed, &mut site, hosts.clone(), hosts.clone());
+        !site.are_the_cluster(&hosts)
+    };
+    assert_eq!((0..20).into_par_iter().filter(stays_out).collect::<Vec<_>>(), [0; 0], "they stay out");
 }
 
 #[test]

@@ -140,6 +140,18 @@ fn a_second_gateway_with_the_same_number_waits_until_the_first_is_out() {
     within(&mut site, 4 * SECOND, |site| site.are_the_cluster(&[&others[..], &[twin]].concat()));
 }
 
+/// While a change is pending, a side needs most judges of both lists.
+#[test]
+#[should_panic(expected = "both sides are out")]
+fn lists_that_are_one_judge_apart_leave_one_side_in_if_a_split_parts_them() {
+    let (mut site, hosts) = cluster::<9>();
+    hosts[4..].iter().for_each(|&host| site.set_list(host, &hosts[1..]));
+    run(&mut site, 3 * SECOND);
+    site.wires.borrow_mut().cut(&hosts[..4], &hosts[4..]);
+    run(&mut site, 5 * SECOND);
+    assert!(hosts.iter().any(|&host| site.view(host).is_some()), "both sides are out");
+}
+
 #[test]
 fn lists_that_are_one_judge_apart_leave_no_two_majorities() {
     let (mut site, hosts) = cluster::<9>();

@@ -169,28 +169,37 @@ fn a_connection_stays_until_its_bytes_are_read() {
 
 #[test]
 fn the_source_is_offered_the_unread_bytes_of_a_move_that_has_no_answer() {
-    for ending in ["restart", "removal", "shutdown"] {
-        let (mut scene, [source, target, other], phone) = scene();
-        scene.record().plan = Plan { unread: 1.0, moves_unread: true, ..Plan::default() };
-        run(&mut scene, 300 * MS);
-        scene.record().plan.is_quiet = true;
-        run(&mut scene, 300 * MS);
-        send_to(&mut scene, source, target);
-        scene.site.kill(target);
-        match ending {
-            "restart" => scene.restart(target, |_| {}),
-            "removal" => {
-                run(&mut scene, IDLE_TIMEOUT + 5 * SECOND);
-                [source, other].into_iter().for_each(|host| scene.site.set_list(host, &[source, other]));
-            }
-            _ => scene.site.world[source].endpoint.shut_down(),
+    ["restart", "removal", "shutdown"].into_iter().for_each(expect_unread_bytes_after);
+}
+
+#[test]
+#[should_panic(expected = "they are not offered after a silence")]
+fn so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout() {
+    expect_unread_bytes_after("silence");
+}
+
+fn expect_unread_bytes_after(ending: &str) {
+    let (mut scene, [source, target, other], phone) = scene();
+    scene.record().plan = Plan { unread: 1.0, moves_unread: true, ..Plan::default() };
+    run(&mut scene, 300 * MS);
+    scene.record().plan.is_quiet = true;
+    run(&mut scene, 300 * MS);
+    send_to(&mut scene, source, target);
+    scene.site.kill(target);
+    match ending {
+        "restart" => scene.restart(target, |_| {}),
+        "silence" => run(&mut scene, IDLE_TIMEOUT + 5 * SECOND),
+        "removal" => {
+            run(&mut scene, IDLE_TIMEOUT + 5 * SECOND);
+            [source, other].into_iter().for_each(|host| scene.site.set_list(host, &[source, other]));
         }
-        run(&mut scene, 4 * SECOND);
-        let mut record = scene.record();
-        let phone = record.phone(phone);
-        assert!(phone.unechoed > 0);
-        assert_eq!(phone.given_back, Some(phone.unechoed), "after a {ending}");
+        _ => scene.site.world[source].endpoint.shut_down(),
     }
+    run(&mut scene, 4 * SECOND);
+    let mut record = scene.record();
+    let phone = record.phone(phone);
+    assert!(phone.unechoed > 0);
+    assert_eq!(phone.given_back, Some(phone.unechoed), "they are not offered after a {ending}");
 }
 
 #[test]
@@ -201,9 +210,40 @@ fn a_phone_whose_connection_is_lost_in_a_move_is_reset_once_the_target_is_replac
         scene.site.kill(target);
         run(&mut scene, downtime);
         scene.restart(target, |_| {});
-        run(&mut scene, 3 * SECOND + 2 * downtime);
+        run(&mut scene, 3 * SECOND - downtime);
         assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset), "after {downtime} µs");
         assert!(scene.record().phone(phone).given_back.is_some(), "after {downtime} µs");
+    }
+}
+
+#[test]
+fn so_it_is_once_the_target_is_off_the_list() {
+    let (mut scene, [source, target, other], phone) = scene();
+    send_to(&mut scene, source, target);
+    scene.site.kill(target);
+    [source, other].into_iter().for_each(|host| scene.site.set_list(host, &[source, other]));
+    run(&mut scene, 3 * SECOND);
+    assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset));
+    assert!(scene.record().phone(phone).given_back.is_some());
+}
+
+/// The handles' tests wait until their cluster is quiet, since a record can be refused before that.
+#[test]
+fn a_connection_that_keeps_asking_to_move_while_its_cluster_forms_gets_there_whole() {
+    for delay in [0, 10 * MS, 30 * MS, 100 * MS] {
+        let mut scene = Scene::new(1, 3, 2);
+        let [source, target, other] = scene.gateways[..] else { unreachable!() };
+        scene.balancer.borrow_mut().pool = vec![source];
+        let phone = scene.dial();
+        scene
+            .site
+            .wires
+            .borrow_mut()
+            .faults
+            .extend([((source, target), Some(30 * MS)), ((other, target), Some(delay))]);
+        scene.record().plan.targets = vec![target.0.into()];
+        run(&mut scene, 4 * SECOND);
+        assert_served(&mut scene, phone, target);
     }
 }
 

@@ -1,4 +1,4 @@
-//! A member whose record is given back while its target is paused.
+//! A member whose move has no answer while its target is paused.
 
 use crate::groups::room;
 use moorline_core::Metric;
@@ -7,6 +7,15 @@ use rayon::prelude::*;
 
 #[test]
 fn a_target_that_wakes_after_its_record_was_given_back_repeats_no_message() {
+    wake_a_target(true);
+}
+
+#[test]
+fn nor_does_one_that_has_stayed_on_the_list_so_that_nothing_was_given_back() {
+    wake_a_target(false);
+}
+
+fn wake_a_target(is_removed: bool) {
     let cases = [false, true].map(|is_full| [false, true].map(|has_adopted| (is_full, has_adopted))).concat();
     cases.into_par_iter().for_each(|case @ (is_full, has_adopted)| {
         let (mut scene, _, [home, target, _, source], _) = room();
@@ -36,9 +45,9 @@ fn a_target_that_wakes_after_its_record_was_given_back_repeats_no_message() {
         // As its operator would, who takes the target for dead.
         let gateways = scene.gateways.clone();
         let others = Vec::from_iter(gateways.iter().copied().filter(|&it| it != target));
-        others.iter().for_each(|&host| scene.site.set_list(host, &others));
+        others.iter().filter(|_| is_removed).for_each(|&host| scene.site.set_list(host, &others));
         scene.run_for(3 * SECOND).unwrap();
-        assert_eq!(scene.count(Metric::ClusterMovesLost), 1, "{case:?}");
+        assert_eq!(scene.count(Metric::ClusterMovesLost), is_removed.into(), "{case:?}");
         others.iter().for_each(|&host| scene.site.set_list(host, &gateways));
         scene.site.world[target].paused = false;
         scene.run_for(5 * SECOND).unwrap();

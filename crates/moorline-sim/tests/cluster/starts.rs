@@ -68,7 +68,8 @@ fn dial_a_slow_gateway(seed: u64, slowdown: u64) {
     scene.run_for(5 * SECOND).unwrap();
     let failed: u64 = hosts.iter().map(|&host| crate::events(&scene.site, host, "a dial failed")).sum();
     let [links, lost] = [Metric::ClusterLinks, Metric::ClusterMembersLost].map(|it| scene.count(it));
-    assert_eq!((links, lost, failed), ((COUNT * (COUNT - 1)).into(), 0, 0), "seed {seed}, {slowdown} times as slow");
+    assert_eq!(lost, 0, "members were lost with seed {seed}");
+    assert_eq!((links, failed), ((COUNT * (COUNT - 1)).into(), 0), "seed {seed}, {slowdown} times as slow");
 }
 
 #[test]

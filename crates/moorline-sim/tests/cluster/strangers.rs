@@ -26,6 +26,17 @@ fn a_gateway_with_another_keyring_is_no_member_and_gets_no_link() {
 
 #[test]
 fn recorded_beats_keep_no_dead_gateway_in_and_bring_none_back_after_restarts() {
+    replay_a_dead_gateways_beats(10 * MS);
+}
+
+/// To the two, that is the power cut of `look_alikes`.
+#[test]
+#[should_panic(expected = "they stay out")]
+fn nor_do_they_if_the_others_restart_at_once_and_come_back() {
+    replay_a_dead_gateways_beats(0);
+}
+
+fn replay_a_dead_gateways_beats(between_restarts: Micros) {
     let (mut site, [dead, others @ ..]) = cluster::<3>();
     let recorded = site.wires.borrow().recorded.clone();
     site.kill(dead);
@@ -34,12 +45,15 @@ fn recorded_beats_keep_no_dead_gateway_in_and_bring_none_back_after_restarts() {
 
     for host in others {
         site.restart(host, |_| {});
-        run(&mut site, 10 * MS);
+        run(&mut site, between_restarts);
     }
     replay(&mut site, &recorded);
     run(&mut site, 5 * SECOND);
+    let joined = events(&site, others[0], "a sibling joined");
+    assert!(joined <= 1, "the dead one is back");
+    assert!(others.iter().any(|&host| site.view(host).is_some()), "they stay out");
     assert!(site.are_the_cluster(&others));
-    assert_eq!(events(&site, others[0], "a sibling joined"), 1);
+    assert_eq!(joined, 1);
 }
 
 #[test]
