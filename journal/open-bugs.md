@@ -13,7 +13,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
 | heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
 | heirs-1 | Stopping both of a room's keepers while they are … | `keepers_that_are_stopped_while_cut_off_lose_no_message_of_a_phone` |
-| groups-400047 | If a gateway enters alone while all others are … | `members_are_told_of_a_log_on_a_lone_gateway_that_died_before_the_others_were_back`, `a_log_does_not_resume_if_another_has_come_and_gone_on_a_gateway_that_nobody_saw` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
 | known-4 | A replaced process loses what it has yet to … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
