@@ -12,27 +12,21 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
 | heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
-| heirs-1 | Stopping both of a room's keepers while they are … | `keepers_that_are_stopped_while_cut_off_lose_no_message_of_a_phone` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
 | known-4 | A replaced process loses what it has yet to … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
 | web-12 | The bytes of an unfinished stream that came ahead … | `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` |
 | parked-1 | In a take-over from or to 0.2.0, or under … | `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log`, `a_successors_fin_follows_an_earlier_post_in_version_3` |
-| relays-2 | If a still older process finishes a stream in … | `an_older_processs_fin_follows_a_post_just_after_the_last_records` |
-| relays-5 | After a roll-back to 0.2.0, or once the old … | `a_members_finish_after_a_hand_over_to_0_2_0_ends_its_stream` |
 
 ## Wrong answers
 
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | A start of all listed gateways while others run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster` |
-| quorums-1 | The only judge's replacement gives two clusters if it … | `nor_does_an_only_judges_replacement_that_starts_with_the_old_list` |
-| quorums-4 | Replacing judges during a split that began amid an … | `nor_do_judges_that_are_replaced_in_a_split_that_began_amid_the_upgrade` |
 | asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one` |
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. None for `ConnectionRef::close`. |
 | diaries-2 | Behind a slow link, a new member can hear … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
-| relays-4 | A member that is finished in a take-over's freeze … | `a_member_that_finishes_in_the_freeze_does_not_hear_what_is_published_after_the_commit` |
 | dials-6 | `Turn::post` passes what the same call has sent by … | `a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure` |
 | pages-4 | When a Firefox page is reloaded, a cut upload … | Case `pages-4` |
 | known-8 | quinn can take an upload that the server stopped … | **None.** It is quinn's, and `quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it` shows that. |
@@ -100,16 +94,13 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive` |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back` |
-| ops-13 | A list that gives every gateway a new address … | `a_list_of_new_addresses_can_be_applied_by_restarts_alone` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
 | quorums-5 | Three gateways cannot lose one for 1.3 s after … | `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` |
-| quorums-6 | A cluster of one stays out if its address … | `the_only_judge_enters_although_its_address_changes_as_it_starts` |
 | stewards-1 | A gateway that has itself been out while a … | `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` |
 | heirs-5 | If one of a room's keepers dies while the … | `a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
 | known-27 | A process that is replaced or drained waits while … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection`, `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream` |
-| relays-3 | While an older process still publishes, a `Member::finish` in … | `a_member_that_finishes_in_a_second_freeze_gets_its_fin_although_another_group_has_a_late_message` |
 | ledges-10 | Over 16 MiB of late posts to one connection … | `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
 | known-59 | Megabytes of parked state that change just before the … | **None.** |
