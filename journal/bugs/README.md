@@ -11,7 +11,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## The cluster
 
-- [Dials buried a slow gateway, and rooms were lost everywhere](dials-bury-a-slow-gateway.md)
 - [Messages that a relay held back were published twice after an unanswered move](held-back-and-published-twice.md)
 - [A late refusal left a group with two logs](late-refusal-of-another-log.md)
 - [A gateway that was taken off the list got no forwarded packets](removed-gateway-gets-no-packets.md)
@@ -501,7 +500,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - known-2: [a log and its senders were dropped by the clock](known-2-a-home-forgets-who-is-away.md)
 - known-2: [A gateway that reached no home for a minute gave up its messages](known-2-replica-gives-up-after-a-minute.md)
 - known-3: [a killed gateway loses what it has acknowledged](known-3-acknowledged-then-killed.md)
-- known-4: [Late posts are dropped if the successor ends first](known-4-successor-ends-first.md)
 - known-5: [A take-over from 0.1.0 could lose a last call's bytes](known-5-take-over-with-0.1.0.md)
 - known-6: [`delivered` is `Ok` for bytes that a page never gets](known-6-unread-by-a-page.md)
 - known-7: [Newcomers that were cut off formed a second cluster (K7, W5)](known-7-newcomers-found-a-second-cluster.md)
@@ -554,7 +552,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - pages-2: [two cancelled downloads stall a Firefox session](pages-2-firefox-cancels.md)
 - pages-3: [one empty datagram deafens a Chromium page](pages-3-empty-datagram.md)
 - pages-4: [a reloaded Firefox page's cut upload reads as finished](pages-4-firefox-reload.md)
-- parked-1: [A stream ended cleanly without what the old process had posted to it](parked-1-fin-passes-late-messages.md)
 - parked-2: [After an abandoned freeze no stream was ever resumed again](parked-2-gates-stay-shut.md)
 - parked-3: [`Member::finish` in the freeze was lost](parked-3-members-finish-in-the-freeze.md)
 - parked-4: [`is_complete` was true although a backend never got the last calls' records](parked-4-complete-but-lost.md)
@@ -642,7 +639,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - web-9: [A change of the balancer failed handshakes (web-9, moves-10, history-1)](web-9-rehash-splits-a-hello.md)
 - web-10: [Chromium failed to open streams below the limit](web-10-slots-kept-from-a-browser.md)
 - web-11: [a reliable reset ahead of the request lost its bytes](web-11-early-reliable-bytes.md)
-- web-12: [a take-over closed a session whose streams had come ahead of its request](web-12-early-streams-in-a-take-over.md)
 
 ## Found or mended after the first cures of 0.2.0
 
@@ -663,7 +659,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [dials-3: a client with frames of over half a second never told of a dropped reader](dials-3-long-frames-hold-a-stop.md)
 - [dials-4: a turn's FIN passed the posts behind a queued close](dials-4-finish-passes-posts.md)
 - [dials-5: a join that waited for a post had not taken its stream](dials-5-queued-join-is-passed.md)
-- [dials-6: a turn's post passes what the same call has sent by the stream's writer](dials-6-post-passes-writer.md)
 - [dials-7: with long frames, a failover spent 10 s on each dead server](dials-7-long-frames-keep-a-dead-server.md)
 - [dials-8: a gateway's pause cost a phone its healthy tunnel](dials-8-pause-costs-a-tunnel.md)
 - [dials-9: a stop just after a reliable reset leaked its bytes in the count of memory](dials-9-stop-leaks-held-bytes.md)
@@ -682,13 +677,10 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [K11 and K13: a lost close took its code and its last ACK with it](known-11-outage-covers-a-close.md)
 - [A target that stayed dead held its source's exit for ever](known-20-dead-target-holds-an-exit.md)
 - [A start gave a retired secret its powers back for two minutes](known-34-start-revives-a-retired-secret.md)
-- [Long handshakes and parts of long messages were outside the budget](known-37-memory-outside-the-budget.md)
 - [known-41: 125,000 phones of one worker changed network, and streams stalled](known-41-mass-move-on-one-worker.md)
 - [known-42: members of loud halls waited three rounds](known-42-members-of-loud-halls.md)
 - [A full memory budget ended established streams](known-44-full-budget-ends-streams.md)
 - [known-51: among hundreds of streams that polled `try_send`, one waited 15 s](known-51-pollers-starve.md)
-- [A room of long messages stood still while its log shrank](known-66-full-room-stands-still.md)
-- [A gateway that loses half of its packets stalls its rooms on every gateway](lossy-home-stalls-its-rooms.md)
 - [ops-3: each deploy of a cluster of two lost every room](ops-3-deploy-of-two.md)
 - [Tasks that read their streams in order hung on a full budget](readers-in-order-hang-on-a-full-budget.md)
 - [A member that had stopped was not reset in time](room-seed-stopped-member-not-reset.md)
@@ -708,7 +700,6 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [tallies-6: an added gateway that was cut off for two minutes gave up acknowledged messages](tallies-6-added-gateway-is-forgotten.md)
 - [Harsh seeds of moves let any connection end](W25-moves-excused-every-phone.md)
 - [The line for memory stood still for good](budgets-3-line-for-memory-stands-still.md)
-- [frames-3: after new addresses, a phone times out beside a route by TCP that works](frames-3-narrow-route-after-new-addresses.md)
 - [A move to a gateway that was being added did not outlast its pause](known-20-paused-newcomer.md)
 - [A list that dropped both of two judges came into force beside a proxy's holder](pairs-1-holder-beside-a-new-list.md)
 - [A slow verifier has phones drained in an evacuation](pairs-2-verifier-waits-for-a-thread.md)
@@ -723,53 +714,119 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [After an upgrade with one gateway down, replaced judges gave two clusters again](benches-5-upgrade-with-one-down.md)
 - [A cluster of one went out when a reload changed its address](benches-6-only-judge-changes-address.md)
 - [SIGUSR2 could overtake a SIGHUP, and the word was lost](benches-7-word-overtakes-the-reload.md)
-- [A phone's message waits over 3 s in a mass move](crowd-100795-probe-lacks-the-message.md)
 - [A dial on TCP alone could fail across its ferry's restart](dial-across-a-ferrys-restart.md)
 - [A close was `Ok` without a message that another gateway had confirmed before it](diaries-1-close-passes-a-confirmed-message.md)
 - [A new member can hear a message that another gateway had confirmed before it joined](diaries-2-joiner-hears-a-confirmed-message.md)
-- [A member got what a task published after closing its connection](diaries-3-closed-member-hears-later.md)
 - [diaries-4: a mover's later message passed a neighbour's FIN](diaries-4-mover-passes-a-fin.md)
 - [A member with unread bytes was never told that its message was in doubt](doubt-without-a-stop.md)
 - [A member that did not move after all lost its messages in doubt](doubts-of-a-member-that-stays.md)
-- [A log resumed although another had come and gone on a gateway that nobody saw](groups-400047-unwitnessed-log.md)
 - [handsets-1: a loss failed a handshake with a server's chain of over 32 KiB](handsets-1-loss-fails-a-long-chain.md)
 - [An upload that outranked a tick got 700 bytes a frame](handsets-2-priority-throttles-a-poller.md)
-- [Streams that poll in slow frames share by their order in the loop](handsets-3-and-4-late-pollers.md)
 - [handsets-5: a ferry's restart ended in a storm of redials](handsets-5-redial-storm.md)
-- [heirs-1: keepers that are stopped while cut off lose phones' messages (open)](heirs-1-stopped-keepers.md)
-- [heirs-2: the surviving keeper's copy is not believed (open)](heirs-2-orphan-is-distrusted.md)
 - [heirs-3: a message was heard twice amid an upgrade](heirs-3-orphan-amid-an-upgrade.md)
 - [known-1: phones' messages were lost if one keeper died while the other was away](known-1-one-keeper-dies.md)
 - [A judge that was replaced while it was only cut off gave two clusters](known-7-replaced-judge.md)
 - [known-31: one stranger keeps every newcomer out](known-31-one-network-keeps-newcomers-out.md)
-- [ledges-1 to 11: what a tester found in and beside the log of late calls](ledges-1-to-11-the-late-log.md)
 - [A test's move was refused just after its cluster had formed](move-crosses-a-first-inquiry.md)
-- [Three bugs in the cure of a member's close](partings-1-to-3-closes.md)
-- [partings-4 and 5: a reader that had died long before counted as having read everything](partings-4-dead-reader.md)
 - [partings-6: a mover's forerunners kept a gateway with no home from exiting](partings-6-forerunners-hold-an-exit.md)
-- [partings-7: a member that moved with its doubt loses its messages when one keeper died](partings-7-mover-and-an-orphan.md)
-- [The only judge's replacement gives two clusters if it starts with the old list (open)](quorums-1-only-judges-replacement.md)
 - [The steps for Kubernetes gave two clusters if all nodes were replaced at once](quorums-2-kubernetes-steps-replace-all-nodes.md)
 - [The README's advice to restart the judges left the cluster out](quorums-3-readme-said-restart-the-judges.md)
-- [Judges that are replaced in a split that began amid an upgrade give two clusters (open)](quorums-4-upgrade-that-ends-in-a-split.md)
-- [A restarted judge is in before it gives leases, so one more loss puts three out (open)](quorums-5-in-before-it-gives-leases.md)
-- [A cluster of one stays out if its address changes as it starts (open)](quorums-6-address-changes-at-a-start.md)
 - [radios-1: a sleep at a handshake's end made a failover leave a healthy gateway](radios-1-sleep-at-a-handshakes-end.md)
 - [radios-2: a network that came back in a failover's first round cost it a healthy gateway](radios-2-outage-ends-in-mid-round.md)
 - [radios-3: an outage in a tunnel's handshake stalled streams past P5's bound](radios-3-outage-in-a-tunnels-handshake.md)
 - [radios-4: an outage that ended in a reset cost a failover its healthy gateway](radios-4-reset-in-mid-round.md)
-- [relays-1: one old process's full group held up every other old process's posts](relays-1-full-group-holds-other-logs.md)
-- [relays-2 (open): an older process's FIN passes a post just after the last records](relays-2-post-after-the-last-records.md)
-- [relays-3 to 5 (open): `Member::finish` in and after a take-over](relays-3-to-5-members-finish.md)
 - [A dead gateway that was taken off the list just after it had entered was awaited for ever](removed-just-after-it-entered.md)
 - [A first start never ended while two gateways listed one more judge](seeds-20-first-start-amid-a-new-judge.md)
 - [A dial that began just after a pause lasted as much longer](seeds-21-dial-after-a-pause.md)
-- [stewards-1: a stopped gateway kept messages in doubt, and their gateways from exiting](stewards-1-stopped-bystander.md)
 - [Gateways that were added with a list that had none of the judges in force never entered](stewards-2-newcomers-lack-the-judges-addresses.md)
 - [The recovery from a lost majority waited for itself](stewards-3-recovery-restart-never-ends.md)
 - [One malformed move record stopped every tick on its target](stewards-4-malformed-tick.md)
 - [surges-2: with a receive rate, a gateway's own backlog still ends connections](surges-2-receive-rate-ends-a-backlog.md)
 - [web-13: a session's stream was heard of after its stop](web-13-stopped-early-stream-is-heard-of.md)
+
+## Found or mended after the third cures of 0.2.0
+
+- [annals-1: in an overloaded cluster with many rooms, one kill puts every gateway out](annals-1-rooms-delay-the-beats.md)
+- [batons-1: a member that was not brought back got a FIN without earlier messages](batons-1-fin-without-a-place.md)
+- [batons-2: an older process's later calls passed a close in the freeze](batons-2-later-calls-pass-a-close.md)
+- [batons-3: in a roll-back, one lost call made a later finish vanish](batons-3-finish-behind-a-lost-call.md)
+- [batons-4 (open): a member that an old process has finished hears the successor's next message](batons-4-successor-publishes-first.md)
+- [batons-5: a refusal for want of descriptors blamed a PID namespace](batons-5-refusal-blames-a-namespace.md)
+- [A phone's message waits over 3 s in a mass move](crowd-100795-probe-lacks-the-message.md)
+- [dials-6: a turn's post passes what the same call has sent by the stream's writer](dials-6-post-passes-writer.md)
+- [dials-11: the server had no ID left for the tunnel that worked](dials-11-server-has-no-id-for-the-tunnel.md)
+- [Dials buried a slow gateway, and rooms were lost everywhere](dials-bury-a-slow-gateway.md)
+- [A member got what a task published after closing its connection](diaries-3-closed-member-hears-later.md)
+- [frames-3: after new addresses, a phone times out beside a route by TCP that works](frames-3-narrow-route-after-new-addresses.md)
+- [A log resumed although another had come and gone on a gateway that nobody saw](groups-400047-unwitnessed-log.md)
+- [handsets-3: streams that poll in slow frames share by their order in the loop](handsets-3-pollers-share-by-order.md)
+- [handsets-4: a poller of a higher priority got crumbs in a crowd](handsets-4-higher-poller-gets-crumbs.md)
+- [heirs-1: keepers that were stopped while cut off lost phones' messages](heirs-1-stopped-keepers.md)
+- [heirs-2: the surviving keeper's copy is not believed (open)](heirs-2-orphan-is-distrusted.md)
+- [heirs-4: a message was heard twice when a third keeper went out just after the paused one](heirs-4-third-keeper-goes-out-too.md)
 - [heirs-5: a dead keeper that comes back on 0.2.0 never counts as restarted](heirs-5-keeper-comes-back-on-0.2.0.md)
-- [New addresses for every gateway can no longer be applied by restarts alone](ops-13-new-addresses-by-restarts.md)
-- [Eight of 250,000 fresh plain seeds fail](seeds-22-eight-of-250000.md)
+- [Late posts are dropped if the successor ends first](known-4-successor-ends-first.md)
+- [known-25: a member that reads promptly is reset if its room says most of its window in a round trip](known-25-window-too-small.md)
+- [Long handshakes and parts of long messages were outside the budget](known-37-memory-outside-the-budget.md)
+- [known-38: with a quarter of the CPU that they need, streams wait over 3 s](known-38-a-quarter-of-the-cpu.md)
+- [known-58: the process grows by more than its memory budget](known-58-process-passes-its-budget.md)
+- [A room of long messages stood still while its log shrank](known-66-full-room-stands-still.md)
+- [ledges-1: an older process stopped relaying for good](ledges-1-relaying-stops.md)
+- [ledges-2: a FIN passed an older process's post](ledges-2-logs-without-an-order.md)
+- [ledges-3: a drain's close passed a late post](ledges-3-drain-passes-a-late-post.md)
+- [ledges-4: a paused old process held up all logs](ledges-4-paused-caller-holds-logs.md)
+- [ledges-5: a killed process's log stayed unread](ledges-5-killed-process-log-unread.md)
+- [ledges-6: a member heard what was published after its late finish](ledges-6-heard-after-a-late-finish.md)
+- [ledges-7: a turn's post had another thread's finish pass its closure](ledges-7-finish-passes-a-closure.md)
+- [ledges-8: a wish to move in a freeze ended its connection](ledges-8-move-in-a-freeze.md)
+- [ledges-9: one thread's late posts changed places](ledges-9-posts-out-of-order.md)
+- [ledges-10 (open): a backlog of late posts resets a reader that keeps up](ledges-10-late-backlog-resets.md)
+- [ledges-11: a writer's join passed late posts](ledges-11-join-passes-late-posts.md)
+- [A gateway that loses half of its packets stalls its rooms on every gateway](lossy-home-stalls-its-rooms.md)
+- [New addresses for every gateway could no longer be applied by restarts alone](ops-13-new-addresses-by-restarts.md)
+- [A stream ended cleanly without what the old process had posted to it](parked-1-fin-passes-late-messages.md)
+- [partings-1: a close passed what the handler published for an earlier message](partings-1-close-passes-a-queued-message.md)
+- [partings-2: a close said undelivered in a silent room](partings-2-close-in-a-silent-room.md)
+- [partings-3: a closed member hears what another gateway publishes afterwards (open)](partings-3-closed-member-hears-others.md)
+- [partings-4: a reader that had died long before counted as having read everything](partings-4-dead-reader.md)
+- [partings-5: a message in doubt waited for a reader that had died long before](partings-5-doubt-waits-for-a-dead-reader.md)
+- [partings-7: a member that moved with its doubt loses its messages when one keeper died](partings-7-mover-and-an-orphan.md)
+- [Three planted bugs of logs' hand-overs survived the seeds](planted-bugs-of-hand-overs.md)
+- [pockets-1: a busy Chromium page misses a reset that closely follows its stream](pockets-1-page-misses-a-reset.md)
+- [pockets-2: a suspend in a dial by TCP made a phone skip its healthy first gateway](pockets-2-suspend-in-a-dial-by-tcp.md)
+- [The only judge's replacement gives two clusters if it starts with the old list](quorums-1-only-judges-replacement.md)
+- [Judges that are replaced in a split that began amid an upgrade give two clusters](quorums-4-upgrade-that-ends-in-a-split.md)
+- [A restarted judge is in before it gives leases, so one more loss puts three out (open)](quorums-5-in-before-it-gives-leases.md)
+- [A cluster of one stays out if its address changes as it starts](quorums-6-address-changes-at-a-start.md)
+- [relays-1: one old process's full group held up every other old process's posts](relays-1-full-group-holds-other-logs.md)
+- [relays-2: an older process's FIN passed a post just after the last records](relays-2-post-after-the-last-records.md)
+- [relays-3: a member's finish in a second freeze became a reset](relays-3-reset-for-another-group.md)
+- [relays-4: a member that was finished in the freeze heard later messages](relays-4-heard-after-a-finish-in-the-freeze.md)
+- [relays-5: a member's late finish vanished](relays-5-late-finish-vanishes.md)
+- [relays-6: calls after relaying had failed left `is_complete` true](relays-6-refused-calls-uncounted.md)
+- [relays-7: a member from an earlier copy reset the live stream](relays-7-member-of-an-earlier-copy.md)
+- [A take-over made a server forget that it was repeating its close](seeds-22-answered-close-lingers.md)
+- [The checker awaited a FIN that a close had refused](seeds-23-finish-behind-a-close.md)
+- [The checker did not know that a lost datagram hastens a probe](seeds-24-lost-datagram-hastens-a-probe.md)
+- [The checker took a day of keep-alives for a livelock](seeds-25-a-day-of-keep-alives.md)
+- [The ferry's seeds had no phone at rest](seeds-26-no-phone-was-at-rest.md)
+- [No seed caught judges that come into force before they give leases](seeds-miss-early-judges.md)
+- [Split seed 90019 lost three messages](split-90019-heavy-loss.md)
+- [A stale list on a 0.2.0 gateway puts the upgraded ones out (open)](stale-list-on-the-last-release.md)
+- [stewards-1: a stopped gateway kept messages in doubt, and their gateways from exiting](stewards-1-stopped-bystander.md)
+- [surges-1: newcomers from other networks ended a paused application's phones](surges-1-newcomers-end-a-paused-network.md)
+- [surges-3: a tick among pollers can stand for 3 s](surges-3-tick-among-pollers.md)
+- [surges-4: a higher poller whose write was taken whole lost its room](surges-4-whole-write-loses-its-room.md)
+- [surges-5: beside tasks that await, pollers of a lower priority stand for up to 8 s](surges-5-lower-pollers-beside-tasks.md)
+- [surges-6: slow pollers' parts left a path idle](surges-6-absent-pollers-parts.md)
+- [surges-7: under a receive limit, a higher poller got nothing for up to 20 s](surges-7-poller-under-a-receive-limit.md)
+- [surges-8: its description is lost](surges-8-no-record.md)
+- [An intermediate that was saved as TRUSTED CERTIFICATE was skipped in silence](trusted-certificate-is-skipped.md)
+- [vigils-1: a keeper that was stopped in an outage exited the moment it was in again](vigils-1-keeper-exits-as-an-outage-heals.md)
+- [vigils-2: a rolling restart lost the messages of a gateway that was cut off](vigils-2-rolling-restart-beside-a-cut.md)
+- [Going back from a list with mistyped addresses left the cluster out](wardens-1-going-back-from-bad-addresses.md)
+- [After SIGHUP, a gateway whose keyring was a named pipe ignored SIGTERM](wardens-2-reload-waits-for-a-pipe.md)
+- [With a file missing, SIGUSR2 skipped its reload and vouched for the list in memory](wardens-3-word-skips-the-reload.md)
+- [wardens-4: a gateway that had been in, but never on this one's list, was awaited for ever](wardens-4-unlisted-gateway-holds-an-exit.md)
+- [web-12: a take-over closed a session whose streams had come ahead of its request](web-12-early-streams-in-a-take-over.md)
+- [web-14: withheld ACKs hid the loss of a session's answer](web-14-withheld-acks-hide-a-lost-answer.md)
