@@ -13,3 +13,8 @@
 **Cost.** A gateway that has crashed looks like one that is cut off. While it is down and listed, a gateway that holds an ended log waits at its exit, and `moorline gateway` fails a minute after its deadline. Logs end only if both keepers have been out.
 
 **Left.** A process that started after the cut has never seen that gateway, and does not wait for it. Nor does a shutdown of all that are in, while the log lives.
+Both lose 24 acknowledged messages in the simulator, with one of five gateways cut off. Neither was tried on real processes. These tests of `tests/room_logs/exits.rs` are expected to fail:
+
+- `a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once`. Stopped in turn, they lose nothing.
+- `an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut`. The four are restarted in turn, one is stopped, and the other three are restarted again. Without the first round nothing is lost.
+  A pause of all four for 5 s in place of the stop lost nothing.

@@ -219,3 +219,78 @@ fn a_rolling_restart_waits_for_a_gateway_that_is_cut_off_but_not_for_one_that_wa
         scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
     }
 }
+
+/// Returns the four gateways that are in. The fifth is cut off from them, with its phone's last messages unanswered.
+fn four_beside_a_cut() -> (Scene, Vec<HostId>) {
+    let (mut scene, keepers, others) = kept_room();
+    let room = scene.record().plan.rooms[0];
+    let four = [&keepers, &others[1..]].concat();
+    four.iter().for_each(|&it| drop(attached(&mut scene, it, room)));
+    join_on(&mut scene, others[0]);
+    scene.site.wires.borrow_mut().cut(&four, &others[..1]);
+    scene.run_for(3 * SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    (scene, four)
+}
+
+/// Each is replaced once it may exit. If they would rather wait, the cut heals after 10 s.
+fn replace_together(scene: &mut Scene, gateways: &[HostId]) {
+    gateways.iter().for_each(|&it| stop(scene, it));
+    let mut running = gateways.to_vec();
+    while !running.is_empty() {
+        let done = |scene: &Scene| running.iter().position(|&it| may_exit(scene, it));
+        if !scene.run_until(10 * SECOND, |scene| done(scene).is_some()).unwrap() {
+            scene.site.wires.borrow_mut().faults.clear();
+            assert!(scene.run_until(10 * SECOND, |scene| done(scene).is_some()).unwrap(), "{running:?} cannot exit");
+        }
+        scene.restart(running.remove(done(scene).unwrap()));
+    }
+    scene.run_for(6 * SECOND).unwrap();
+}
+
+fn heal_and_judge(mut scene: Scene) {
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(10 * SECOND).unwrap();
+    scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_in_turn() {
+    let (mut scene, four) = four_beside_a_cut();
+    four.chunks(1).for_each(|it| replace_together(&mut scene, it));
+    heal_and_judge(scene);
+}
+
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once() {
+    let (mut scene, four) = four_beside_a_cut();
+    replace_together(&mut scene, &four);
+    heal_and_judge(scene);
+}
+
+/// One of the four is stopped, which leaves no judge to spare. So the first restart of the other three ends the log.
+fn restart_the_holders_of_an_ended_log(have_started_after_the_cut: bool) {
+    let (mut scene, four) = four_beside_a_cut();
+    if have_started_after_the_cut {
+        four.chunks(1).for_each(|it| replace_together(&mut scene, it));
+    }
+    stop(&scene, four[3]);
+    assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, four[3])).unwrap());
+    scene.kill(four[3]);
+    scene.run_for(3 * SECOND).unwrap();
+    four[..3].chunks(1).for_each(|it| replace_together(&mut scene, it));
+    scene.restart(four[3]);
+    heal_and_judge(scene);
+}
+
+#[test]
+fn an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_before_the_cut() {
+    restart_the_holders_of_an_ended_log(false);
+}
+
+#[test]
+#[should_panic(expected = "accepted lost")]
+fn an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut() {
+    restart_the_holders_of_an_ended_log(true);
+}
