@@ -7,7 +7,7 @@ use super::lifecycle::{CloseFrame, Farewell};
 use super::receive::has_frame;
 use super::recovery::Warning;
 use super::{Connection, Context, Passage};
-use crate::wire::{Frame, Framing, PREFIX_LEN, PREFIX_LEN_MAX, Reader};
+use crate::wire::{Frame, Framing, PREFIX_LEN, Reader};
 use crate::{ConnectionError, Direction, Instant, Side, StreamId, TransportConfig};
 use std::sync::Arc;
 
@@ -96,16 +96,16 @@ impl Connection {
         !self.is_open() && !self.control_streams().contains(&stream)
     }
 
-    /// Whether these frames have an end of a stream that no application is there to read. Without the ACK of its FIN and
-    /// of its first byte, nobody can count it as delivered. The ACKs of the rest keep the peer's window open for the request.
+    /// Whether the ACK of these frames could tell the peer that a stream was delivered, while there is no application to read it.
+    /// Only a FIN counts: a sender's whole window can be first bytes, and without their ACKs it may never repair a lost request.
     #[inline(never)]
-    pub(super) fn bounds_unclaimed_stream(&self, frames: &[u8]) -> bool {
-        let is_bound = |frame: Frame<'_>| {
-            let Frame::Stream { stream, offset, data, fin } = frame else { return false };
-            let may_begin = offset <= PREFIX_LEN_MAX && offset as usize + data.len() > PREFIX_LEN;
-            (fin || may_begin) && !self.control_streams().contains(&stream)
-        };
-        self.cold.passage() == Some(Passage::AwaitsApplication) && has_frame(frames, is_bound)
+    pub(super) fn ends_unclaimed_stream(&self, frames: &[u8]) -> bool {
+        let is_applications = |stream| !self.control_streams().contains(&stream);
+        self.cold.passage() == Some(Passage::AwaitsApplication)
+            && has_frame(
+                frames,
+                |frame| matches!(frame, Frame::Stream { stream, fin: true, .. } if is_applications(stream)),
+            )
     }
 
     /// Such a client opens no stream, since the unacknowledged ends of a few could keep its request out of the window.
