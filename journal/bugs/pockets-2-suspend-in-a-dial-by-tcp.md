@@ -12,7 +12,7 @@ A failover gave a second dial only if the handshake's own timeout ended the firs
 **Rejected.** Beginning anew at the deadline was built first. It throws away a handshake that is nearly done, and cannot help one that is established and not yet confirmed.
 Renewing the limit after any absence, which was [dials-7](dials-7-long-frames-keep-a-dead-server.md).
 
-**What is left.** A ferry whose `handshake_timeout` is set under 5 s can give a tunnel up in a shorter suspend.
+**What is left.** A ferry whose `handshake_timeout` is set under 5 s can give a tunnel up in a shorter suspend. So can [a new address](wakers-1-short-suspend-loses-a-tunnel.md).
 
 **Tests.** `a_failover_that_sleeps_while_its_tunnel_opens_keeps_to_its_first_server` failed without the fix. So did 9 of the 12 cases of `a_plain_dial_by_tcp_outlives_a_suspend_that_ends_just_before_its_timeout`.
 `a_failover_that_sleeps_in_each_dial_still_leaves_a_dead_server` bounds the cost. In the finder's script none of 48 phones now goes astray.

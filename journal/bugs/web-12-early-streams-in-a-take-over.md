@@ -24,16 +24,16 @@ that copy is acknowledged once the session has begun. To drop the packet instead
 **Cost.** The sender of such a FIN sees one lost packet, and its confirmation comes a repeat later. A client that awaits that confirmation before it sends its request now times out. One test did, and
 now demands no confirmation until the session, and one afterwards. A page sends no stream before `ready`. Not timed.
 
-## The last of it: a stream with no FIN
+## Still open: a stream with no FIN
 
-Its bytes were acknowledged, so its sender's close counted them as delivered. In a scripted test a client of ours posted and closed ahead of its session, and heard `delivered: true`.
+Its bytes are acknowledged, so its sender's close may count them as delivered, and nobody reads them if the session never begins. In a scripted test a client of ours posted and closed ahead of its session, and heard `delivered: true`.
 
-**Fix.** A packet that may have a stream's first byte waits as one with its FIN does. One missing byte keeps any sender from confirming the stream, and the ACKs of the rest keep its window open.
+**What failed.** 57bc7059 had a packet that may have a stream's first byte wait as one with its FIN does, since one missing byte keeps any sender from confirming the stream.
+With that alone, a client of ours that had 16 streams of one packet ahead of its request never sent the request, since their repairs took its whole window.
+[The wait could also keep out the answer](web-14-withheld-acks-hide-a-lost-answer.md). Both were mended at our end, but [another stack's session died of one lost request](wakers-2-withheld-acks-keep-out-a-lost-request.md), so that wait is undone.
+Withholding every such packet was not built, since any upload would then fill the window.
 
-**What failed.** With that alone, a client of ours that had 16 streams of one packet ahead of its request never sent the request, since their repairs took its whole window.
-So it now opens no stream until its session has begun, as a page cannot. `open_stream` gives `None`, and `on_streams_available` follows. Withholding every such packet was not built, since any upload would then fill the window.
-[The wait could also keep out the answer](web-14-withheld-acks-hide-a-lost-answer.md).
+**What stands.** A client of ours opens no stream until its session has begun, as a page cannot. `open_stream` gives `None`, and `on_streams_available` follows. So what is left takes another stack's client, one of 0.2.0,
+or a server's streams that reach a client of ours whose dial ends before it has the answer.
 
-**Tests.** `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` was an expected failure. `an_early_streams_first_byte_is_never_acknowledged_…` and `a_client_opens_no_stream_ahead_of_its_session_…` are new.
-
-**Cost.** Each early stream costs its sender a lost packet in each round, until the session begins. A client of 0.2.0 that opens ten or more streams before `on_established` can time out.
+**Tests.** `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` is expected to fail. `a_client_opens_no_stream_ahead_of_its_session_…` shows what stands.

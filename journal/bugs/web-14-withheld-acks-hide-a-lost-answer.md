@@ -16,3 +16,5 @@
 **Test.** `a_servers_first_streams_do_not_keep_out_its_answer_when_that_is_lost` failed without either part. In its 144 cases the session now begins within a second.
 
 **Cost.** A PING and its ACK for each flight that comes ahead of a session.
+
+**Since [wakers-2](wakers-2-withheld-acks-keep-out-a-lost-request.md),** only a packet with a FIN waits for the session. Both parts stay for those.
