@@ -109,7 +109,7 @@ def launch(n, program=NEW, more=""):
     flags = (
         f"--listen 0.0.0.0:4433 --id {n} --secret-file keyring --state-dir state{n} --metrics 10.2.{n}.2:9100 --no-pin"
     )
-    flags += f" --workers {pick([2, 3]) if COUNT == 1 else pick([1, 2, 2, 3])} " + env(
+    flags += f" --workers {env('WORKERS', pick([2, 3]) if COUNT == 1 else pick([1, 2, 2, 3]))} " + env(
         "CHURN", "--rotate-reset-key-every 2s --update-keys-every-packets 300 --shuffle-per-s 30"
     )
     flags += {"solo": "", "fleet": " --gateways list", "cluster": " --gateways list --cluster"}[MODE]
@@ -153,7 +153,7 @@ def kill(*gws, down=None):
         procs[n].kill()
     for n in gws:
         procs[n].wait()
-    sleep(pick([0, 0.1, 0.7, 1.3, 3, 6]) if down is None else down)
+    sleep(float(env("DOWN", pick([0, 0.1, 0.7, 1.3, 3, 6]))) if down is None else down)
     note("kill", began, gws=gws)
     for n in gws:
         start(n)
@@ -163,6 +163,25 @@ def pause(seconds, *gws):
     began, paused = now(), [procs[n] for n in gws]
     [it.send_signal(signal.SIGSTOP) for it in paused], sleep(seconds), [it.send_signal(signal.SIGCONT) for it in paused]
     note("pause", began, gws=gws)
+
+
+def cpu_ms(process):
+    """Its clock's number is that of clock_getcpuclockid."""
+    with contextlib.suppress(OSError):
+        return time.clock_gettime(~process.pid << 3 | 2) * 1000
+    return 0
+
+
+def throttle(n, ms):
+    """Like a CPU quota, it stops the gateway once that has used so much in a period of 100 ms. A debt is carried over."""
+    allowed = cpu_ms(procs[n])
+    while not is_over:
+        it, end = procs[n], time.monotonic() + 0.1
+        allowed = min(allowed, cpu_ms(it)) + ms
+        it.send_signal(signal.SIGCONT)
+        while cpu_ms(it) < allowed and time.monotonic() < end:
+            sleep(0.001)
+        it.send_signal(signal.SIGSTOP), sleep(max(0, end - time.monotonic()))
 
 
 def cut(seconds, near, far, ways="both"):
@@ -311,6 +330,12 @@ try:
         stderr=open("phones.log", "w"),
     )
     sleep(4)
+    # Only once the members have joined, since that rush would put the gateways out by itself.
+    if env("QUOTA"):
+        sleep(2)
+        for n in ALL:
+            threading.Thread(target=throttle, args=[n, float(env("QUOTA"))], daemon=True).start()
+        note("quota"), sleep(6)
     # All gateways share one CPU with so many busy loops.
     for _ in range(int(env("SQUEEZE", 0))):
         spawn(["taskset", "-c", str(max(os.sched_getaffinity(0))), "sh", "-c", "while :; do :; done"])
