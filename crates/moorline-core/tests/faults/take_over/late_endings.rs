@@ -619,3 +619,19 @@ fn a_member_does_not_hear_what_the_successor_publishes_after_its_late_finish() {
     assert_eq!(phone.read_end(STREAM), Some(Ok(())));
     assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
 }
+
+#[test]
+fn a_members_finish_at_a_second_commit_is_not_dropped_while_an_older_log_is_unread() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let first = host.latest();
+    scene.deploy();
+    let (second, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
+    scene.before_commit = Box::new(move || {
+        // A real process seals its queues before it forgets the older logs.
+        second.keep_late(moorline_core::take_over::VERSION, Waker::noop().clone());
+        Ending::MembersFinish.follow(&first, &first, || member.take().unwrap());
+    });
+    scene.deploy();
+    read_logs(&scene.world[scene.gateway].endpoint);
+    Ending::MembersFinish.check(&mut scene, &phone);
+}
