@@ -13,7 +13,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Any network | [Routes](routes.md), [dialling a name](dialling-a-name.md), [the ferry](ferry.md), [its cost](ferry-cost.md), [a player's address](ferry-address.md), [why a player lags](why-a-player-lags.md) |
 | Overload | [A heavy sender's backlog](backlogs.md), [a player's rate](receive-rate.md), [newcomers in a surge](newcomers.md), [a restart's rush](restart-rush.md), [one eviction score](one-score.md) |
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [their tail](handles-tail.md), [the flat record](flat-record.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md), [the handles' memory](handles-memory.md), [their overlap](handles-overlap.md), [short backlogs](short-backlogs.md) |
-| Measurements | [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
+| Measurements | [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [what the cures since 0.2.0 cost](cost-of-the-bug-round.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md), [the changes before 0.1.0](changes-before-0.1.0.md) |
 | The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md), [how 0.1.0 shares](shares-in-0.1.0.md) |
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
@@ -24,6 +24,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Mending 0.2.0 | [A second copy of each log](second-copy.md), [one cluster](one-cluster.md), [detours](detours.md), [one queue for a replica](one-queue-for-a-replica.md), [who is slow](slow-beside-a-real-member.md), [granted places](places-are-granted.md), [unanswered moves](unanswered-moves.md), [when a process may exit](when-a-process-may-exit.md), [calls in a take-over](calls-in-a-take-over.md), [waits over a stop](waits-over-a-stop.md), [routes by evidence](routes-by-evidence.md), [the changed tests](second-reading-of-the-first-cures.md), [checks, costs and leads](checks-of-the-first-cures.md) |
 | The second cures | [Both keepers away](both-keepers-away.md), [dead or cut off](dead-or-cut-off.md), [a cluster of two](a-cluster-of-two.md), [waiting for memory](waiting-for-memory.md), [places for a round](places-for-a-round.md), [handshakes on a full uplink](handshakes-on-a-full-uplink.md), [restored checks](restored-checks.md), [testers, costs and leads](checks-of-the-second-cures.md) |
 | The third cures | [Late calls in shared memory](late-calls-in-shared-memory.md), [our own backlog](our-own-backlog.md), [large networks](large-networks.md), [dials and long frames](dials-and-long-frames.md), [rooms on lossy links](rooms-on-lossy-links.md), [testers, costs and leads](checks-of-the-third-cures.md) |
+| The fourth cures | [What was mended, what failed, and what was checked](checks-of-the-fourth-cures.md), [a second reading of the checks](second-reading-of-the-checks.md) |
 
 ## Bugs
 

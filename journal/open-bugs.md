@@ -12,11 +12,12 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
 | heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
-| vigils-2 | A gateway that is cut off loses its phones' … | **None.** |
-| annals-1 | In a cluster that is short of CPU, with … | **None.** |
+| vigils-2 | A gateway that is cut off loses its phones' … | `a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once`, `an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut` |
+| annals-1 | In a cluster that is short of CPU, with … | Case `annals-1` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
 | known-4 | A replaced process loses what it has yet to … | Case `known-4` |
 | known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
+| web-12 | The bytes of an unfinished stream that came ahead … | `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` |
 | parked-1 | In a take-over from or to 0.2.0, the successor's … | `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log`, `a_successors_fin_follows_an_earlier_post_in_version_3` |
 
 ## Wrong answers
@@ -56,6 +57,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-38 | With a quarter of the CPU that they need … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](places-for-a-round.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
+|  | A very slow gateway that is short of memory … | `and_keeps_all_of_its_members_whenever_that_begins` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`, `nor_does_it_with_a_receive_rate_of_twice_what_phones_send`. [A cure failed](waiting-for-memory.md). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
@@ -73,12 +75,14 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
 | pockets-1 | A busy Chromium page can miss a reset that … | Case `pockets-1` |
+| web-14 | A WebTransport client other than a browser loses its … | **None.** It needs another stack, or 0.2.0. |
 |  | A gateway that loses half of its packets stalls … | `a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere` |
+| reckoners-1 | On links with a 40 ms round trip and … | **None.** |
 | surges-5 | Streams that poll `try_send` in frames of 50 ms … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | dials-11 | After new addresses, a phone whose UDP drops large … | `and_on_a_longer_path` |
 | handsets-5 | If a busy ferry of 0.2.0 is restarted, a … | **None.** It needs 0.2.0's program. |
-| known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips` |
+| known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
 | dials-10 | If its ferry runs on Linux before 6.15, or … | Case `dials-10`, on such a system |
 | known-54 | After an outage, a quinn phone with a full … | Case `first-data-cut`, `heavy-loss`, `held-finished` |
@@ -103,6 +107,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
 | quorums-5 | Three gateways cannot lose one for 1.3 s after … | `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` |
 | stewards-1 | A gateway that has itself been out while a … | `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` |
+| sextons-3 | A gateway that has been out waits at its … | **None.** |
+| sextons-1 | If a whole cluster is stopped one by one … | **None.** |
 | heirs-5 | If one of a room's keepers dies while the … | `a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
@@ -110,15 +116,17 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | relays-3 | A member that `restore` does not rejoin gets a … | `a_member_that_is_not_brought_back_gets_its_own_groups_late_message_and_its_fin` |
 | ledges-10 | Over 16 MiB of late posts to one connection … | `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
-| known-59 | Megabytes of parked state that change just before the … | **None.** |
+| known-59 | Megabytes of parked state that change just before the … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |
 | known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
 | known-29 | A gateway that is killed on a frozen disk … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
+| sextons-4 | An intermediate certificate in PKCS7, DER or an unusual … | **None.** |
 
 ## Clients
 
 | ID | Issue | Shown by |
 |---|---|---|
 | dials-2 | A phone that sleeps or is cut off for … | `so_is_one_after_a_longer_suspend_if_the_server_did_fail` |
+| wakers-1 | A failover on TCP can skip a healthy first … | `a_failover_that_loses_its_tunnel_in_a_short_suspend_keeps_to_its_first_server`. None for the dying route. |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |

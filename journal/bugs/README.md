@@ -770,6 +770,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Long handshakes and parts of long messages were outside the budget](known-37-memory-outside-the-budget.md)
 - [known-38: with a quarter of the CPU that they need, streams wait over 3 s](known-38-a-quarter-of-the-cpu.md)
 - [known-58: the process grows by more than its memory budget](known-58-process-passes-its-budget.md)
+- [known-59: a freeze that takes too long fails a take-over](known-59-slow-freeze.md)
 - [A room of long messages stood still while its log shrank](known-66-full-room-stands-still.md)
 - [ledges-1: an older process stopped relaying for good](ledges-1-relaying-stops.md)
 - [ledges-2: a FIN passed an older process's post](ledges-2-logs-without-an-order.md)
@@ -798,6 +799,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Judges that are replaced in a split that began amid an upgrade give two clusters](quorums-4-upgrade-that-ends-in-a-split.md)
 - [A restarted judge is in before it gives leases, so one more loss puts three out (open)](quorums-5-in-before-it-gives-leases.md)
 - [A cluster of one stays out if its address changes as it starts](quorums-6-address-changes-at-a-start.md)
+- [reckoners-1: on slow, lossy links one kill holds rooms up for 5 s (open)](reckoners-1-slow-succession-on-lossy-links.md)
 - [relays-1: one old process's full group held up every other old process's posts](relays-1-full-group-holds-other-logs.md)
 - [relays-2: an older process's FIN passed a post just after the last records](relays-2-post-after-the-last-records.md)
 - [relays-3: a member's finish in a second freeze became a reset](relays-3-reset-for-another-group.md)
@@ -811,6 +813,11 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [The checker took a day of keep-alives for a livelock](seeds-25-a-day-of-keep-alives.md)
 - [The ferry's seeds had no phone at rest](seeds-26-no-phone-was-at-rest.md)
 - [No seed caught judges that come into force before they give leases](seeds-miss-early-judges.md)
+- [sextons-1: a shutdown of all beside a 0.2.0 gateway leaves the upgraded ones running (open)](sextons-1-shutdown-beside-the-last-release.md)
+- [sextons-2: a member's finish at a second deploy's commit vanished](sextons-2-finish-at-a-second-commit.md)
+- [sextons-3: a gateway that was out while another stopped cleanly later exits with 1 (open)](sextons-3-unseen-departure-holds-an-exit.md)
+- [sextons-4: other forms of an intermediate certificate are still skipped (open)](sextons-4-other-sections-of-a-chain.md)
+- [A slow gateway that is short of memory resets a member that reads at once (open)](slow-gateway-resets-a-quick-member.md)
 - [Split seed 90019 lost three messages](split-90019-heavy-loss.md)
 - [A stale list on a 0.2.0 gateway puts the upgraded ones out (open)](stale-list-on-the-last-release.md)
 - [stewards-1: a stopped gateway kept messages in doubt, and their gateways from exiting](stewards-1-stopped-bystander.md)
@@ -824,6 +831,8 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [An intermediate that was saved as TRUSTED CERTIFICATE was skipped in silence](trusted-certificate-is-skipped.md)
 - [vigils-1: a keeper that was stopped in an outage exited the moment it was in again](vigils-1-keeper-exits-as-an-outage-heals.md)
 - [vigils-2: a rolling restart lost the messages of a gateway that was cut off](vigils-2-rolling-restart-beside-a-cut.md)
+- [wakers-1: a short suspend in a dial by TCP, with a new address on waking, skips a healthy first gateway](wakers-1-short-suspend-loses-a-tunnel.md)
+- [wakers-2: one lost request stalled or timed out the session of another stack that sent streams behind it](wakers-2-withheld-acks-keep-out-a-lost-request.md)
 - [Going back from a list with mistyped addresses left the cluster out](wardens-1-going-back-from-bad-addresses.md)
 - [After SIGHUP, a gateway whose keyring was a named pipe ignored SIGTERM](wardens-2-reload-waits-for-a-pipe.md)
 - [With a file missing, SIGUSR2 skipped its reload and vouched for the list in memory](wardens-3-word-skips-the-reload.md)

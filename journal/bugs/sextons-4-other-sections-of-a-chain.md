@@ -1,0 +1,9 @@
+# sextons-4: other forms of an intermediate certificate are still skipped (open)
+
+**Found by** a model that tested [the refusal of TRUSTED CERTIFICATE](trusted-certificate-is-skipped.md), with one run of each form.
+
+**How it shows.** The gateway starts, and dials fail, if its intermediate is PKCS7, appended DER, labelled `X.509 CERTIFICATE`, or `TRUSTED` with CR alone as line ends.
+
+**Cause.** The PEM parser skips what it does not know, and we refuse only two labels.
+
+**Fix.** None was tried, and it has no test.
