@@ -59,7 +59,7 @@ There are now 36 planted lies, not 25. All are judged beside a lasting fault on 
 | W25 | Harsh seeds | Somebody else's. |
 | W26 | Routes' gaps were only printed | **Restored.** The median may pass the manual's figure by two ticks and the harness's own lag. A watch of 400 ms fails, at 434 for 265. CI plays every scenario. `dead_way_up` [misses the manual's figure](bugs/checks-2-gap-with-a-dead-way-up.md), and is held to twice that. |
 | W27 | Outages turned off "accepting stopped" | **Restored** in the lab, at 2 s. Dropping handshakes for 9 s fails it. Its exact count of ends already caught a lost room. `moorline phones --expect-outages` itself is as it was. |
-| W28 | Planted bugs are only applied | **Open.** [A part of them was run](checks-of-the-third-cures.md). |
+| W28 | Planted bugs are only applied | **Open.** [Parts of them were run](checks-of-the-fourth-cures.md#other-checks). |
 | W29 | Seeds from the clock | Others took them from the tree's hash. |
 | W30 | A test that passes by its start time | Somebody else's. |
 | W31 | Exact seeds expected to fail | `tests/seeds.rs` has none now. |

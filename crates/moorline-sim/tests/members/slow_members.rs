@@ -88,8 +88,8 @@ fn a_hall_waits_three_seconds_for_credit_wherever_its_members_are() {
     }
 }
 
-/// The room must go on. Returns whether it has lost a member.
-fn shrink_a_log_on_a_slow_gateway(start: Micros) -> bool {
+/// The room must go on. Returns how many members were reset as too slow.
+fn shrink_a_log_on_a_slow_gateway(start: Micros) -> usize {
     let mut stage = Stage::new();
     stage.run(start);
     let behind = [(); 8].map(|()| reader(&mut stage, 1, 100_000));
@@ -105,23 +105,22 @@ fn shrink_a_log_on_a_slow_gateway(start: Micros) -> bool {
         speaker.speak(&mut stage, 500_000, 2500 * MS);
         assert!(ahead.heard().len() > heard, "the room stood still");
     }
-    behind.iter().any(|it| it.ending().is_some())
+    assert!(behind.iter().all(|it| [None, TOO_SLOW].contains(&it.ending())), "a member has ended otherwise");
+    behind.iter().filter(|it| it.ending() == TOO_SLOW).count()
 }
 
-const STARTS: usize = 24;
-
-fn starts_that_lose_a_member() -> usize {
-    (0..STARTS).into_par_iter().filter(|&start| shrink_a_log_on_a_slow_gateway(start as Micros * 37 * MS)).count()
+fn members_lost_in_24_starts() -> usize {
+    (0..24u64).into_par_iter().map(|start| shrink_a_log_on_a_slow_gateway(start * 37 * MS)).sum()
 }
 
 #[test]
 fn a_room_goes_on_while_one_gateways_log_shrinks_to_a_bound_that_was_cut() {
-    assert!(starts_that_lose_a_member() <= STARTS / 8);
+    assert!(members_lost_in_24_starts() <= 5, "the known issue below has become worse");
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "a member that reads at once was reset")]
 fn and_keeps_all_of_its_members_whenever_that_begins() {
-    assert_eq!(starts_that_lose_a_member(), 0, "a member that reads at once was reset");
+    assert_eq!(members_lost_in_24_starts(), 0, "a member that reads at once was reset");
 }
