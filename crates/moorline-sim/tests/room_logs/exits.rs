@@ -294,3 +294,43 @@ fn an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_befor
 fn an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut() {
     restart_the_holders_of_an_ended_log(true);
 }
+
+/// It has to be free to exit within 10 s. It stays on the others' lists.
+fn stop_cleanly(scene: &mut Scene, gateway: HostId) {
+    stop(scene, gateway);
+    assert!(scene.run_until(10 * SECOND, |scene| may_exit(scene, gateway)).unwrap(), "{gateway:?} stays");
+    scene.site.world[gateway].endpoint.shut_down();
+    scene.run_for(5 * MS).unwrap();
+    scene.kill(gateway);
+}
+
+/// Only a gateway's own word tells that it is leaving, and one that is paused does not get it.
+#[test]
+#[should_panic(expected = "it waits for a gateway that has left")]
+fn a_gateway_that_was_out_while_another_was_stopped_does_not_wait_for_it() {
+    let exits = |misses_the_stop: bool| {
+        let (mut scene, _, gateways) = room_of(5);
+        let (out, stopped) = (gateways[0], gateways[4]);
+        scene.record().plan = Plan { rooms: Vec::from_iter(0..12), streams: 1, ..Plan::default() };
+        gateways.iter().cycle().take(24).for_each(|&it| _ = scene.dial_through(it));
+        scene.run_for(SECOND).unwrap();
+        scene.record().plan.is_quiet = true;
+        scene.run_for(SECOND).unwrap();
+        pause(&mut scene, &[out], true);
+        scene.run_for(2 * SECOND).unwrap();
+        if misses_the_stop {
+            stop_cleanly(&mut scene, stopped);
+        }
+        scene.run_for(SECOND).unwrap();
+        pause(&mut scene, &[out], false);
+        scene.run_for(5 * SECOND).unwrap();
+        if !misses_the_stop {
+            stop_cleanly(&mut scene, stopped);
+        }
+        scene.run_for(3 * SECOND).unwrap();
+        stop(&scene, out);
+        scene.run_until(10 * SECOND, |scene| may_exit(scene, out)).unwrap()
+    };
+    assert!(exits(false), "the control stays, although it saw the other leave");
+    assert!(exits(true), "it waits for a gateway that has left");
+}
