@@ -46,7 +46,7 @@ It did not judge overload, memory, scale, routes, the ferry, browsers, C, most o
 - **The first testers' scripts** ran once at 2c2c37d2, and 149 of 152 passed. Those of known-3, 4 and 6 show their open bugs.
 - **Planted bugs.** Of the five that had not been caught, two now are, and one is in a grosser form. [Two are still not](bugs/planted-bugs-of-hand-overs.md). All have never been run on one commit.
   Our own runner first took patches out with `patch -R`, which misplaces those without context, so its first results were discarded.
-- **`false_alarms`** of `testbed/routes` failed once, while other real-clock scripts shared its CPUs. It then passed eight times alone. With 120 phones at once on 8 CPUs, 846982ac fails it too.
+- **`false_alarms`** of `testbed/routes` failed once, while other real-clock scripts shared its CPUs. It then passed 20 times with only its own copies beside it. With 120 phones at once on 8 CPUs, 846982ac fails it too.
 
 ## Leads that nobody has traced
 

@@ -107,8 +107,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
 | quorums-5 | Three gateways cannot lose one for 1.3 s after … | `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` |
 | stewards-1 | A gateway that has itself been out while a … | `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` |
-| sextons-3 | A gateway that has been out waits at its … | **None.** |
-| sextons-1 | If a whole cluster is stopped one by one … | **None.** |
+| sextons-3 | A gateway that has been out waits at its … | `a_gateway_that_was_out_while_another_was_stopped_does_not_wait_for_it` |
+| sextons-1 | If a whole cluster is stopped while phones talk … | **None.** |
 | heirs-5 | If one of a room's keepers dies while the … | `a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |

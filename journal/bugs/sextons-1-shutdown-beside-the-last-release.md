@@ -8,3 +8,6 @@ Both exit once the stopped one is off the list, or started again. Stopping upgra
 **Cause**, inferred. 0.2.0 leaves with a log to which messages were sent. They wait for that keeper to be restarted or unlisted, and the wait for rooms' messages has no limit.
 
 **Fix.** None was tried.
+
+**Test.** None. In the simulator a gateway that poses as 0.2.0 never exits here, unlike the real one. With three upgraded gateways and 40 talking phones in 20 rooms, one seed of six also left a gateway owing messages after 30 s.
+That is untraced, and may be this bug without 0.2.0, or the scene's own kill 5 ms after `shut_down`.

@@ -7,3 +7,5 @@
 **Cause**, by reading. Only a process's own word excuses it from `Siblings::unsettled`, and nobody passes that word on.
 
 **Fix.** None was tried. The cure stays, since without it acknowledged messages are lost with a status of 0.
+
+**Test.** `a_gateway_that_was_out_while_another_was_stopped_does_not_wait_for_it` is expected to fail.
