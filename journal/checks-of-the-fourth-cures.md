@@ -43,8 +43,12 @@ It did not judge overload, memory, scale, routes, the ferry, browsers, C, most o
 
 ## Other checks
 
-- **The first testers' scripts** ran once at 2c2c37d2, and 149 of 152 passed. Those of known-3, 4 and 6 show their open bugs.
-- **Planted bugs.** Of the five that had not been caught, two now are, and one is in a grosser form. [Two are still not](bugs/planted-bugs-of-hand-overs.md). All have never been run on one commit.
+- **The first testers' scripts** ran once at 2c2c37d2, and 149 of 152 passed. Those of known-3, 4 and 6 show their open bugs. All controls passed, studio-10's only at a second try, after a timeout.
+- **Their scripts for ddf82da** ran only in part there. Of the first 100, only the four that [need adapting](old-bugs-at-0.2.0.md) did not pass, and we did not adapt them.
+- **Fresh seeds**, on the last change to the product: 50,000 plain, 2,000 knots, 1,500 groups, 1,000 each of clusters and moves, 500 each of rooms, ferries and orphans, 200 each of splits, single faults and successions, and 100 crowds all passed.
+  [One of 500](bugs/unkept-500124-message-unheard.md) with `--unkept` failed.
+- **The README's demo** ran from a fresh clone, and kept every promise.
+- **Planted bugs.** Of the five that had not been caught, two now are, and one is in a grosser form. [Two are still not](bugs/planted-bugs-of-hand-overs.md). At 2c2c37d2, 31 of the 147 were run, and all were caught. All have never been run on one commit.
   Our own runner first took patches out with `patch -R`, which misplaces those without context, so its first results were discarded.
 - **`false_alarms`** of `testbed/routes` failed once, while other real-clock scripts shared its CPUs. It then passed 20 times with only its own copies beside it. With 120 phones at once on 8 CPUs, 846982ac fails it too.
 

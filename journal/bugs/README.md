@@ -829,6 +829,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [surges-7: under a receive limit, a higher poller got nothing for up to 20 s](surges-7-poller-under-a-receive-limit.md)
 - [surges-8: its description is lost](surges-8-no-record.md)
 - [An intermediate that was saved as TRUSTED CERTIFICATE was skipped in silence](trusted-certificate-is-skipped.md)
+- [With one copy of each log, a living gateway's message went unheard (open)](unkept-500124-message-unheard.md)
 - [vigils-1: a keeper that was stopped in an outage exited the moment it was in again](vigils-1-keeper-exits-as-an-outage-heals.md)
 - [vigils-2: a rolling restart lost the messages of a gateway that was cut off](vigils-2-rolling-restart-beside-a-cut.md)
 - [wakers-1: a short suspend in a dial by TCP, with a new address on waking, skips a healthy first gateway](wakers-1-short-suspend-loses-a-tunnel.md)

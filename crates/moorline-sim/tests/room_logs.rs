@@ -1159,3 +1159,10 @@ fn a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for() {
         assert!(owe_nothing, "they wait for a keeper that runs");
     }
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "unconfirmed kept")]
+fn a_living_gateways_message_is_heard_although_logs_have_one_copy() {
+    assert_eq!(moorline_sim::cluster::groups::run_unkept(1_799_544_283_500_124).violation, None);
+}
