@@ -16,7 +16,7 @@ const ADDRESS_TOKENS_MAX: usize = 1024;
 const NETWORKS_MAX: usize = 8;
 
 impl Dial {
-    pub(super) fn check(&self) -> Result<(), DialError> {
+    pub(crate) fn check(&self) -> Result<(), DialError> {
         self.transport.as_deref().map_or(Ok(()), TransportConfig::validate)?;
         if ServerName::try_from(self.server_name.as_str()).is_err() {
             let reason = format!("{:?} is neither a host name nor an IP address", self.server_name);
@@ -69,12 +69,12 @@ impl Endpoint {
         lock(&self.0.dialling).networks.clone()
     }
 
-    pub(super) fn note_server(&self, key: Key, server: SocketAddr) {
+    pub(crate) fn note_server(&self, key: Key, server: SocketAddr) {
         lock(&self.0.dialling).servers.insert(key.slot, (key, as_it_will_answer(server)));
     }
 
     /// `note` is given the connection before its worker is woken.
-    pub(super) fn dial_application(
+    pub(crate) fn dial_application(
         &self,
         mut dial: Dial,
         handler: Box<dyn Application>,
@@ -107,7 +107,7 @@ impl Endpoint {
         dialling.servers.values().filter(|(key, _)| self.directory().is_open(*key)).map(|&(_, server)| server).collect()
     }
 
-    pub(super) fn fork_rng(&self) -> StdRng {
+    pub(crate) fn fork_rng(&self) -> StdRng {
         StdRng::from_rng(&mut lock(&self.0.dialling).rng)
     }
 

@@ -66,7 +66,7 @@ struct State {
 
 /// Which of a connection's members get no more.
 #[derive(Clone, Copy)]
-pub(super) enum Leaving {
+pub(crate) enum Leaving {
     /// It is finished.
     Member(StreamId),
     /// The connection is closed.
@@ -230,7 +230,7 @@ impl Endpoint {
 
     /// The same ahead of a member's finish. Returns the call's stamp if a publication to its group must wait.
     #[inline]
-    pub(super) fn catch_up_with_group(&self, name: u64) -> Option<u64> {
+    pub(crate) fn catch_up_with_group(&self, name: u64) -> Option<u64> {
         self.with_late_logs(|State { logs, is_suspended, .. }| {
             if !*is_suspended {
                 _ = logs.iter().any(Reader::has_unread).then(|| self.read_logs(logs, None, u64::MAX));
@@ -243,7 +243,7 @@ impl Endpoint {
 
     /// Has members get what earlier processes have published before `stamp`, or else before now, and no more. The caller has
     /// queued their ending, which has taken all that it could.
-    pub(super) fn end_behind_late(&self, connection: Key, leaving: Leaving, stamp: Option<u64>) {
+    pub(crate) fn end_behind_late(&self, connection: Key, leaving: Leaving, stamp: Option<u64>) {
         let put_off = self.with_late_logs(|State { logs, is_suspended, leavers }| {
             let behind = logs.iter().find(|reader| *is_suspended && reader.has_unread());
             behind.map(|reader| leavers.push((stamp.unwrap_or_else(|| reader.log.stamp()), connection, leaving)))

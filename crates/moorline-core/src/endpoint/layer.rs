@@ -1,7 +1,8 @@
 //! A protocol between the transport and the application, chosen by ALPN.
 
 use super::{Endpoint, Handler, Service, Turn};
-use crate::connection::{Connection, Passage, Peer, Post, Source};
+use crate::connection::{Connection, Passage, Peer, Post};
+use crate::source::Source;
 use crate::wire::Framing;
 use crate::{ConfigError, ConnectionError, Metric, StreamId, TransportConfig};
 use bytes::Bytes;

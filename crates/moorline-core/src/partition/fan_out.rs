@@ -7,7 +7,8 @@ use super::schedule::Class;
 use super::tuning::LATE;
 use crate::connection::Use;
 use crate::driver::BATCH;
-use crate::endpoint::{GROUP_REVIEW_EVERY, Inspection, Key, Operation, SlowMembers, Subscription, Visit};
+use crate::endpoint::{Key, Operation};
+use crate::group::{Inspection, REVIEW_EVERY as GROUP_REVIEW_EVERY, SlowMembers, Subscription, Visit};
 use crate::{Endpoint, Group, Instant, Metric, Outbox, SECOND, micros};
 use std::collections::VecDeque;
 

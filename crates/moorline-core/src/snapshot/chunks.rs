@@ -5,7 +5,7 @@
 
 use super::schema::{Gathered, Piece};
 use super::{Loading, Saving};
-use crate::connection::Source;
+use crate::source::Source;
 use bytes::Bytes;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, PoisonError, RwLock};

@@ -6,7 +6,7 @@ use super::seat::{End, Feed, Handle, Seat, SeatIndex, Sent};
 use super::way::Way;
 use crate::cluster::{Cluster, Link, lock};
 use crate::connection::{Connection, Key};
-use crate::endpoint::Seating;
+use crate::group::Seating;
 use crate::wire::Reader;
 use crate::{Endpoint, StreamId};
 use std::collections::BTreeSet;

@@ -221,7 +221,8 @@ impl Streams {
 #[cfg(test)]
 mod tests {
     use crate::connection::streams::table::READS;
-    use crate::connection::streams::{Growth, Post, Room, Source, Streams};
+    use crate::connection::streams::{Growth, Post, Room, Streams};
+    use crate::source::Source;
     use crate::wire::TransportParameters;
     use crate::{Direction, Side, TransportConfig};
 

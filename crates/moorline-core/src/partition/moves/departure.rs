@@ -4,7 +4,7 @@ use super::wishes::Cause;
 use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
 use crate::connection::{Connection, Consent, Key, Passage};
-use crate::endpoint::LastCall;
+use crate::group::LastCall;
 use crate::snapshot::VERSION;
 use crate::{Code, ConnectionError, Handler, Incoming, Metric, Micros, Partition, StreamId, Turn, micros};
 use rand::RngCore;

@@ -5,7 +5,8 @@
 
 use super::budget::REVIEW_EVERY;
 use crate::connection::{Connection, Held};
-use crate::endpoint::{Inspection, Key};
+use crate::endpoint::Key;
+use crate::group::Inspection;
 use crate::memory::budget::FLOOR;
 use crate::{Micros, SECOND};
 use std::collections::BTreeMap;

@@ -22,7 +22,7 @@ type Shard = Mutex<HashMap<Name, Weak<Shared>>>;
 /// A connection's slot, a group's name, and the place in that group.
 type Seats = Mutex<BTreeSet<(u32, u64, Index)>>;
 
-pub(in crate::endpoint) struct Registry {
+pub(crate) struct Registry {
     groups: Box<[Shard]>,
     /// One for each subscription. A parked one is not with its connection, and a close must find it.
     seats: Box<[Seats]>,
@@ -54,12 +54,12 @@ impl Group {
     }
 
     pub(super) fn note_seat(&self, connection: Key, index: Index) {
-        lock(self.0.endpoint.0.groups.seats(connection)).insert(self.seat_key(connection, index));
+        lock(self.0.endpoint.groups().seats(connection)).insert(self.seat_key(connection, index));
     }
 
     /// Call it before the place is free for another member.
     pub(super) fn forget_seat(&self, connection: Key, index: Index) {
-        lock(self.0.endpoint.0.groups.seats(connection)).remove(&self.seat_key(connection, index));
+        lock(self.0.endpoint.groups().seats(connection)).remove(&self.seat_key(connection, index));
     }
 }
 
@@ -87,7 +87,7 @@ impl Endpoint {
     }
 
     fn group_named(&self, name: u64, spans_cluster: bool) -> Group {
-        let mut shard = lock(self.0.groups.shard(name));
+        let mut shard = lock(self.groups().shard(name));
         let entry = shard.entry((name, spans_cluster)).or_default();
         Group(entry.upgrade().unwrap_or_else(|| {
             let mut roster = Roster::default();
@@ -103,18 +103,18 @@ impl Endpoint {
     /// The places of the connection's members. Any of them may have been given up by the time it is used.
     pub(super) fn seats_of(&self, connection: Key) -> impl Iterator<Item = (Group, Index)> {
         let all = (connection.slot, 0, 0)..=(connection.slot, u64::MAX, Index::MAX);
-        let seats = Vec::from_iter(lock(self.0.groups.seats(connection)).range(all).copied());
+        let seats = Vec::from_iter(lock(self.groups().seats(connection)).range(all).copied());
         seats
             .into_iter()
             .map(|(_, name, index)| (self.group_named(name, index >= SPANS_CLUSTER), index & !SPANS_CLUSTER))
     }
 
-    pub(in crate::endpoint) fn local_seats_of(&self, connection: Key) -> impl Iterator<Item = (Group, Index)> {
+    pub(crate) fn local_seats_of(&self, connection: Key) -> impl Iterator<Item = (Group, Index)> {
         self.seats_of(connection).filter(|(group, _)| !group.spans_cluster())
     }
 
     /// Tells the stream if its member has finished, which it would otherwise learn only at its next send.
-    pub(in crate::endpoint) fn note_if_finished(&self, connection: &mut Connection, stream: StreamId) {
+    pub(crate) fn note_if_finished(&self, connection: &mut Connection, stream: StreamId) {
         let has_finished = |(group, index): (Group, Index)| {
             group.change(|roster, _| {
                 let entry = roster.entries.get(index as usize).filter(|entry| entry.place != Place::Ended);
@@ -129,7 +129,7 @@ impl Endpoint {
 
     /// One of [`Self::GROUP_PARTS`] parts of the groups, for the auditor.
     pub(crate) fn groups_in(&self, part: usize) -> Vec<Group> {
-        lock(&self.0.groups.groups[part]).values().filter_map(Weak::upgrade).map(Group).collect()
+        lock(&self.groups().groups[part]).values().filter_map(Weak::upgrade).map(Group).collect()
     }
 
     pub(crate) const GROUP_PARTS: usize = SHARDS;
@@ -150,7 +150,7 @@ impl ConnectionRef {
 impl Drop for Shared {
     fn drop(&mut self) {
         // Another group may have taken the name already.
-        let mut shard = lock(self.endpoint.0.groups.shard(self.name));
+        let mut shard = lock(self.endpoint.groups().shard(self.name));
         let name = (self.name, self.spans_cluster);
         if shard.get(&name).is_some_and(|group| group.strong_count() == 0) {
             shard.remove(&name);

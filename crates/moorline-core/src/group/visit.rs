@@ -8,7 +8,8 @@ use super::roster::{Index, Roster};
 use super::subscription::VISIT_LEN_MAX;
 use super::{Group, Subscription};
 use crate::StreamId;
-use crate::connection::{Connection, Key, Source};
+use crate::connection::{Connection, Key};
+use crate::source::Source;
 use crate::sync::lock;
 use bytes::Bytes;
 use std::ops::Range;
@@ -136,7 +137,7 @@ mod tests {
     use super::*;
     use crate::Endpoint;
     use crate::driver::EndpointSetup;
-    use crate::endpoint::group::roster::SMALL_GROUP_MAX;
+    use crate::group::roster::SMALL_GROUP_MAX;
 
     #[test]
     fn a_message_that_comes_during_a_visit_is_not_forgotten_if_the_group_has_become_small() {

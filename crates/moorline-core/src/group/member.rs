@@ -40,7 +40,7 @@ impl Member {
         )
     }
 
-    pub(in crate::endpoint) fn with_seat(group: &Group, index: Index) -> Self {
+    pub(crate) fn with_seat(group: &Group, index: Index) -> Self {
         Self { group: group.clone(), index, has_seat: true, has_left: false, has_companion: false }
     }
 
@@ -117,7 +117,7 @@ impl Member {
         self.leave();
     }
 
-    pub(in crate::endpoint) fn leave(mut self) -> Option<(Key, StreamId)> {
+    pub(crate) fn leave(mut self) -> Option<(Key, StreamId)> {
         self.has_left = true;
         let _companion = self.take_companion();
         if let Some(cluster) = self.group.cluster() {

@@ -123,7 +123,7 @@ fn note_debt(roster: &Roster, index: Index, connection: &mut Connection) {
 
 impl Endpoint {
     /// Whether the application holds a member of this connection, whatever has become of its stream.
-    pub(in crate::endpoint) fn has_member(&self, connection: Key) -> bool {
+    pub(crate) fn has_member(&self, connection: Key) -> bool {
         self.local_seats_of(connection).any(|(group, index)| {
             let is_held = |entry: &Entry| entry.connection == connection && entry.has_handle;
             group.change(|roster, _| roster.entries.get(index as usize).is_some_and(is_held))
@@ -131,12 +131,12 @@ impl Endpoint {
     }
 
     /// A connection begins to close. Each of its members is owed what has been published so far, and no more.
-    pub(in crate::endpoint) fn end_memberships(&self, connection: &mut Connection) {
+    pub(crate) fn end_memberships(&self, connection: &mut Connection) {
         self.end_members(connection.key, |roster, index| note_debt(roster, index, connection));
     }
 
     /// The part of that which any thread can do.
-    pub(in crate::endpoint) fn end_members_ahead(&self, connection: Key) {
+    pub(crate) fn end_members_ahead(&self, connection: Key) {
         self.cluster().into_iter().for_each(|cluster| _ = cluster.end_feeds(connection, true));
         self.end_members(connection, |_, _| {});
     }

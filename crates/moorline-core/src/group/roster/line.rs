@@ -10,8 +10,8 @@
 //! it, it takes one message unearned, for as long as the budget has room (P5).
 
 use super::{Effects, Index, Roster};
-use crate::endpoint::group::limits::Limits;
-use crate::endpoint::group::log::SEGMENT_LEN;
+use crate::group::limits::Limits;
+use crate::group::log::SEGMENT_LEN;
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 
@@ -26,7 +26,7 @@ const LEN_IF_UNKNOWN: u64 = SEGMENT_LEN as u64;
 
 /// Somebody who may have to wait.
 #[derive(Clone, Copy)]
-pub(in crate::endpoint::group) enum Publisher<'a> {
+pub(in crate::group) enum Publisher<'a> {
     /// With the member for which it publishes.
     Task(&'a Waker, Option<Index>),
     Member(Index),

@@ -5,8 +5,9 @@ use super::limits::LOG_LEN_MIN;
 use super::roster::{Others, Place, SMALL_GROUP_MAX};
 use super::{Group, LastCall, Member, Subscription};
 use crate::cluster::Cluster;
-use crate::connection::{Connection, Context, Event, Key, Source};
+use crate::connection::{Connection, Context, Event, Key};
 use crate::endpoint::Operation;
+use crate::source::Source;
 use crate::sync::lock;
 use crate::{Endpoint, ReadError, SendError, StreamId};
 use std::task::Waker;
@@ -37,7 +38,7 @@ impl Seating {
         Operation::Seating(stream, Box::new(self))
     }
 
-    pub(in crate::endpoint) fn apply(self, connection: &mut Connection, cx: &mut Context, stream: StreamId) {
+    pub(crate) fn apply(self, connection: &mut Connection, cx: &mut Context, stream: StreamId) {
         if let Self::Behind(owed) | Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
             && !owed.is_empty()
             && connection.streams.post_from_group(stream, &Source::Borrowed(owed), connection.room()).is_err()
@@ -76,7 +77,7 @@ impl Group {
     }
 
     #[inline]
-    pub(in crate::endpoint) fn cluster(&self) -> Option<&Cluster> {
+    pub(crate) fn cluster(&self) -> Option<&Cluster> {
         if self.0.spans_cluster { self.0.endpoint.cluster() } else { None }
     }
 

@@ -1,7 +1,7 @@
 //! A group's published bytes, from the slowest cursor to the head. Each byte is stored once.
 
-use crate::connection::Source;
 use crate::memory::spares::Spares;
+use crate::source::Source;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -9,8 +9,8 @@
 mod member;
 mod order;
 
-use super::{Endpoint, lock};
 use crate::config::require;
+use crate::endpoint::{Endpoint, lock};
 use crate::{Code, ConfigError, ConnectionError, ConnectionRef, Dial, DialError, MILLISECOND, Micros, Service, micros};
 use member::Member;
 use order::Order;

@@ -9,7 +9,7 @@ mod limits;
 mod log;
 mod member;
 mod own;
-pub(super) mod publisher;
+pub(crate) mod publisher;
 mod registry;
 mod roster;
 mod saved;
@@ -20,13 +20,13 @@ mod visit;
 
 pub(crate) use last_call::LastCall;
 pub use member::Member;
-pub(super) use registry::Registry;
+pub(crate) use registry::Registry;
 pub(crate) use slow_members::{Inspection, REVIEW_EVERY, SlowMembers};
 pub(crate) use spanning::Seating;
 pub(crate) use subscription::Subscription;
 pub(crate) use visit::Visit;
 
-use super::{Key, Mail, Operation};
+use crate::endpoint::{Key, Mail, Operation};
 use crate::sync::{Mutex, lock};
 use crate::{Endpoint, Full, SendError, StreamId};
 use limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
@@ -101,8 +101,8 @@ impl Group {
         self.poll_append(None, context, message)
     }
 
-    pub(super) fn check_belongs_to(&self, endpoint: &Endpoint) -> Result<(), SendError> {
-        Arc::ptr_eq(&self.0.endpoint.0, &endpoint.0).then_some(()).ok_or(SendError::ForeignGroup)
+    pub(crate) fn check_belongs_to(&self, endpoint: &Endpoint) -> Result<(), SendError> {
+        self.0.endpoint.is(endpoint).then_some(()).ok_or(SendError::ForeignGroup)
     }
 
     fn poll_append(&self, sender: Option<Index>, context: &Context<'_>, message: &[u8]) -> Poll<()> {

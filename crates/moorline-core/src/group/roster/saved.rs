@@ -1,14 +1,14 @@
 //! What a group still owes its members, for a take-over. The members themselves come back with their handlers.
 
 use super::{Effects, Entry, Index, Roster};
-use crate::connection::Source;
 use crate::endpoint::Key;
-use crate::endpoint::group::Group;
-use crate::endpoint::group::log::{Piece, SEGMENT_LEN};
-use crate::endpoint::group::slow_members::STRIKES_MAX;
+use crate::group::Group;
+use crate::group::log::{Piece, SEGMENT_LEN};
+use crate::group::slow_members::STRIKES_MAX;
 use crate::snapshot::chunks::Exported;
 use crate::snapshot::schema::{self, Member};
 use crate::snapshot::{Loading, Saving};
+use crate::source::Source;
 use crate::sync::lock;
 use crate::{Instant, StreamId};
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use std::collections::HashMap;
 const STRIKES_UNIT: u8 = 3;
 
 /// A group's log, and the members that are not simply at its head.
-pub(in crate::endpoint::group) struct Backlog {
+pub(in crate::group) struct Backlog {
     log: Vec<Bytes>,
     members: Vec<Member>,
 }

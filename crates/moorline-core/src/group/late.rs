@@ -4,14 +4,14 @@ use super::Group;
 use super::member::NOBODY;
 use super::roster::{Effects, Index, Place, Publisher, Roster};
 use crate::connection::Connection;
-use crate::endpoint::late_log::Leaving;
+use crate::endpoint::Leaving;
 use crate::endpoint::{Key, Operation};
 use crate::{Endpoint, StreamId};
 use std::task::{Context, Poll};
 
 impl Endpoint {
     /// No log takes another message, and those who wait for room in one try again.
-    pub(in crate::endpoint) fn pass_groups_on(&self) {
+    pub(crate) fn pass_groups_on(&self) {
         for group in (0..Self::GROUP_PARTS).flat_map(|part| self.groups_in(part)) {
             group.change(|roster, effects| {
                 roster.is_saved = true;
@@ -22,7 +22,7 @@ impl Endpoint {
 
     /// The part of an [`Operation::Left`] with a FIN, or of a close, that any thread can do. Groups are not behind the queue,
     /// so the next publication could otherwise come first.
-    pub(in crate::endpoint) fn end_ahead(&self, connection: Key, leaving: Leaving) {
+    pub(crate) fn end_ahead(&self, connection: Key, leaving: Leaving) {
         let Leaving::Member(stream) = leaving else { return self.end_members_ahead(connection) };
         for (group, index) in self.local_seats_of(connection) {
             group.change(|roster, effects| {
@@ -52,13 +52,7 @@ impl Endpoint {
     }
 
     /// Applies an [`Operation::Left`]. In a successor the member may have been given back or not, and be owed messages or not.
-    pub(in crate::endpoint) fn end_member(
-        &self,
-        connection: &mut Connection,
-        stream: StreamId,
-        fin: bool,
-        is_behind: bool,
-    ) {
+    pub(crate) fn end_member(&self, connection: &mut Connection, stream: StreamId, fin: bool, is_behind: bool) {
         let (name, is_open) = (Some((connection.key, stream)), !connection.has_begun_to_close());
         let finish = |(group, index): (Group, Index)| {
             group.change(|roster, effects| {
@@ -100,7 +94,7 @@ impl Group {
     }
 
     /// Publishes as a task would. The sender does not get it, if that member has passed.
-    pub(in crate::endpoint) fn poll_publish_late(
+    pub(crate) fn poll_publish_late(
         &self,
         context: &Context<'_>,
         sender: Option<(Key, StreamId)>,
@@ -113,7 +107,7 @@ impl Group {
     }
 
     /// The same, however full the group is. Returns whether it had room.
-    pub(in crate::endpoint) fn force_late(&self, sender: Option<(Key, StreamId)>, message: &[u8]) -> bool {
+    pub(crate) fn force_late(&self, sender: Option<(Key, StreamId)>, message: &[u8]) -> bool {
         self.change_for(sender, |roster, effects, sender| {
             let has_room = self.append_to(roster, effects, sender, message, None).is_ok();
             if !has_room {
@@ -124,7 +118,7 @@ impl Group {
     }
 
     /// Waits in line for `len` bytes that are in the log already.
-    pub(in crate::endpoint) fn poll_room(&self, context: &Context<'_>, len: usize) -> Poll<()> {
+    pub(crate) fn poll_room(&self, context: &Context<'_>, len: usize) -> Poll<()> {
         let task = Some(Publisher::Task(context.waker(), None));
         self.change(|roster, effects| self.admit(roster, effects, len, task)).map_or(Poll::Pending, Poll::Ready)
     }
