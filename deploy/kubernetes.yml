@@ -45,7 +45,7 @@ spec:
       containers:
         - name: gateway
           # Your own image, with moorline, sh, grep and cut.
-          image: moorline:0.2.0
+          image: moorline:0.3.0
           workingDir: /etc/moorline
           command:
             - sh
