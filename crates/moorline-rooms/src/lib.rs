@@ -6,4 +6,4 @@
 
 pub mod wire;
 
-pub use wire::Position;
+pub use wire::{Position, Start};

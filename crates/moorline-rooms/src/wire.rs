@@ -59,8 +59,19 @@ pub struct Join {
     pub attempt: u64,
     /// This member has never been welcomed, and so has published nothing. It gets a new seat.
     pub is_first: bool,
-    /// Where to hear from. `None` is from now.
-    pub from: Option<Position>,
+    /// Where to hear from.
+    pub from: Start,
+}
+
+/// Where a member begins to hear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At its own join.
+    Now,
+    /// At the oldest entry that the room has kept.
+    Oldest,
+    /// At this position, or after a gap.
+    At(Position),
 }
 
 /// The answer to a [`Join`] that the log has taken.
@@ -120,7 +131,7 @@ pub enum Up<'a> {
     Join(Join),
     /// A message. One with a lifetime is not replayed once that has passed.
     Publish { lifetime_ms: Option<u32>, message: &'a [u8] },
-    /// Asks for the verdict on each earlier message of this stream, as soon as the log has it.
+    /// Asks for the verdict on each earlier message of the seat, as soon as the log has it.
     Ask,
     /// Gives up the seat, after the messages before it.
     Leave,
@@ -182,7 +193,12 @@ impl<'a> Up<'a> {
             1 => {
                 let (room, attempt) = (body.u64()?, body.varint()?);
                 let is_first = body.u8().filter(|&flag| flag <= 1)? == 1;
-                let from = if body.is_empty() { None } else { Some(parse_position(body)?) };
+                let from = match body.u8()? {
+                    0 => Start::Now,
+                    1 => Start::Oldest,
+                    2 => Start::At(parse_position(body)?),
+                    _ => return None,
+                };
                 Self::Join(Join { room, attempt, is_first, from })
             }
             2 => Self::Publish { lifetime_ms: None, message: rest(body)? },
@@ -206,7 +222,14 @@ impl<'a> Up<'a> {
                 head.bytes(&join.room.to_be_bytes());
                 head.varint(join.attempt);
                 head.u8(join.is_first.into());
-                join.from.into_iter().for_each(|from| put_position(head, from));
+                match join.from {
+                    Start::Now => head.u8(0),
+                    Start::Oldest => head.u8(1),
+                    Start::At(position) => {
+                        head.u8(2);
+                        put_position(head, position);
+                    }
+                }
             }),
             Self::Publish { lifetime_ms: None, message } => put(out, 2, &[message], |_| {}),
             Self::Publish { lifetime_ms: Some(ms), message } => put(out, 3, &[message], |head| head.varint(ms.into())),
