@@ -14,25 +14,41 @@ use std::net::SocketAddr;
 /// One worker's established socket, and its handshake socket if the kernel steers.
 pub(crate) type Pair = (Socket, Option<Socket>);
 
+pub(crate) struct Group {
+    pub workers: Vec<Pair>,
+    /// For a cluster's control thread, if that was asked for and the kernel steers.
+    pub control: Option<Socket>,
+    pub steer: Steer,
+}
+
 /// Replaces `first`, which has proved that no other program has the port, with a group: each worker's established
-/// socket, then each one's handshake socket. The kernel numbers them in the order of binding.
-pub(crate) fn open_group(first: Socket, workers: usize, options: SocketOptions) -> io::Result<(Vec<Pair>, Steer)> {
+/// socket, then each one's handshake socket, then any control socket. The kernel numbers them in the order of binding.
+pub(crate) fn open_group(
+    first: Socket,
+    workers: usize,
+    has_control: bool,
+    options: SocketOptions,
+) -> io::Result<Group> {
     let address = local_addr(&first)?;
     drop(first);
-    let mut sockets = bind_members(address, 2 * workers, options)?;
+    let mut sockets = bind_members(address, 2 * workers + usize::from(has_control), options)?;
+    let mut control = sockets.pop_if(|_| has_control);
     let (member, mut handshake) = (sockets[0].try_clone()?, sockets.split_off(workers));
     // Steering is only a hint. Without it the kernel hashes addresses, which would fill the handshake sockets too.
-    let can_steer = steering::attach(&member, &Steering::new(0, workers)).inspect_err(warn_unsteered).is_ok();
+    let can_steer =
+        steering::attach(&member, &Steering::new(0, workers), has_control).inspect_err(warn_unsteered).is_ok();
     if !can_steer {
+        control = None;
         handshake.clear();
     }
     let mut handshake = handshake.into_iter();
     let steer = move |steering: &Steering| {
-        if can_steer && let Err(error) = steering::attach(&member, steering) {
+        if can_steer && let Err(error) = steering::attach(&member, steering, has_control) {
             warn_unsteered(&error);
         }
     };
-    Ok((sockets.into_iter().map(|established| (established, handshake.next())).collect(), Box::new(steer)))
+    let workers = sockets.into_iter().map(|established| (established, handshake.next())).collect();
+    Ok(Group { workers, control, steer: Box::new(steer) })
 }
 
 fn warn_unsteered(error: &io::Error) {
@@ -72,7 +88,7 @@ mod tests {
         for host in ["127.0.0.1:0", "[::]:0"] {
             let first = crate::bind(host.parse().unwrap(), OPTIONS).unwrap();
             let address = local_addr(&first).unwrap();
-            let winner = open_group(first, 2, OPTIONS).unwrap();
+            let winner = open_group(first, 2, false, OPTIONS).unwrap();
             assert_eq!(bind_members(address, 2, OPTIONS).unwrap_err().kind(), io::ErrorKind::AddrInUse);
             drop(winner);
             bind_members(address, 2, OPTIONS).unwrap();
@@ -93,6 +109,32 @@ mod tests {
             }
         };
         std::thread::spawn(test).join().unwrap();
+    }
+
+    #[test]
+    fn control_datagrams_have_a_socket_that_a_full_worker_does_not_share() {
+        let first = crate::bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
+        let address = local_addr(&first).unwrap();
+        let (mut datapaths, steer, control) = crate::open_cluster_server(first, 1, OPTIONS).unwrap();
+        steer(&Steering::new(7, 1));
+        let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (short, long) = ([&b"\x40ctrl"[..], &[0; 1200]].concat(), [&b"\xc0ctrm"[..], &[0; 1200]].concat());
+        for _ in 0..10_000 {
+            peer.send_to(&short, address).unwrap();
+            peer.send_to(&long, address).unwrap();
+        }
+        let beat = [&moorline_core::keys::CONTROL_PREFIX[..], &[7; 30]].concat();
+        peer.send_to(&beat, address).unwrap();
+
+        control.set_nonblocking(false).unwrap();
+        control.set_read_timeout(Some(std::time::Duration::from_secs(20))).unwrap();
+        let mut received = [0; 2000];
+        let len = control.recv(&mut received).unwrap();
+        assert_eq!(received[..len], beat);
+        for (socket, datagram) in [(SocketId::ESTABLISHED, short), (SocketId::HANDSHAKE, long)] {
+            assert!(datapaths[0].stats(socket).drops > 0, "the worker's socket has overflowed");
+            assert_eq!(receive(&mut *datapaths[0], socket, 1)[0].0, datagram);
+        }
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Port {
 
     /// Has the kernel deliver to the sockets of so many workers as `steering` has partitions.
     pub fn steer(&self, steering: &Steering) -> io::Result<()> {
-        if self.is_steered { steering::attach(&self.sockets[0], steering) } else { Ok(()) }
+        if self.is_steered { steering::attach(&self.sockets[0], steering, false) } else { Ok(()) }
     }
 
     /// Closes the sockets that were bound for a successor that failed.

@@ -58,6 +58,7 @@ pub(crate) enum Signed {
     LinkHandshake,
     LinkProof,
     Detour(u16),
+    Control,
 }
 
 impl FleetKeys {
@@ -77,6 +78,7 @@ impl FleetKeys {
             Signed::LinkHandshake => (1, 0),
             Signed::LinkProof => (2, 0),
             Signed::Detour(to) => (3, to),
+            Signed::Control => (4, 0),
         };
         let mut signature = [config_id; _];
         let keys = self.keys(config_id).filter(|keys| keys.has_been_live)?;
