@@ -1,0 +1,112 @@
+//! What a gateway asks of a room. Each command is the payload of one entry of the shard's log.
+
+use crate::Source;
+use serde::{Deserialize, Serialize};
+
+/// A gateway's own number for one member's stay with it. No phone sees it, and only a seat's latest turn may publish.
+pub type Turn = u64;
+
+/// A place in a room's order: all entries up to `index` are before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The random ID of the room's log, which is never 0. A room that was lost or forgotten begins with another.
+    pub log: u64,
+    /// The room's own count, which grows by one for each entry.
+    pub index: u64,
+}
+
+/// Where a member asks to hear from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// From where its seat began, which for a new seat is this join.
+    Seat,
+    /// From a position.
+    After(Position),
+    /// From the oldest entry that is kept.
+    Oldest,
+}
+
+/// Takes a seat, or resumes one. It fences the seat's earlier turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join<'a> {
+    /// The stay that begins.
+    pub turn: Turn,
+    /// A room has one seat for each name: a player's, from the login, or a raw member's unique ID.
+    #[serde(with = "serde_bytes")]
+    pub member: &'a [u8],
+    /// Tells a player's devices, and runs of its app, apart.
+    pub instance: u64,
+    /// Grows with each of the instance's joins, so that a late one cannot fence a newer one.
+    pub attempt: u64,
+    /// Asks for a new seat, in place of any that the member has.
+    pub is_first: bool,
+    /// Where to hear from.
+    pub start: Start,
+    /// Whether it may hear entries from before its seat began.
+    pub sees_past: bool,
+    /// Whether it takes part in presence: the room hears it come and go, and it is told who is there.
+    pub is_announced: bool,
+    /// How long it stays present with no turn.
+    pub grace_ms: u32,
+}
+
+/// The payload of a log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command<'a> {
+    /// A member's message. It may follow its `Join` at once.
+    Say {
+        /// The member's turn.
+        turn: Turn,
+        /// Counts the seat's messages, from 1. One that the seat has had already is a harmless repeat.
+        number: u64,
+        /// A replay skips it once it is older. 0 is for ever.
+        lifetime_ms: u32,
+        /// The bytes.
+        #[serde(with = "serde_bytes")]
+        message: &'a [u8],
+    },
+    /// Stands for a message that the gateway refused, since another gateway might have judged it otherwise.
+    Refuse {
+        /// The member's turn.
+        turn: Turn,
+        /// As in `Say`.
+        number: u64,
+    },
+    /// A message from no member. The log takes each of a gateway's entries once, so it needs no number.
+    Post(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// See [`Join`].
+    Join(#[serde(borrow)] Join<'a>),
+    /// The turn's stream is gone. The member may resume, and its grace begins.
+    Detach(Turn),
+    /// Ends the turn's seat.
+    Leave(Turn),
+    /// Ends that member's seat, wherever it is.
+    Kick(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Ends every seat. The room can be joined again.
+    Close,
+    /// Changes nothing. Its return shows that all before it has been heard.
+    Mark,
+    /// Detaches every turn of that gateway. The leader sends it.
+    Gone(Source),
+    /// Ends the graces and the seats that are due. The leader sends it.
+    Tick,
+}
+
+impl<'a> Command<'a> {
+    /// Appends its bytes.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        super::encode(self, out);
+    }
+
+    /// `None` if the bytes are not a command.
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    pub(super) fn message(&self) -> Option<&'a [u8]> {
+        match *self {
+            Self::Say { message, .. } | Self::Post(message) => Some(message),
+            _ => None,
+        }
+    }
+}

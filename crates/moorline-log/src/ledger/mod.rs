@@ -1,0 +1,101 @@
+//! One room, as a state machine over its shard's log. It serves players that resume and raw groups alike.
+//!
+//! A gateway submits [`Command`]s. Every copy applies them to its [`Ledger`], and each gateway that is concerned hears
+//! [`Events`].
+//!
+//! A room has one *seat* for each member, which outlives streams and gateways. A *turn* is one stay in a seat. Each join
+//! fences the turn before it, so the count of messages in its answer is final, and the member knows what to send again.
+//!
+//! Only history differs between copies, since each trims its own. That can turn a replay into a gap, and changes
+//! nothing else.
+
+mod command;
+mod event;
+mod history;
+mod joining;
+mod rules;
+mod saved;
+mod seats;
+#[cfg(test)]
+mod tests;
+
+pub use command::{Command, Join, Position, Start, Turn};
+pub use event::{End, Entry, Event, Events, Welcome};
+pub use history::{HistoryLimits, Replay, Replayed};
+
+use crate::{Effects, Millis, Room, RoomId, Source, Step, mix};
+use history::History;
+use rules::Context;
+use seats::{Seats, State};
+
+/// How long a player's seat is kept once it is not present. After that its undecided messages stay unknown.
+pub const PLAYER_SEAT_TIME: Millis = 600_000;
+/// The same in a raw group, where it only keeps the room and its history for a member that is moving.
+pub const GROUP_SEAT_TIME: Millis = 10_000;
+
+/// One room's state. It is forgotten with its last seat.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    log: u64,
+    is_group: bool,
+    last_seat: u64,
+    seats: Seats,
+    history: History,
+}
+
+impl Room for Ledger {
+    type Settings = HistoryLimits;
+
+    fn new(step: &Step) -> Self {
+        // A room that is made again must not take an old position or seat for one of its own.
+        let (log, is_group) = (mix(step.log ^ mix(step.index)).max(1), matches!(step.room, RoomId::Group(_)));
+        Self { log, is_group, last_seat: 0, seats: Seats::default(), history: History::default() }
+    }
+
+    fn apply(&mut self, step: &Step, command: &[u8], limits: &HistoryLimits, effects: &mut Effects) {
+        let cx = &mut Context { now: step.now, history_len_max: limits.len_max, effects };
+        match (Command::decode(command), step.source) {
+            (Some(Command::Gone(gone)), _) => self.detach_all(gone, cx),
+            (Some(Command::Tick), _) => self.expire(cx),
+            (Some(command), Some(source)) => self.obey(source, command, cx),
+            _ => {}
+        }
+    }
+
+    fn upkeep(&self, now: Millis, is_gone: &dyn Fn(Source) -> bool, command: &mut Vec<u8>) {
+        if let Some(gone) = self.seats.readers().find(|&reader| is_gone(reader)) {
+            Command::Gone(gone).encode(command);
+        } else if self.seats.due() <= now {
+            Command::Tick.encode(command);
+        }
+    }
+
+    fn trim(&mut self, now: Millis, age_max: Millis, limits: &HistoryLimits) {
+        let may_resume = !self.is_group || self.seats.all().iter().any(|it| matches!(it.state, State::InGrace { .. }));
+        let time_max = if may_resume { limits.time_max.max(limits.time_min) } else { limits.time_min }.min(age_max);
+        self.history.drop_while(|last_at, len| {
+            let age = now.saturating_sub(last_at);
+            age >= time_max || age >= limits.time_min && len > limits.long_len_max
+        });
+    }
+
+    fn is_over(&self) -> bool {
+        self.seats.all().is_empty()
+    }
+
+    fn bytes_held(&self) -> usize {
+        self.seats.footprint() + self.history.footprint()
+    }
+
+    fn save(&self, out: &mut Vec<u8>) {
+        saved::write(self, out);
+    }
+
+    fn restore(bytes: &[u8]) -> Option<Self> {
+        saved::read(bytes)
+    }
+}
+
+fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("a vector takes any bytes");
+}

@@ -1,0 +1,199 @@
+//! A room's seats, found by member or by turn.
+
+use super::{End, Turn};
+use crate::{Millis, Source};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::HashMap;
+
+/// Up to this many, a search of the seats is quicker than a hash.
+const UNINDEXED_MAX: usize = 16;
+
+pub(super) type Name = SmallVec<[u8; 16]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum State {
+    /// A gateway has its turn.
+    Attached(Source, Turn),
+    /// It has no turn, and counts as present until then.
+    InGrace { until: Millis },
+    /// The room has been told that it left. It can resume until then.
+    Absent { until: Millis },
+    /// It heard the entries up to `index`. Until then a resume is told so, and the fates of its messages.
+    Ended { end: End, index: u64, until: Millis },
+}
+
+impl State {
+    pub fn is_present(self) -> bool {
+        matches!(self, Self::Attached(..) | Self::InGrace { .. })
+    }
+
+    pub fn until(self) -> Option<Millis> {
+        match self {
+            Self::Attached(..) => None,
+            Self::InGrace { until } | Self::Absent { until } | Self::Ended { until, .. } => Some(until),
+        }
+    }
+
+    pub fn turn(self) -> Option<(Source, Turn)> {
+        if let Self::Attached(source, turn) = self { Some((source, turn)) } else { None }
+    }
+}
+
+/// Its fields and their order are part of the saved form.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Seat {
+    pub member: Name,
+    /// Changed only by [`Seats::set_state`].
+    pub state: State,
+    pub instance: u64,
+    pub attempt: u64,
+    /// Counts the room's seats, from 1.
+    pub number: u64,
+    /// The room's index when it began.
+    pub since: u64,
+    pub count: u64,
+    pub last_refused: u64,
+    pub grace_ms: u32,
+    pub is_announced: bool,
+}
+
+impl Seat {
+    /// For a join to fill in.
+    pub fn vacant(member: &[u8]) -> Self {
+        let (member, state) = (Name::from_slice(member), State::Absent { until: Millis::MAX });
+        let (instance, attempt, number, since, count, last_refused, grace_ms, is_announced) = Default::default();
+        Self { member, state, instance, attempt, number, since, count, last_refused, grace_ms, is_announced }
+    }
+
+    fn spilled_len(&self) -> usize {
+        if self.member.spilled() { self.member.len() } else { 0 }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Index {
+    by_member: HashMap<Name, usize>,
+    by_turn: HashMap<(Source, Turn), usize>,
+}
+
+impl Index {
+    fn add(&mut self, seat: &Seat, at: usize) {
+        self.by_member.insert(seat.member.clone(), at);
+        self.by_turn.extend(seat.state.turn().map(|turn| (turn, at)));
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Seats {
+    all: Vec<Seat>,
+    /// The gateways that have turns here, in order, and how many each has.
+    readers: SmallVec<[(Source, u32); 2]>,
+    /// No seat's state runs out before this.
+    due: Option<Millis>,
+    index: Option<Box<Index>>,
+    spilled_len: usize,
+}
+
+impl Seats {
+    pub fn restore(all: Vec<Seat>, due: Millis) -> Self {
+        let mut seats = Self { due: Some(due), ..Self::default() };
+        all.iter().filter_map(|seat| seat.state.turn()).for_each(|(source, _)| seats.count_turn(source, 1));
+        seats.all = all;
+        seats.build_index();
+        seats
+    }
+
+    pub fn readers(&self) -> impl Iterator<Item = Source> {
+        self.readers.iter().map(|reader| reader.0)
+    }
+
+    pub fn due(&self) -> Millis {
+        self.due.unwrap_or(Millis::MAX)
+    }
+
+    pub fn all(&self) -> &[Seat] {
+        &self.all
+    }
+
+    pub fn get_mut(&mut self, at: usize) -> &mut Seat {
+        &mut self.all[at]
+    }
+
+    pub fn of_member(&self, member: &[u8]) -> Option<usize> {
+        match &self.index {
+            Some(index) => index.by_member.get(member).copied(),
+            None => self.all.iter().position(|seat| *seat.member == *member),
+        }
+    }
+
+    pub fn of_turn(&self, source: Source, turn: Turn) -> Option<usize> {
+        match &self.index {
+            Some(index) => index.by_turn.get(&(source, turn)).copied(),
+            None => self.all.iter().position(|seat| seat.state == State::Attached(source, turn)),
+        }
+    }
+
+    /// Returns the state before.
+    pub fn set_state(&mut self, at: usize, state: State) -> State {
+        let was = std::mem::replace(&mut self.all[at].state, state);
+        if let Some(index) = &mut self.index {
+            was.turn().into_iter().for_each(|turn| _ = index.by_turn.remove(&turn));
+            index.by_turn.extend(state.turn().map(|turn| (turn, at)));
+        }
+        state.turn().into_iter().for_each(|(source, _)| self.count_turn(source, 1));
+        was.turn().into_iter().for_each(|(source, _)| self.count_turn(source, -1));
+        self.due = self.due.into_iter().chain(state.until()).min();
+        was
+    }
+
+    fn count_turn(&mut self, source: Source, change: i32) {
+        match self.readers.binary_search_by_key(&source, |reader| reader.0) {
+            Ok(at) => match self.readers[at].1.saturating_add_signed(change) {
+                0 => _ = self.readers.remove(at),
+                turns => self.readers[at].1 = turns,
+            },
+            Err(at) => self.readers.insert(at, (source, 1)),
+        }
+    }
+
+    pub fn add(&mut self, seat: Seat) -> usize {
+        debug_assert!(seat.state.turn().is_none(), "its gateway would not be counted");
+        let at = self.all.len();
+        self.spilled_len += seat.spilled_len();
+        self.index.iter_mut().for_each(|index| index.add(&seat, at));
+        self.all.reserve_exact(if at == self.all.capacity() { 2 + at / 4 } else { 0 });
+        self.all.push(seat);
+        if at == UNINDEXED_MAX {
+            self.build_index();
+        }
+        at
+    }
+
+    pub fn forget_due(&mut self, now: Millis) {
+        let len = self.all.len();
+        self.all.retain(|seat| seat.state.until().is_none_or(|until| until > now));
+        self.due = self.all.iter().filter_map(|seat| seat.state.until()).min();
+        if self.all.len() < len {
+            self.all.shrink_to_fit();
+            self.build_index();
+        }
+    }
+
+    fn build_index(&mut self) {
+        self.spilled_len = self.all.iter().map(Seat::spilled_len).sum();
+        self.index = (self.all.len() > UNINDEXED_MAX).then(Box::default);
+        if let Some(index) = &mut self.index {
+            self.all.iter().enumerate().for_each(|(at, seat)| index.add(seat, at));
+        }
+    }
+
+    pub fn footprint(&self) -> usize {
+        let index_len = self.index.as_ref().map_or(0, |index| {
+            index.by_member.capacity() * size_of::<(Name, usize)>()
+                + index.by_turn.capacity() * size_of::<((Source, Turn), usize)>()
+                + self.spilled_len
+        });
+        self.all.capacity() * size_of::<Seat>() + self.spilled_len + index_len
+    }
+}
