@@ -47,14 +47,14 @@ impl Endpoint {
     /// What an exit would lose now, beside the connections that it would end. Ask it before you give up on a drain or an
     /// evacuation.
     pub fn owed(&self) -> Owed {
-        let (cluster, service) = (self.cluster(), self.0.service.as_ref().and_then(Weak::upgrade));
+        let (groups, service) = (self.spanning(), self.0.service.as_ref().and_then(Weak::upgrade));
         // In this order, since each passes its work to a later one before it lets go.
         Owed {
-            moves: cluster.and_then(|it| it.moves()).map_or(0, |it| it.ledger().unanswered()),
+            moves: self.cluster().and_then(|it| it.moves()).map_or(0, |it| it.ledger().unanswered()),
             tasks: service.map_or(0, |it| it.unfinished_connections()),
             late: self.late().map_or(0, |it| it.waiting()),
-            messages: cluster.is_some_and(|it| !it.has_confirmed_all()),
-            logs: self.evacuation().is_some() && cluster.is_some_and(|it| !it.has_handed_over_logs()),
+            messages: groups.is_some_and(|it| !it.has_confirmed_all()),
+            logs: self.evacuation().is_some() && groups.is_some_and(|it| !it.has_handed_over_logs()),
         }
     }
 
@@ -68,6 +68,6 @@ impl Endpoint {
             && self.evacuation().is_none_or(|it| it.has_served_out())
             && self.is_idle()
             && self.owed().is_nothing()
-            && !self.cluster().is_some_and(|it| it.is_needed())
+            && !self.spanning().is_some_and(|it| it.is_needed())
     }
 }

@@ -83,7 +83,7 @@ impl Endpoint {
     /// - A publisher with 64 KiB unconfirmed gets [`Full`](crate::Full). A message over 256 MiB panics.
     /// - A member does not keep its connection from [moving to another gateway](crate::Turn::move_to_gateway).
     pub fn cluster_group(&self, name: u64) -> Group {
-        self.group_named(name, self.cluster().is_some())
+        self.group_named(name, self.spanning().is_some())
     }
 
     fn group_named(&self, name: u64, spans_cluster: bool) -> Group {

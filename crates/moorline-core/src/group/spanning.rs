@@ -1,12 +1,11 @@
-//! Where a group that spans the cluster meets its local roster. Applications' calls go to `cluster/groups`, which feeds
-//! the roster in the home's order, through a local [`Member`] that it keeps for each of theirs.
+//! Where a group that spans the cluster meets its local roster. Applications' calls go to a [`Spanning`], which feeds
+//! the roster in the log's order, through a local [`Member`] that it keeps for each of theirs.
 
 use super::limits::LOG_LEN_MIN;
 use super::roster::{Others, Place, SMALL_GROUP_MAX};
 use super::{Group, LastCall, Member, Subscription};
-use crate::cluster::Cluster;
 use crate::connection::{Connection, Context, Event, Key};
-use crate::endpoint::Operation;
+use crate::endpoint::{Operation, Spanning};
 use crate::source::Source;
 use crate::sync::lock;
 use crate::{Endpoint, ReadError, SendError, StreamId};
@@ -77,8 +76,8 @@ impl Group {
     }
 
     #[inline]
-    pub(crate) fn cluster(&self) -> Option<&Cluster> {
-        if self.0.spans_cluster { self.0.endpoint.cluster() } else { None }
+    pub(crate) fn cluster(&self) -> Option<&dyn Spanning> {
+        if self.0.spans_cluster { self.0.endpoint.spanning() } else { None }
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

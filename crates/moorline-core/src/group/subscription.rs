@@ -137,7 +137,7 @@ impl Endpoint {
 
     /// The part of that which any thread can do.
     pub(crate) fn end_members_ahead(&self, connection: Key) {
-        self.cluster().into_iter().for_each(|cluster| _ = cluster.end_feeds(connection, true));
+        self.spanning().into_iter().for_each(|cluster| _ = cluster.end_feeds(connection, true));
         self.end_members(connection, |_, _| {});
     }
 

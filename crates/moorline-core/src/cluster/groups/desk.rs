@@ -177,6 +177,7 @@ pub(in crate::cluster) struct Desk {
 
 impl Desk {
     pub fn new(cluster: Cluster, endpoint: &Endpoint, partition: usize) -> Self {
+        endpoint.set_spanning(cluster.clone());
         Self {
             tray: cluster.groups().trays[partition].clone(),
             cluster,

@@ -17,6 +17,7 @@
 //! come to, and `saved` what passes to another gateway.
 
 mod ask;
+mod calls;
 mod canvass;
 mod copy;
 mod departures;
