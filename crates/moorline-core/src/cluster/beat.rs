@@ -1,22 +1,17 @@
-//! A gateway's beat to a judge, the judge's answer, and probes for detours.
+//! A gateway's beat to a judge, and the judge's answer.
 //!
 //! A later release may append fields to any, or to an entry, and may add kinds of message. This one skips them.
 
 use super::bench::{Bench, FIRST_GENERATION, InForce, Judges, Location, Locations};
+use super::probe::PADDED_LEN;
 use super::{Peer, Term};
 use crate::Instant;
-use crate::keys::{BEAT_PREFIX, DETOUR_OVERHEAD, LINK_OVERHEAD, Signature};
-use crate::wire::{DATAGRAM_SIZE_MIN, Reader};
+use crate::wire::Reader;
 use bytes::BufMut;
 use std::net::{IpAddr, SocketAddr};
 
 const BEAT: u8 = 1;
 const ANSWER: u8 = 2;
-const PROBE: u8 = 3;
-
-/// Sealed, it is as long as a link's handshake needs on a detour.
-const PADDED_LEN: usize =
-    DATAGRAM_SIZE_MIN + LINK_OVERHEAD + DETOUR_OVERHEAD - BEAT_PREFIX.len() - size_of::<Signature>();
 
 /// So many entries with IPv6 addresses leave an answer under 1,200 bytes.
 const PAGE: usize = 28;
@@ -25,18 +20,6 @@ const PAGE: usize = 28;
 pub(super) enum Message {
     Beat(Beat),
     Answer(Answer),
-    Probe(Probe),
-}
-
-/// Its echo comes back the way that it went.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Probe {
-    pub asker: u16,
-    pub target: u16,
-    pub via: Option<u16>,
-    pub is_echo: bool,
-    /// The asker's.
-    pub stamp: Stamp,
 }
 
 /// A judge's process, and a reading of its clock. A beat that returns a recent one is no replay.
@@ -154,11 +137,6 @@ impl Message {
                 answer.entries.iter().for_each(|entry| put_entry(&mut out, entry));
                 put_summary(&mut out, &answer.summary);
             }
-            &Self::Probe(Probe { asker, target, via, is_echo, stamp }) => {
-                out.put_slice(&[PROBE, is_echo.into()]);
-                [asker, target, via.unwrap_or(target)].into_iter().for_each(|number| out.put_u16(number));
-                put_stamp(&mut out, stamp);
-            }
         }
         out
     }
@@ -185,11 +163,6 @@ impl Message {
                 let entries: Vec<_> = (0..from.u8()?).map(|_| entry(from)).collect::<Option<_>>()?;
                 let summary = summary(from, &entries)?;
                 Some(Self::Answer(Answer { judge, stamp, term, sent_at, verdict, versions, entries, summary }))
-            }
-            PROBE => {
-                let (is_echo, asker, target, via) = (from.u8()? != 0, from.u16()?, from.u16()?, from.u16()?);
-                let via = Some(via).filter(|&via| via != target);
-                Some(Self::Probe(Probe { asker, target, via, is_echo, stamp: stamp(from)? }))
             }
             _ => None,
         }

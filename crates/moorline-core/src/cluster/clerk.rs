@@ -1,9 +1,11 @@
 //! One partition's work for the whole gateway: it sends and answers beats, and publishes who is in.
 
-use super::beat::{Answer, Beat, Message, Probe, Summary, Verdict};
+use super::beat::{Answer, Beat, Message, Summary, Verdict};
 use super::judge::Judge;
+use super::lease::Lease;
+use super::probe::Probe;
 use super::standing::Standing;
-use super::{Cluster, Event, HOLD, LEASE, Peer, View, lock};
+use super::{Cluster, HOLD, LEASE, Peer, View, lock};
 use crate::connection::Context;
 use crate::driver::{Clock, canonical};
 use crate::keys::Lane;
@@ -75,10 +77,10 @@ impl Clerk {
         }
         self.own_judge(now);
         for (message, lane) in messages {
-            match message {
-                Message::Beat(beat) => self.judge(cx, now, &beat, lane, out),
-                Message::Probe(probe) => self.on_probe(cx, now, probe, out),
-                Message::Answer(answer) => self.standing.on_answer(now, answer),
+            match Message::decode(&message) {
+                Some(Message::Beat(beat)) => self.judge(cx, now, &beat, lane, out),
+                Some(Message::Answer(answer)) => self.standing.on_answer(now, answer),
+                None => Probe::decode(&message).into_iter().for_each(|it| self.cluster.on_probe(cx, now, it, out)),
             }
         }
         self.standing.take_census(now);
@@ -117,30 +119,12 @@ impl Clerk {
         }
         let is_answered = self.standing.lease().is_some_and(|(_, until)| until >= self.beat_at + LEASE);
         self.cluster.pace_dials(self.standing.list().len(), is_beat, is_answered);
-        for probe in self.cluster.take_probes(now, self.view.as_deref(), is_beat, || self.standing.heard_judges()) {
-            self.send_probe(cx, probe, out);
+        let is_in = |gateway| self.view.as_ref().is_some_and(|view| view.has(gateway));
+        for probe in self.cluster.take_probes(now, is_in, is_beat, || self.standing.heard_judges()) {
+            self.cluster.send_probe(cx, probe, out);
         }
         let next_probes = lock(&self.cluster.0.links).detours.deadline();
         self.deadline = self.standing.deadline(now).min(self.own_judge(now).deadline()).min(next_probes);
-    }
-
-    fn on_probe(&self, cx: &Context, now: Instant, probe: Probe, out: &mut Outbox) {
-        let own = self.cluster.0.gateway;
-        if probe.stamp.incarnation == self.cluster.0.incarnation {
-            lock(&self.cluster.0.links).detours.on_echo(now, &probe);
-        } else if probe.asker != own {
-            self.send_probe(cx, Probe { is_echo: probe.is_echo || probe.target == own, ..probe }, out);
-        }
-    }
-
-    fn send_probe(&self, cx: &Context, probe: Probe, out: &mut Outbox) {
-        let end = if probe.is_echo { probe.asker } else { probe.target };
-        let next = probe.via.filter(|&via| via != self.cluster.0.gateway).unwrap_or(end);
-        let links = lock(&self.cluster.0.links);
-        let address = links.address_of(next).or_else(|| links.detours.judges.get(&next).copied());
-        address
-            .into_iter()
-            .for_each(|address| send(cx, next, address, Lane::Short, &Message::Probe(probe).encode_padded(), out));
     }
 
     fn report_waits(&mut self, cx: &Context, now: Instant) {
@@ -191,12 +175,14 @@ impl Clerk {
             self.cluster.follow_rolls(enrolled);
         }
         let (lease, last) = (self.standing.lease(), self.view.take());
+        let view = |own, sightings| {
+            let (members, holders) = (self.enrolled.clone(), self.enrolled.clone());
+            Arc::new(View { own, members, holders, lease: Lease::ENDLESS, sightings })
+        };
         self.view = lease.map(|(own, _)| match &last {
             Some(last) if last.own == own && (!has_news || last.members == self.enrolled) => last.clone(),
-            Some(last) if last.own == own => {
-                Arc::new(View { own, members: self.enrolled.clone(), sightings: last.sightings.clone() })
-            }
-            _ => Arc::new(View { own, members: self.enrolled.clone(), sightings: self.standing.sightings() }),
+            Some(last) if last.own == own => view(own, last.sightings.clone()),
+            _ => view(own, self.standing.sightings()),
         });
         *lock(&self.cluster.0.view) = self.view.clone().zip(lease.map(|(_, until)| until));
         let (judges, leases) = self.standing.judges(now);
@@ -207,33 +193,7 @@ impl Clerk {
         cx.metrics.set(Metric::ClusterDetours, lock(&self.cluster.0.links).detours.len() as u64);
         cx.metrics.set(Metric::ClusterLinks, self.cluster.links_up() as u64);
         if last.as_ref().map(Arc::as_ptr) != self.view.as_ref().map(Arc::as_ptr) {
-            self.announce(cx, last.as_deref());
-        }
-    }
-
-    fn announce(&self, cx: &Context, last: Option<&View>) {
-        let view = self.view.as_deref();
-        cx.metrics.set(Metric::ClusterMembers, view.map_or(0, |view| view.gateways().count() as u64));
-        let same_term = last.filter(|last| view.is_some_and(|view| view.own == last.own));
-        if let (Some(last), None) = (last, same_term) {
-            cx.metrics.count(Metric::ClusterTermsEnded);
-            tracing::info!("this gateway is out of the cluster");
-            self.cluster.tell(&Event::Out(last.own.term));
-        }
-        let Some(view) = view else { return };
-        if same_term.is_none() {
-            tracing::info!(members = view.gateways().count(), "this gateway is in the cluster");
-            self.cluster.tell(&Event::In(view.own.term));
-        }
-        let before = same_term.map_or(&[][..], View::members);
-        let is_only_here =
-            |peer: &&Peer, other: &[Peer]| peer.gateway != view.own.gateway && other.binary_search(peer).is_err();
-        for &peer in before.iter().filter(|peer| is_only_here(peer, &view.members)) {
-            tracing::info!(gateway = peer.gateway, "a gateway is out of the cluster");
-            self.cluster.tell(&Event::Left(peer));
-        }
-        for &peer in view.members.iter().filter(|peer| is_only_here(peer, before)) {
-            self.cluster.tell(&Event::Joined(peer));
+            self.cluster.announce(cx, last.as_deref(), self.view.as_deref());
         }
     }
 }

@@ -1,12 +1,11 @@
-//! A way round a cut between two gateways that are both in. They share a judge that hears both, and it passes their
-//! datagrams on. Links notice only the delay. journal/detours.md has the reasons.
+//! A way round a cut between two gateways. A third that hears both relays their datagrams, and links notice only the
+//! delay. journal/detours.md has the reasons.
 //!
-//! A sibling that is in doubt is probed directly, and then through each judge in turn. Only an echo begins a detour, so
-//! one that is dead, paused or overloaded draws no traffic to the judges.
+//! A sibling that is in doubt is probed directly, and then through each relay in turn. Only an echo begins a detour, so
+//! one that is dead, paused or overloaded draws no traffic to the relays.
 
-use super::beat::{Probe, Stamp};
-use super::bench::Judges;
-use super::{Cluster, View, lock};
+use super::probe::Probe;
+use super::{Cluster, lock};
 use crate::keys::{FleetKeys, Hop};
 use crate::{Instant, MILLISECOND, Micros, SECOND};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +14,9 @@ use std::net::SocketAddr;
 /// Between a gateway's rounds of probes, in a small cluster. In a larger one, all may be probing one slow sibling.
 const ROUND: Micros = 100 * MILLISECOND;
 const PROBED_IN_A_ROUND: usize = 16;
-/// By the whole cluster. In a split everybody is in doubt, and the judges must still have time for beats.
+/// By the whole cluster. In a split everybody is in doubt, and the relays have other work.
 const RELAYED_IN_A_ROUND: usize = 100;
-/// After so many turns without an echo another judge is tried.
+/// After so many turns without an echo another relay is tried.
 const SILENT_TURNS: u32 = 3;
 /// After so many without a use or a new doubt, a sibling is no longer probed.
 const IDLE_TURNS: u32 = 100;
@@ -34,7 +33,7 @@ struct Doubt {
     silent_turns: u32,
     idle_turns: u32,
     via: Option<u16>,
-    /// The judge that the sibling's own detour takes, which is probed next. To follow it unasked would keep both on a detour for good.
+    /// The relay that the sibling's own detour takes, which is probed next. To follow it unasked would keep both on a detour for good.
     hint: Option<u16>,
     /// Where a link sends to. A sibling that has dialled may have done so from another address than its roll's.
     link_address: Option<SocketAddr>,
@@ -48,7 +47,7 @@ pub(super) struct Detours {
     /// For how many rounds each dial has been under way.
     dials: BTreeMap<u16, u64>,
     /// Those that this gateway hears. One that is out is on no roll.
-    pub judges: BTreeMap<u16, SocketAddr>,
+    pub relays: BTreeMap<u16, SocketAddr>,
     cursor: u16,
     next_round: Instant,
 }
@@ -62,16 +61,16 @@ impl Detours {
     fn take_via(&mut self, gateway: u16) -> Option<SocketAddr> {
         let doubt = self.doubts.get_mut(&gateway).filter(|doubt| doubt.via.is_some())?;
         doubt.idle_turns = 0;
-        self.judges.get(&doubt.via?).copied()
+        self.relays.get(&doubt.via?).copied()
     }
 
     pub fn on_echo(&mut self, now: Instant, echo: &Probe) {
-        let Some(doubt) = self.doubts.get_mut(&echo.target).filter(|_| now - echo.stamp.at < ECHO_WITHIN) else {
+        let Some(doubt) = self.doubts.get_mut(&echo.target).filter(|_| now - echo.at < ECHO_WITHIN) else {
             return;
         };
         if echo.via.is_none() {
             self.doubts.remove(&echo.target);
-        } else if doubt.since.is_some_and(|since| since <= echo.stamp.at)
+        } else if doubt.since.is_some_and(|since| since <= echo.at)
             && (doubt.via.is_none() || doubt.via == echo.via || doubt.silent_turns > SILENT_TURNS)
         {
             (doubt.via, doubt.silent_turns) = (echo.via, 0);
@@ -91,15 +90,14 @@ impl Detours {
         if self.doubts.is_empty() && self.dials.is_empty() { Instant::NEVER } else { self.next_round }
     }
 
-    /// The siblings that are to be probed now, and through which judge.
+    /// The siblings that are to be probed now, and through which relay.
     fn round(&mut self, now: Instant, own: u16, listed: usize) -> Vec<(u16, Option<u16>)> {
         let in_turn = self.doubts.range(self.cursor..).chain(self.doubts.range(..self.cursor));
         let (mut probes, mut relayed) = (Vec::new(), 0);
         for gateway in Vec::from_iter(in_turn.map(|(&gateway, _)| gateway).take(PROBED_IN_A_ROUND)) {
             let doubt = self.doubts.entry(gateway).or_default();
             doubt.since.get_or_insert(now);
-            let others =
-                Judges::from_iter(self.judges.keys().copied().filter(|&judge| judge != own && judge != gateway));
+            let others = Vec::from_iter(self.relays.keys().copied().filter(|&relay| relay != own && relay != gateway));
             let next = others.get((usize::from(own) + doubt.turns as usize) % others.len().max(1)).copied();
             let via = doubt
                 .via
@@ -121,13 +119,13 @@ impl Detours {
 }
 
 impl Cluster {
-    /// The probes that are due. `judges` are those that this gateway hears.
+    /// The probes that are due. `relays` are those that this gateway hears.
     pub(super) fn take_probes(
         &self,
         now: Instant,
-        view: Option<&View>,
+        may_answer: impl Fn(u16) -> bool,
         is_beat: bool,
-        judges: impl FnOnce() -> BTreeMap<u16, SocketAddr>,
+        relays: impl FnOnce() -> BTreeMap<u16, SocketAddr>,
     ) -> Vec<Probe> {
         let links = &mut *lock(&self.0.links);
         let (detours, own) = (&mut links.detours, self.0.gateway);
@@ -148,25 +146,23 @@ impl Cluster {
                 detours.doubt(gateway, None);
             }
         }
-        detours
-            .doubts
-            .retain(|&gateway, doubt| doubt.idle_turns < IDLE_TURNS && view.is_some_and(|it| it.has(gateway)));
-        let stamp = Stamp { incarnation: self.0.incarnation, at: now };
-        let probe = |(target, via)| Probe { asker: own, target, via, is_echo: false, stamp };
-        detours.judges = judges();
+        detours.doubts.retain(|&gateway, doubt| doubt.idle_turns < IDLE_TURNS && may_answer(gateway));
+        let incarnation = self.0.incarnation;
+        let probe = |(target, via)| Probe { asker: own, target, via, is_echo: false, incarnation, at: now };
+        detours.relays = relays();
         detours.round(now, own, links.listed).into_iter().map(probe).collect()
     }
 
-    /// Where a sibling's envelopes go by the rolls, and whether that is a judge that must pass them on.
+    /// Where a sibling's envelopes go by the rolls, and whether that is a relay that must pass them on.
     pub(crate) fn way_for_envelopes(&self, gateway: u16) -> Option<(SocketAddr, bool)> {
         let mut links = lock(&self.0.links);
         let address = links.address_of(gateway)?;
         links.detours.forwarded_to.insert(gateway);
-        let judge = links.detours.take_via(gateway);
-        Some((judge.unwrap_or(address), judge.is_some()))
+        let relay = links.detours.take_via(gateway);
+        Some((relay.unwrap_or(address), relay.is_some()))
     }
 
-    /// The sibling at a link's address and the address of a judge, if its datagrams take a detour.
+    /// The sibling at a link's address and the address of a relay, if its datagrams take a detour.
     pub(super) fn detour_to(&self, address: SocketAddr) -> Option<(u16, SocketAddr)> {
         let mut links = lock(&self.0.links);
         let (&gateway, _) = links.detours.doubts.iter().find(|&(&gateway, doubt)| {

@@ -6,6 +6,7 @@ use super::{Cluster, Peer, Term, lock};
 use crate::keys::FleetKeys;
 use crate::{ConnectionRef, Dial, MILLISECOND, Micros};
 use bytes::{BufMut, BytesMut};
+use moorline_log::Id;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
@@ -36,10 +37,11 @@ impl Purpose {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum LinkError {
-    /// [`Event::LinkUp`](super::Event::LinkUp) or [`Event::DialFailed`](super::Event::DialFailed) follows.
+    /// [`Event::LinkUp`](super::Event::LinkUp) or [`Event::DialFailed`](super::Event::DialFailed) follows, unless a
+    /// new plan names a process that has dialled already.
     #[error("the link is being dialled")]
     Dialling,
-    /// No judge that this gateway hears has that sibling on its roll.
+    /// The plan does not list that sibling, or no judge that this gateway hears has it on its roll.
     #[error("that gateway is not in the cluster")]
     NoSuchGateway,
     /// [`Event::Writable`](super::Event::Writable) or [`Event::LinkDown`](super::Event::LinkDown) follows.
@@ -64,6 +66,8 @@ pub(super) struct LinkState {
     pub connection: ConnectionRef,
     pub gateway: u16,
     pub incarnation: u64,
+    /// Of two links between the same processes, the later has the higher.
+    pub serial: u64,
     pub served: Vec<Purpose>,
     pub outgoing: Mutex<Outgoing>,
 }
@@ -119,6 +123,11 @@ impl Link {
         self.0.gateway
     }
 
+    /// The process at the other end.
+    pub fn peer(&self) -> Id {
+        Id { number: self.0.gateway, process: self.0.incarnation }
+    }
+
     /// Whether that is a term of the process at the other end. A link outlasts its sibling's terms, but not its process.
     pub fn reaches(&self, term: Term) -> bool {
         self.0.incarnation == term.incarnation
@@ -157,7 +166,7 @@ impl Link {
     }
 
     /// If the connection has ended, its handler says so.
-    fn ask(&self, request: Request) {
+    pub(super) fn ask(&self, request: Request) {
         _ = self.0.connection.message(Box::new(request));
     }
 }
@@ -179,9 +188,13 @@ impl fmt::Debug for Link {
 /// All of a gateway's links.
 #[derive(Default)]
 pub(super) struct Links {
-    /// Oldest first. Two gateways that dial each other at once have two.
+    /// Oldest first, and one for each process. Among judges, two gateways that dial each other at once have two.
     pub up: BTreeMap<u16, Vec<Link>>,
-    pub dialling: BTreeMap<u16, SocketAddr>,
+    pub dialling: BTreeMap<u16, (SocketAddr, ConnectionRef)>,
+    has_plan: bool,
+    last_serial: u64,
+    /// By number: the process and the serial of the last link that has ended here.
+    ended: BTreeMap<u16, (u64, u64)>,
     /// Those of them that had no time, and are queued again at the next beat.
     busy: Vec<u16>,
     /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
@@ -200,18 +213,67 @@ pub(super) struct Links {
 }
 
 impl Links {
-    /// By the judges' rolls. A gateway has phones before this one's list has it, and after.
-    pub fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
+    pub fn new(has_plan: bool) -> Self {
+        Self { has_plan, ..Self::default() }
+    }
+
+    fn entry_of(&self, gateway: u16) -> Option<(&Peer, &SocketAddr)> {
         let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
-        self.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway).map(|(_, &address)| address)
+        self.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway)
+    }
+
+    /// By the plan, or the judges' rolls. A gateway has phones before this one's list has it, and after.
+    pub fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
+        self.entry_of(gateway).map(|(_, &address)| address)
+    }
+
+    pub fn lists(&self, id: Id) -> bool {
+        self.enrolled.contains_key(&id.into())
+    }
+
+    /// The link that users get for a number.
+    fn current(&self, gateway: u16) -> Option<&Link> {
+        self.up.get(&gateway)?.iter().find(|link| !self.has_plan || self.lists(link.peer()))
+    }
+
+    pub fn to(&self, id: Id) -> Option<&Link> {
+        self.up.get(&id.number)?.iter().find(|link| link.peer() == id)
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
+    }
+
+    /// The process and the serial of the last link to that gateway that has ended here.
+    pub fn last_ended(&self, gateway: u16) -> (u64, u64) {
+        self.ended.get(&gateway).copied().unwrap_or_default()
+    }
+
+    pub fn remove(&mut self, link: &Link) {
+        self.up.entry(link.gateway()).or_default().retain(|other| other != link);
+        self.up.retain(|_, up| !up.is_empty());
+        let (process, serial) = self.last_ended(link.gateway());
+        if process != link.0.incarnation || serial < link.0.serial {
+            self.ended.insert(link.gateway(), (link.0.incarnation, link.0.serial));
+        }
     }
 }
 
 impl Cluster {
     /// The link to a sibling, which is the same until it goes down. If there is none, this dials one.
     pub fn link(&self, gateway: u16) -> Result<Link, LinkError> {
+        self.find_or_dial(&mut lock(&self.0.links), gateway)
+    }
+
+    /// The same, for that very process of the plan.
+    pub fn link_to(&self, id: Id) -> Result<Link, LinkError> {
         let mut links = lock(&self.0.links);
-        if let Some(link) = links.up.get(&gateway).and_then(|up| up.first()) {
+        if links.lists(id) { self.find_or_dial(&mut links, id.number) } else { Err(LinkError::NoSuchGateway) }
+    }
+
+    fn find_or_dial(&self, links: &mut Links, gateway: u16) -> Result<Link, LinkError> {
+        if let Some(link) = links.current(gateway) {
             return Ok(link.clone());
         }
         let address =
@@ -221,7 +283,7 @@ impl Cluster {
         }
         if !links.dialling.contains_key(&gateway) {
             links.queued.insert(gateway.wrapping_sub(self.0.gateway), address);
-            self.begin_dials(&mut links);
+            self.begin_dials(links);
         }
         Err(LinkError::Dialling)
     }
@@ -243,14 +305,15 @@ impl Cluster {
     /// Returns whether one was queued, and still needed.
     fn begin_dial(&self, links: &mut Links, gateway: u16) -> Result<bool, LinkError> {
         let distance = gateway.wrapping_sub(self.0.gateway);
-        let address = links.queued.get(&distance).copied().filter(|_| !links.up.contains_key(&gateway));
+        let address = links.queued.get(&distance).copied().filter(|_| links.current(gateway).is_none());
+        let address = address.map(|queued| links.address_of(gateway).filter(|_| links.has_plan).unwrap_or(queued));
         if let Some(address) = address {
             let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
             let rtt = links.listed as Micros * INITIAL_RTT_PER_GATEWAY;
             dial.initial_rtt = Some(rtt.clamp(*INITIAL_RTT.start(), *INITIAL_RTT.end()));
             let handler = Box::new(LinkHandler::new(self.clone(), Some(gateway)));
-            self.0.link_endpoint.dial(dial, handler).map_err(|_| LinkError::Down)?;
-            links.dialling.insert(gateway, address);
+            let connection = self.0.link_endpoint.dial(dial, handler).map_err(|_| LinkError::Down)?;
+            links.dialling.insert(gateway, (address, connection));
         }
         links.queued.remove(&distance);
         Ok(address.is_some())
@@ -261,10 +324,17 @@ impl Cluster {
         lock(&self.0.links).busy.push(gateway);
     }
 
+    /// That sibling has just started or returned, and a dial from before would have backed off.
+    pub(super) fn give_up_dial(&self, gateway: u16) {
+        if let Some((_, connection)) = lock(&self.0.links).dialling.get(&gateway) {
+            _ = connection.abort(0, "the dial was given up");
+        }
+    }
+
     pub(super) fn end_dial(&self, gateway: u16) {
         let mut links = lock(&self.0.links);
         links.dialling.remove(&gateway);
-        if !links.up.contains_key(&gateway) {
+        if links.current(gateway).is_none() {
             links.failed.insert(gateway);
         }
         self.begin_dials(&mut links);
@@ -279,7 +349,9 @@ impl Cluster {
             let Links { recent, failed, up, busy, dialling, queued, .. } = &mut *links;
             recent.clear();
             for gateway in busy.drain(..) {
-                queued.extend(dialling.remove(&gateway).map(|address| (gateway.wrapping_sub(self.0.gateway), address)));
+                queued.extend(
+                    dialling.remove(&gateway).map(|(address, _)| (gateway.wrapping_sub(self.0.gateway), address)),
+                );
                 failed.insert(gateway);
             }
             failed.retain(|gateway| !up.contains_key(gateway));

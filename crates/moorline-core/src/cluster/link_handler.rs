@@ -1,4 +1,7 @@
 //! One link's connection: the proofs of the keyring, and a unidirectional stream for each channel and direction.
+//!
+//! Two processes of a plan keep one link. The one with the lower number takes or declines each connection before either
+//! end uses it, so two dials at once lose nothing. A new link replaces an old one only once an end has given that up.
 
 use super::detour::DOUBT_EVERY;
 use super::link::{LinkState, Outgoing, QUEUED_MAX, Request};
@@ -10,6 +13,7 @@ use crate::{
     StreamId, Turn, micros,
 };
 use bytes::{Buf, BufMut};
+use moorline_log::Id;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -26,13 +30,21 @@ const LENGTH_LEN: usize = size_of::<u32>();
 /// What each end sends first, and again under each new minting secret. A later release may append to the claim.
 ///
 /// ```text
-/// signature of the sender's exporter value and the claim | claim: gateway, incarnation, count and purposes
+/// signature of the sender's exporter value and the claim | claim: gateway, incarnation, count and purposes, ended
 /// ```
 struct Proof {
     config_id: u8,
     gateway: u16,
     incarnation: u64,
     served: Vec<Purpose>,
+    /// From a dialler: the process and the serial of its last link to that number.
+    ended: (u64, u64),
+}
+
+impl Proof {
+    fn id(&self) -> Id {
+        Id { number: self.gateway, process: self.incarnation }
+    }
 }
 
 pub(super) struct LinkHandler {
@@ -41,6 +53,10 @@ pub(super) struct LinkHandler {
     dialled: Option<u16>,
     /// Once the sibling has proved the keyring, with the config ID of its latest proof.
     link: Option<(Link, u8)>,
+    /// The proof of a sibling that has yet to take this connection.
+    offered: Option<Proof>,
+    /// It has reached a process, and another dial would fare no better just now.
+    is_declined: bool,
     /// What the link will take over.
     early: Mutex<Outgoing>,
     /// The config ID of our latest proof.
@@ -76,6 +92,8 @@ impl LinkHandler {
             cluster,
             dialled,
             link: None,
+            offered: None,
+            is_declined: false,
             early,
             proved_under: None,
             sending,
@@ -104,6 +122,11 @@ impl LinkHandler {
         claim.put_u64(self.cluster.0.incarnation);
         claim.put_u8(purposes.len() as u8);
         claim.put_slice(&purposes);
+        if let Some(gateway) = self.dialled.filter(|_| self.cluster.has_control()) {
+            let (process, serial) = lock(&self.cluster.0.links).last_ended(gateway);
+            claim.put_u64(process);
+            claim.put_u64(serial);
+        }
         let signature = keys.sign(Signed::LinkProof, &binding(connection, connection.side(), &claim));
         _ = lock(self.outgoing()).push(Purpose::PROOFS, &[&signature[..], &claim].concat());
         self.flush(connection);
@@ -116,28 +139,62 @@ impl LinkHandler {
             &mut Reader::new(self.cluster.keys().verify(Signed::LinkProof, &signed, signature).then_some(claim)?);
         let (gateway, incarnation) = (from.u16()?, from.u64()?);
         let served = from.u8_prefixed()?.iter().copied().map(Purpose).collect();
-        Some(Proof { config_id: signature[0], gateway, incarnation, served })
+        let ended = from.u64().zip(from.u64()).unwrap_or_default();
+        Some(Proof { config_id: signature[0], gateway, incarnation, served, ended })
     }
 
     fn on_proof(&mut self, connection: &mut Turn<'_>, message: &[u8]) {
-        let is_expected = |proof: &Proof| self.dialled.is_none_or(|dialled| dialled == proof.gateway);
-        let Some(Proof { config_id, gateway, incarnation, served }) =
-            self.check_proof(connection, message).filter(is_expected)
-        else {
+        if let Ok(serial) = message.try_into().map(u64::from_be_bytes)
+            && let Some(proof) = self.offered.take()
+        {
+            return self.begin(connection, proof, Some(serial));
+        }
+        let (own, has_plan) = (self.cluster.gateway(), self.cluster.has_control());
+        self.is_declined = has_plan;
+        let is_expected = |proof: &Proof| match self.dialled {
+            Some(_) if has_plan && !lock(&self.cluster.0.links).lists(proof.id()) => false,
+            Some(dialled) => dialled == proof.gateway,
+            None => !has_plan || proof.gateway != own,
+        };
+        let Some(proof) = self.check_proof(connection, message).filter(is_expected) else {
             return connection.abort(0, "the peer has not proved that it is the sibling");
         };
-        if let Some((_, proved_under)) = &mut self.link {
-            return *proved_under = config_id;
+        match &mut self.link {
+            Some((_, proved_under)) => *proved_under = proof.config_id,
+            None if has_plan && proof.gateway < own => self.offered = Some(proof),
+            None => self.begin(connection, proof, None),
         }
-        let outgoing = std::mem::take(&mut self.early);
-        let link =
-            Link(Arc::new(LinkState { connection: connection.handle(), gateway, incarnation, served, outgoing }));
-        lock(&self.cluster.0.links).up.entry(gateway).or_default().push(link.clone());
+    }
+
+    /// The sibling has `given` the link its serial, or else this end decides.
+    fn begin(&mut self, connection: &mut Turn<'_>, proof: Proof, given: Option<u64>) {
+        let (has_plan, mut links) = (self.cluster.has_control(), lock(&self.cluster.0.links));
+        if let Some(last) = links.to(proof.id()).filter(|_| has_plan).cloned() {
+            let has_ended = proof.ended.0 == self.cluster.0.incarnation && last.0.serial <= proof.ended.1;
+            if !given.map_or(has_ended, |serial| last.0.serial < serial) {
+                last.ask(Request::Probe);
+                return connection.abort(0, "the two already have a link");
+            }
+            links.remove(&last);
+            last.abort();
+        }
+        let Proof { config_id, gateway, incarnation, served, .. } = proof;
+        let (serial, outgoing) = (given.unwrap_or_else(|| links.next_serial()), std::mem::take(&mut self.early));
+        if has_plan && given.is_none() {
+            _ = lock(&outgoing).push(Purpose::PROOFS, &serial.to_be_bytes());
+        }
+        let state = LinkState { connection: connection.handle(), gateway, incarnation, serial, served, outgoing };
+        let link = Link(Arc::new(state));
+        links.up.entry(gateway).or_default().push(link.clone());
+        drop(links);
         self.dialled.take().into_iter().for_each(|dialled| self.cluster.end_dial(dialled));
         self.link = Some((link.clone(), config_id));
         self.probe_later(connection);
         // The keys may have changed while the link was on no list.
         self.follow_keys(connection);
+        if has_plan {
+            self.flush(connection);
+        }
         self.receiving.values().for_each(|&stream| connection.resume_reading(stream));
         self.cluster.tell(&Event::LinkUp(link));
     }
@@ -283,7 +340,9 @@ impl Handler for LinkHandler {
     fn on_closed(&mut self, _connection: &mut Turn<'_>, error: &ConnectionError) {
         let gateway = self.dialled.or(self.link.as_ref().map(|(link, _)| link.gateway()));
         tracing::debug!(gateway, %error, "a link has ended");
-        if let Some(gateway) = self.dialled.take_if(|_| error.refused() == Some(Refused::Overloaded)) {
+        let is_listed = |gateway| lock(&self.cluster.0.links).address_of(gateway).is_some();
+        let is_early = |gateway| self.is_declined && is_listed(gateway) || error.refused() == Some(Refused::Overloaded);
+        if let Some(gateway) = self.dialled.take_if(|&mut gateway| is_early(gateway)) {
             self.cluster.put_off_dial(gateway);
         }
         self.end();
@@ -298,10 +357,7 @@ impl LinkHandler {
         }
         if let Some((link, _)) = self.link.take() {
             *lock(&link.0.outgoing) = Outgoing { is_down: true, ..Outgoing::default() };
-            let mut links = lock(&self.cluster.0.links);
-            links.up.entry(link.gateway()).or_default().retain(|other| *other != link);
-            links.up.retain(|_, up| !up.is_empty());
-            drop(links);
+            lock(&self.cluster.0.links).remove(&link);
             self.cluster.tell(&Event::LinkDown(link));
         }
     }

@@ -1,8 +1,10 @@
 //! Gateways that act as one (Rule 6): who is in, and the links between them.
 //!
-//! **The invariant.** At any instant, each gateway that is in has every other that is in among its [`View`]'s members,
-//! and no two of them have the same number. So at most one takes itself for a group's [home](View::home).
-//! journal/cluster-membership.md and one-cluster.md have the argument, and what it assumes of lists and clocks.
+//! `membership` follows the plan that a [`Control`] gives, and keeps the `lease` that moves need.
+//!
+//! Without a control, judges say who is in. At any instant, each gateway that is in then has every other that is in among
+//! its [`View`]'s members, and no two of them have the same number. So at most one takes itself for a group's
+//! [home](View::home). journal/cluster-membership.md and one-cluster.md have the argument, and what it assumes.
 //!
 //! A gateway is in while it has leases from enough of the judges in force, as `bench` counts them. `standing` asks for them,
 //! `judge` gives them, and `beat` has their messages. `clerk` runs both on one partition, and publishes the view. A
@@ -11,26 +13,31 @@
 //!
 //! Links are the connections of a second, private endpoint, so no limit, drain or take-over of the players' reaches
 //! them. `link` is what any thread may do with one, `link_handler` serves it, and `part` drives that endpoint beside
-//! each of the players' partitions. `detour` leads their datagrams round a cut.
+//! each of the players' partitions. `detour` leads their datagrams round a cut, where a `probe` has found a way.
 
 mod beat;
 mod bench;
 pub(crate) mod bundle;
 mod census;
 mod clerk;
+mod control;
 mod detour;
 mod evacuation;
 pub(crate) mod groups;
 mod judge;
+mod lease;
 mod link;
 mod link_handler;
+mod membership;
 pub(crate) mod moves;
 mod part;
+mod probe;
 mod sightings;
 mod standing;
 mod view;
 mod wait;
 
+pub use control::{Control, ControlEvent, Expulsion};
 pub(crate) use detour::Detoured;
 pub use link::{Link, LinkError, Purpose};
 pub use part::ClusterSetup;
@@ -84,6 +91,8 @@ pub enum Event {
     DialFailed(u16),
     /// This user's channel has room again, after [`LinkError::Full`].
     Writable(Link),
+    /// [`Cluster::plan`] has changed. This follows the events that the change has caused.
+    Plan,
 }
 
 /// A gateway's place in its cluster. Clones are the same one, and any thread may use them.
@@ -98,8 +107,9 @@ struct Shared {
     users: Vec<Weak<dyn ClusterUser>>,
     /// The view, and when its leases run out.
     view: Mutex<Option<(Arc<View>, Instant)>>,
-    /// Authentic beats and answers, which wait for the clerk.
-    inbox: Mutex<Vec<(beat::Message, Lane)>>,
+    controlled: Option<membership::Controlled>,
+    /// Authentic probes, beats and answers, which wait for one partition.
+    inbox: Mutex<Vec<(Vec<u8>, Lane)>>,
     /// A list for which the operator's word has yet to reach the clerk.
     vouched: Mutex<Option<Arc<HashMap<u16, SocketAddr>>>>,
     keys: Mutex<Arc<FleetKeys>>,

@@ -1,11 +1,13 @@
-//! One partition's share of the cluster: some of the links, and perhaps the clerk.
+//! One partition's share of the cluster: some of the links, and perhaps the membership.
 
-use super::beat::Message;
 use super::clerk::Clerk;
 use super::groups::{self, Desk, Groups};
+use super::lease::Lease;
+use super::link::Links;
 use super::link_handler::{DIAL_TIMEOUT, LinkHandler};
+use super::membership::{Controlled, Membership};
 use super::moves::{Courier, Moves};
-use super::{Cluster, ClusterUser, Purpose, Shared, lock};
+use super::{Cluster, ClusterUser, Control, Purpose, Shared, lock};
 use crate::config::require;
 use crate::connection::Context;
 use crate::driver::{Clock, EndpointSetup};
@@ -25,7 +27,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
-const ALPN: &str = "moorline-link/1";
+/// It names the version of all that a link carries.
+const ALPN: &str = "moorline-link/2";
+const JUDGED_ALPN: &str = "moorline-link/1";
 /// Several seconds of a large cluster's beats. Older ones are of no use.
 const INBOX_MAX: usize = 4096;
 /// All siblings dial a newcomer at once, and take a refusal for a cut. So a step leaves none waiting, up to 10 ms of work.
@@ -39,8 +43,10 @@ const PASSED_ON: [(Metric, Metric); 5] = [
     (Metric::HandshakesCompleted, Metric::ClusterLinkHandshakes),
 ];
 
-/// What puts a numbered server in a cluster, with the gateways of [`Endpoint::set_siblings`].
+/// What puts a numbered server in a cluster.
 pub struct ClusterSetup {
+    /// It says who is in. Without one, the gateways of [`Endpoint::set_siblings`] judge that.
+    pub control: Option<Box<dyn Control>>,
     /// What builds on it.
     pub users: Vec<Arc<dyn ClusterUser>>,
     /// Addresses that all the gateways receive at and send from. Only a connection to one of them can
@@ -59,6 +65,7 @@ type Start = fn(&Endpoint, ClusterSetup, Vec<Waker>, &mut StdRng) -> Result<Vec<
 impl Default for ClusterSetup {
     fn default() -> Self {
         Self {
+            control: None,
             users: Vec::new(),
             shared_addresses: Vec::new(),
             shared_port: 0,
@@ -69,6 +76,11 @@ impl Default for ClusterSetup {
 }
 
 impl ClusterSetup {
+    /// The `lease_s` that a process with this idle timeout must ask to be admitted with. It is whole seconds.
+    pub fn lease_for(idle_timeout: Duration) -> Duration {
+        Duration::from_secs(Lease::seconds_for(idle_timeout).into())
+    }
+
     /// Makes the cluster of the players' `endpoint`, and a part for each of its partitions.
     pub(crate) fn start(
         self,
@@ -109,6 +121,7 @@ struct Share {
     unwrapped: Outbox,
     passed_on: [u64; PASSED_ON.len()],
     groups: Desk,
+    membership: Option<Membership>,
     clerk: Option<Clerk>,
     clerks_partition: usize,
     cluster: Cluster,
@@ -150,19 +163,23 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
 impl Share {
     fn for_all(
         endpoint: &Endpoint,
-        ClusterSetup { mut users, shared_addresses, shared_port, is_local, .. }: ClusterSetup,
+        ClusterSetup { control, mut users, shared_addresses, shared_port, is_local, .. }: ClusterSetup,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
         let has_moves = !shared_addresses.is_empty();
         users.extend(has_moves.then(|| Arc::new(Courier(endpoint.clone())) as _));
-        users.push(Arc::new(groups::Courier));
+        users.extend(control.is_none().then(|| Arc::new(groups::Courier) as _));
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
         let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
         require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
         let are_distinct = purposes.len() == users.len() && !purposes.contains(&Purpose::PROOFS);
         require(are_distinct, "each user of a cluster needs a purpose of its own, from 1 to 255")?;
-        let ((server_tls, link_tls), service) = (crate::tls::anonymous(ALPN)?, Arc::new(LinkService::default()));
+        let id = control.as_ref().map(|control| control.id());
+        let has_one_number = id.is_none_or(|id| id.number == settings.keys.gateway());
+        require(has_one_number, "a gateway and its control must have the same number")?;
+        let alpn = if control.is_some() { ALPN } else { JUDGED_ALPN };
+        let ((server_tls, link_tls), service) = (crate::tls::anonymous(alpn)?, Arc::new(LinkService::default()));
         let mut setup = EndpointSetup::new(endpoint.partitions());
         // Only this process reads its links' IDs, so they have a secret of their own, which never changes.
         (setup.keyring, setup.seed, setup.wakers) = (Keyring::single(rng.random()), rng.random(), wakers);
@@ -170,9 +187,11 @@ impl Share {
         setup.server = Some((server_tls, service.clone()));
         let (link_endpoint, partitions) = Endpoint::new(setup)?;
         let gateway = settings.keys.gateway();
+        let clerks_partition = endpoint.steering().partition_of_datagram(BEAT_PREFIX);
         let cluster = Cluster(Arc::new(Shared {
             gateway: settings.keys.gateway(),
-            incarnation: rng.random_range(1..=u64::MAX),
+            incarnation: id.map_or_else(|| rng.random_range(1..=u64::MAX), |id| id.process),
+            controlled: control.map(|control| Controlled::new(control, &link_endpoint, clerks_partition)),
             users: users.iter().map(Arc::downgrade).collect(),
             view: Mutex::default(),
             vouched: Default::default(),
@@ -180,15 +199,15 @@ impl Share {
             moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses, shared_port, is_local)),
             evacuation: OnceLock::new(),
             keys: Mutex::new(settings.keys),
-            links: Mutex::default(),
+            links: Mutex::new(Links::new(id.is_some())),
             groups: Groups::new(gateway, &link_endpoint, rng.random()),
             link_endpoint,
             link_tls,
         }));
         _ = service.0.set(cluster.clone());
-        let clerks_partition = endpoint.steering().partition_of_datagram(BEAT_PREFIX);
         let part = |links: Partition| Self {
-            clerk: (links.index() == clerks_partition).then(|| Clerk::new(cluster.clone())),
+            membership: (links.index() == clerks_partition).then(|| Membership::new(cluster.clone())).flatten(),
+            clerk: (links.index() == clerks_partition && !cluster.has_control()).then(|| Clerk::new(cluster.clone())),
             groups: Desk::new(cluster.clone(), endpoint, links.index()),
             links,
             unwrapped: Outbox::default(),
@@ -210,7 +229,7 @@ impl Share {
                 let space = out.space(datagram.len() + LINK_OVERHEAD + DETOUR_OVERHEAD);
                 let wrap = |writer: &mut Writer<'_>| cx.keys.wrap_link_datagram(datagram, writer);
                 let size = cx.keys.write_for_sibling(detour.map(|(gateway, _)| gateway), space, wrap);
-                out.commit(detour.map_or(transmit.route, |(_, judge)| judge.into()), transmit.ecn, size);
+                out.commit(detour.map_or(transmit.route, |(_, relay)| relay.into()), transmit.ecn, size);
             }
             out.end_gso_batch();
         }
@@ -231,10 +250,10 @@ impl Part for Share {
         };
         let mut inbox = lock(&self.cluster.0.inbox);
         if inbox.len() < INBOX_MAX {
-            inbox.extend(Message::decode(message).map(|message| (message, lane)));
+            inbox.push((message.to_vec(), lane));
         }
         drop(inbox);
-        if self.clerk.is_none() {
+        if self.links.index() != self.clerks_partition {
             _ = self.links.endpoint().directory().send(self.clerks_partition, Mail::Reconfigured);
         }
         true
@@ -253,9 +272,13 @@ impl Part for Share {
     fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, beats: &mut Outbox) {
         if cx.endpoint().is_shut_down() && !std::mem::replace(&mut self.has_retired, true) {
             self.clerk.iter_mut().for_each(Clerk::retire);
+            self.membership.iter_mut().for_each(|it| it.retire(cx));
             self.links.endpoint().shut_down();
+            self.cluster.0.controlled.iter().for_each(Controlled::retire_partition);
         }
-        self.groups.step(cx, clock);
+        if !self.cluster.has_control() {
+            self.groups.step(cx, clock);
+        }
         // Before the clerk's look at its inbox, since this takes the mail that woke it.
         self.links.set_socket_wait(0);
         _ = (0..HANDSHAKES_PER_STEP).all(|_| self.links.start_handshake(cx.now, &mut self.unwrapped));
@@ -265,6 +288,9 @@ impl Part for Share {
             self.links.gather(cx.now);
         }
         self.wrap(cx, out);
+        if let Some(membership) = &mut self.membership {
+            membership.step(cx, clock, beats);
+        }
         if let Some(clerk) = &mut self.clerk {
             clerk.step(cx, clock, beats);
         }
@@ -280,7 +306,8 @@ impl Part for Share {
         }
         self.links
             .next_deadline()
-            .min(self.groups.deadline())
+            .min(if self.cluster.has_control() { Instant::NEVER } else { self.groups.deadline() })
+            .min(self.membership.as_ref().map_or(Instant::NEVER, Membership::deadline))
             .min(self.clerk.as_ref().map_or(Instant::NEVER, Clerk::deadline))
     }
 

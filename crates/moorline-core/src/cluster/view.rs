@@ -1,6 +1,11 @@
 //! Who is in, as one gateway sees it.
 
+use super::lease::Lease;
 use super::sightings::Sightings;
+use super::{Cluster, Event};
+use crate::connection::Context;
+use crate::{Instant, Metric};
+use moorline_log::Id;
 use std::sync::Arc;
 
 /// One stay of a gateway in the cluster. A restart, a take-over or a lapse of its leases begins another.
@@ -21,11 +26,21 @@ pub struct Peer {
     pub term: Term,
 }
 
+/// In a plan, a process has one term.
+impl From<Id> for Peer {
+    fn from(Id { number, process }: Id) -> Self {
+        Self { gateway: number, term: Term { incarnation: process, count: 0 } }
+    }
+}
+
 /// What a gateway that is in knows of the cluster.
 #[derive(Debug, PartialEq, Eq)]
 pub struct View {
     pub(super) own: Peer,
     pub(super) members: Vec<Peer>,
+    /// Every process that may have a connection with another's IDs, heard or not.
+    pub(super) holders: Vec<Peer>,
+    pub(super) lease: Lease,
     /// As they were when this term began.
     pub(super) sightings: Arc<Sightings>,
 }
@@ -51,6 +66,10 @@ impl View {
         self.members.binary_search_by_key(&gateway, |peer| peer.gateway).is_ok()
     }
 
+    pub(crate) fn is_leased_until(&self, then: Instant) -> bool {
+        then <= self.lease.until
+    }
+
     pub(super) fn has_peer(&self, peer: &Peer) -> bool {
         self.members.binary_search(peer).is_ok()
     }
@@ -58,6 +77,34 @@ impl View {
     /// The member that ranks first for a group's name. A change of members moves only the groups that it must.
     pub fn home(&self, group: u64) -> u16 {
         first_for(group, self.gateways()).unwrap_or(self.own.gateway)
+    }
+}
+
+impl Cluster {
+    /// Tells the users how the view has changed.
+    pub(super) fn announce(&self, cx: &Context, last: Option<&View>, view: Option<&View>) {
+        cx.metrics.set(Metric::ClusterMembers, view.map_or(0, |view| view.gateways().count() as u64));
+        let same_term = last.filter(|last| view.is_some_and(|view| view.own == last.own));
+        if let (Some(last), None) = (last, same_term) {
+            cx.metrics.count(Metric::ClusterTermsEnded);
+            tracing::info!("this gateway is out of the cluster");
+            self.tell(&Event::Out(last.own.term));
+        }
+        let Some(view) = view else { return };
+        if same_term.is_none() {
+            tracing::info!(members = view.gateways().count(), "this gateway is in the cluster");
+            self.tell(&Event::In(view.own.term));
+        }
+        let before = same_term.map_or(&[][..], View::members);
+        let is_only_here =
+            |peer: &&Peer, other: &[Peer]| peer.gateway != view.own.gateway && other.binary_search(peer).is_err();
+        for &peer in before.iter().filter(|peer| is_only_here(peer, &view.members)) {
+            tracing::info!(gateway = peer.gateway, "a gateway is out of the cluster");
+            self.tell(&Event::Left(peer));
+        }
+        for &peer in view.members.iter().filter(|peer| is_only_here(peer, before)) {
+            self.tell(&Event::Joined(peer));
+        }
     }
 }
 

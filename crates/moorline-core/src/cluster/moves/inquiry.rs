@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, Event, Link, Peer, View};
 use crate::{Instant, Micros};
 use std::collections::BTreeSet;
 
-/// It is over once every member of one view has answered. Whoever enters later gets a name only from one of them. A
+/// It is over once every holder of one view has answered. Whoever enters later gets a name only from one of them. A
 /// member that leaves without an answer may have passed a connection to one that had answered, so that begins a new round.
 #[derive(Default)]
 pub(super) struct Inquiry {
@@ -39,15 +39,19 @@ impl Inquiry {
         now: Instant,
         lifetime: Micros,
     ) -> bool {
+        let began = *self.began.get_or_insert(now);
+        cluster.want_view_since(began);
+        // An older one may lack a gateway that has one of the names.
+        let view = view.filter(|view| began <= view.lease.asked);
         let mut unreviewed = if view.is_some() { std::mem::take(&mut self.unreviewed) } else { BTreeSet::new() };
         let is_unreviewed = |peer: &Peer| unreviewed.contains(&peer.gateway);
         let has_lost_one = |view: &View| {
-            self.owing.iter().any(|(peer, _)| is_unreviewed(peer) && view.members().binary_search(peer).is_err())
+            self.owing.iter().any(|(peer, _)| is_unreviewed(peer) && view.holders.binary_search(peer).is_err())
         };
         if let Some(view) = view.filter(|view| self.round == 0 || has_lost_one(view)) {
-            let others = view.members().iter().filter(|peer| peer.gateway != cluster.gateway());
+            let others = view.holders.iter().filter(|peer| peer.gateway != cluster.gateway());
             (self.owing, self.round) = (others.map(|&peer| (peer, None)).collect(), self.round + 1);
-            unreviewed.extend(view.gateways());
+            unreviewed.extend(view.holders.iter().map(|peer| peer.gateway));
         }
         self.owing.retain_mut(|(peer, asked)| {
             if !unreviewed.contains(&peer.gateway) {
@@ -63,7 +67,7 @@ impl Inquiry {
             true
         });
         // One that is never in still has resets to send in the end.
-        let has_outlived_names = now - *self.began.get_or_insert(now) >= remembered_for(lifetime);
+        let has_outlived_names = now - began >= remembered_for(lifetime);
         self.round > 0 && self.owing.is_empty() || has_outlived_names
     }
 
@@ -71,7 +75,7 @@ impl Inquiry {
         match event {
             Event::LinkUp(link) | Event::LinkDown(link) => _ = self.unreviewed.insert(link.gateway()),
             Event::DialFailed(gateway) | Event::Left(Peer { gateway, .. }) => _ = self.unreviewed.insert(*gateway),
-            Event::In(_) => self.unreviewed.extend(self.owing.iter().map(|(peer, _)| peer.gateway)),
+            Event::In(_) | Event::Plan => self.unreviewed.extend(self.owing.iter().map(|(peer, _)| peer.gateway)),
             _ => {}
         }
     }

@@ -26,7 +26,7 @@ mod search;
 
 pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
-pub(crate) use names::{Name, OldName, Place, remembered_for};
+pub(crate) use names::{Name, OldName, Place, name_lifetime, remembered_for};
 
 use super::{Cluster, ClusterUser, Event, Link, Peer, Purpose, Term, View, lock};
 use crate::connection::{Key, Seal};
@@ -195,7 +195,8 @@ pub(crate) struct Ledger {
     answers: BTreeMap<u64, Answers>,
     /// The term that `pass` is good in.
     term: Option<Term>,
-    /// It changes with the term and with each answer to an inquiry, so that no record is in flight across either.
+    /// It changes with the term, with a lapse of the lease and with each answer to an inquiry, so that no record is in
+    /// flight across any.
     pass: u64,
     /// This process drains or evacuates, and gives no pass.
     is_leaving: bool,
@@ -263,7 +264,7 @@ impl Ledger {
         self.channel(link).into_iter().for_each(|channel| channel.tell(&open));
     }
 
-    fn change_pass(&mut self) {
+    pub(super) fn change_pass(&mut self) {
         self.pass += 1;
         let open = self.open();
         self.channels.iter_mut().for_each(|channel| channel.tell(&open));
@@ -310,6 +311,9 @@ impl Ledger {
                 return false;
             }
             let Ok(link) = cluster.link(gateway) else {
+                if let Some(plan) = cluster.plan() {
+                    return plan.member(departure.link.peer()).is_none();
+                }
                 let is_target = |it: &Peer| it.gateway == gateway && departure.link.reaches(it.term);
                 let is_gone = |view: &View| !view.members().iter().any(is_target);
                 return view.as_ref().is_some_and(|view| is_gone(view) && (view.has(gateway) || !may_return(gateway)));
@@ -472,9 +476,11 @@ impl Ledger {
         !answers.is_decided(number)
     }
 
-    /// The term in which a record with that pass may be adopted now.
-    pub fn admits(&self, cluster: &Cluster, pass: u64, now: Instant) -> Option<Term> {
-        cluster.view(now).map(|view| view.own().term).filter(|&term| Some(term) == self.term && pass == self.pass)
+    /// The term in which that record may be adopted now. The lease must outlast its names, so none is ever closed for it.
+    pub fn admits(&self, cluster: &Cluster, record: &Record<'_>, now: Instant) -> Option<Term> {
+        let view = cluster.view(now)?;
+        let is_covered = record.names.iter().all(|old| view.is_leased_until(now + old.left));
+        self.term.filter(|&term| term == view.own().term && record.pass == self.pass && is_covered)
     }
 
     /// From now on its names lead to the connection with that key. Their issuers are told, if a link is up or once one is.

@@ -2,8 +2,9 @@
 
 use crate::connection::Key;
 use crate::keys::IdContents;
-use crate::{Instant, Micros, SECOND};
+use crate::{Instant, Micros, SECOND, micros};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// What all the IDs have in common that a connection was given during one stay on a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +62,11 @@ struct Entry {
     /// When its connection must have given it up.
     due: Instant,
     forgotten_at: Instant,
+}
+
+/// How long a connection may keep an old ID. A peer that is silent for that long has timed out.
+pub(crate) fn name_lifetime(idle_timeout: Duration) -> Micros {
+    2 * micros(idle_timeout) + 10 * SECOND
 }
 
 /// How long a name is remembered that may be kept for `left`. The rest is for clocks' rates, and for the time that

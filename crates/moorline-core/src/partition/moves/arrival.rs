@@ -18,6 +18,10 @@ impl Partition {
         if !self.endpoint.is_accepting() || self.endpoint.is_short_of_memory() || !moves.holds_any(self.cx.now) {
             return 0;
         }
+        let view = self.endpoint.cluster().and_then(|cluster| cluster.view(self.cx.now));
+        if view.is_some_and(|view| !view.is_leased_until(self.cx.now + self.name_lifetime())) {
+            return 0;
+        }
         let free = self.places().saturating_sub(self.endpoint.directory().connections());
         self.ask_service(|service| service.room_for_moves()).unwrap_or(0).min(free as usize) as u32
     }
@@ -47,7 +51,7 @@ impl Partition {
         let has_place = is_granted || self.room_for_arrivals(moves) > moves.promised();
         let is_welcome = has_place && self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory_for(len as u64);
         let mut ledger = moves.ledger();
-        let term = ledger.admits(cluster, record.pass, self.cx.now).filter(|_| is_welcome);
+        let term = ledger.admits(cluster, record, self.cx.now).filter(|_| is_welcome);
         let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {
             return ledger.answer(link, number, false);
         };

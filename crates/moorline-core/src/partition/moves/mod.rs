@@ -7,7 +7,7 @@ mod vetting;
 mod wishes;
 
 use super::Partition;
-use crate::cluster::moves::{Message, Moves, Name, Note, Place, remembered_for};
+use crate::cluster::moves::{Message, Moves, Name, Note, Place, name_lifetime, remembered_for};
 use crate::cluster::{Cluster, Event, Link};
 use crate::connection::Key;
 use crate::endpoint::Mail;
@@ -57,11 +57,6 @@ impl MoveSteps {
     };
 }
 
-/// How long a connection may keep an old ID. A peer that is silent for that long has timed out.
-fn name_lifetime(idle_timeout: Duration) -> Micros {
-    2 * micros(idle_timeout) + 10 * SECOND
-}
-
 impl Partition {
     pub(super) fn in_cluster(&mut self, work: impl FnOnce(&MoveSteps, &mut Self)) {
         if let Some(cluster) = &self.cluster {
@@ -108,7 +103,12 @@ impl Partition {
 
     /// Every member is told where the names are whose issuer is out.
     pub(super) fn any_sibling(&mut self) -> Option<u16> {
-        let others = BTreeSet::from_iter(self.cx.siblings.keys().copied().filter(|&it| it != self.cx.keys.gateway()));
+        let view = self.endpoint.cluster().filter(|it| it.has_control()).and_then(|it| it.view(self.cx.now));
+        let mut others = match view {
+            Some(view) => BTreeSet::from_iter(view.gateways()),
+            None => self.cx.siblings.keys().copied().collect(),
+        };
+        others.remove(&self.cx.keys.gateway());
         others.into_iter().choose(&mut self.cx.rng)
     }
 
@@ -177,7 +177,7 @@ impl Partition {
             Note::Event(event) => {
                 moves.ledger().on_event(&event, this.cx.now);
                 // A review looks at every member, and the other events come once for each.
-                if matches!(event, Event::In(_) | Event::Out(_) | Event::Left(_)) {
+                if matches!(event, Event::In(_) | Event::Out(_) | Event::Left(_) | Event::Plan) {
                     moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
                 }
             }
@@ -263,12 +263,18 @@ impl Partition {
 
     /// Whether this process has yet to learn which of its number's IDs are in use elsewhere.
     pub(super) fn holds_resets(&self) -> bool {
-        self.has_lent_ids() || self.moves().is_some_and(|moves| moves.ledger().holds_resets())
+        self.has_lent_ids()
+            || self.awaits_admission()
+            || self.moves().is_some_and(|moves| moves.ledger().holds_resets())
+    }
+
+    fn awaits_admission(&self) -> bool {
+        self.endpoint.cluster().is_some_and(Cluster::awaits_admission)
     }
 
     /// Whether a connection that had this ID here may have moved, and still use it.
     pub(super) fn may_have_moved(&self, id: IdContents) -> bool {
-        if self.may_be_lent(id) {
+        if self.may_be_lent(id) || self.awaits_admission() {
             return true;
         }
         let (key, ledger) = (Name::from(id).key(), self.moves().map(Moves::ledger));

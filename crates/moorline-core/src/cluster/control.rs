@@ -1,0 +1,56 @@
+//! What the core sees of the Raft group. It never sees a vote, a disk or a seed, and no call blocks.
+
+use crate::Instant;
+use moorline_log::{Id, Plan, Report};
+use std::sync::Arc;
+use std::task::Waker;
+
+/// One process's way to the cluster's plan. journal/numbers-and-leases.md has the proofs that rest on these rules.
+///
+/// 1. All processes see one sequence of plans, each perhaps with gaps and delays.
+/// 2. A process leaves the plan only once it has ended, or by an operator's word, and never returns.
+/// 3. A member is `Lapsed` only after the plan has had it `Silent` for all of its `lease_s`.
+/// 4. A number passes to another disk only by an operator's word, or when none of its IDs can be in use.
+pub trait Control: Send {
+    /// This process. It is the same for as long as that lives, admitted or not.
+    fn id(&self) -> Id;
+
+    /// Replaces the last report. Control repeats it in every beat.
+    fn report(&mut self, report: Report);
+
+    /// Asks for a plan that is current at some time after this call. [`ControlEvent::Renewed`] follows that plan, or a
+    /// later one, and returns `asked`. A request may be dropped.
+    fn renew(&mut self, asked: Instant);
+
+    /// This process has shut down, and has no connection and no copy. It is to leave the plan, if that can be done soon.
+    fn leave(&mut self);
+
+    /// The next event. After `None`, the `waker` is woken when there is one.
+    fn poll(&mut self, waker: &Waker) -> Option<ControlEvent>;
+}
+
+/// What [`Control`] tells a gateway.
+#[derive(Clone, Debug)]
+pub enum ControlEvent {
+    /// It is committed, and later than the one before.
+    Plan(Arc<Plan>),
+    /// The answer to [`Control::renew`].
+    Renewed(Instant),
+    /// Another process may have this one's number, so the gateway shuts down.
+    Expelled(Expulsion),
+}
+
+/// Why a process may not go on with its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Expulsion {
+    /// An operator has removed it.
+    #[error("an operator has removed this gateway from the cluster")]
+    Removed,
+    /// Another process was given the number while this one was silent.
+    #[error("another gateway was started with this one's number while this one was silent")]
+    Replaced,
+    /// It was never admitted.
+    #[error("a running gateway of the cluster already has this one's number")]
+    NumberInUse,
+}

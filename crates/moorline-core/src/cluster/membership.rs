@@ -1,0 +1,299 @@
+//! Follows [`Control`]: the plan gives the view, the siblings' addresses and the lease.
+//!
+//! A gateway is in from the first plan that lists it until it shuts down. Nothing here ends for want of a majority.
+
+use super::lease::Lease;
+use super::probe::Probe;
+use super::{Cluster, Control, ControlEvent, Event, Expulsion, Peer, View, lock};
+use crate::connection::Context;
+use crate::driver::Clock;
+use crate::endpoint::Mail;
+use crate::{Endpoint, Instant, MILLISECOND, Metric, Micros, Outbox, SECOND};
+use moorline_log::{Id, Member, Plan, Report, State};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::AcqRel, Ordering::Release};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::{Wake, Waker};
+
+/// For the dials' pace, the probes, and a renewal that has had no answer.
+const TICK: Micros = 300 * MILLISECOND;
+const RENEW_EVERY: Micros = 5 * SECOND;
+/// How often the log says that a gateway of the earlier cluster is calling.
+const REMIND_EVERY: Micros = 5 * SECOND;
+
+/// What any thread may use of a gateway's [`Control`].
+pub(super) struct Controlled {
+    /// With the last report.
+    control: Mutex<(Box<dyn Control>, Report)>,
+    plan: Mutex<Option<Arc<Plan>>>,
+    /// Somebody waits for a view that is no older than this.
+    wanted: Mutex<Instant>,
+    expulsion: OnceLock<Expulsion>,
+    /// The partitions that have yet to see the shutdown.
+    serving: AtomicUsize,
+    bell: Arc<Bell>,
+}
+
+/// Wakes the partition that has the [`Membership`].
+struct Bell {
+    link_endpoint: Endpoint,
+    partition: usize,
+    has_rung: AtomicBool,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.has_rung.store(true, Release);
+        _ = self.link_endpoint.directory().send(self.partition, Mail::Reconfigured);
+    }
+}
+
+impl Controlled {
+    pub fn new(control: Box<dyn Control>, link_endpoint: &Endpoint, partition: usize) -> Self {
+        Self {
+            control: Mutex::new((control, Report::default())),
+            plan: Mutex::default(),
+            wanted: Mutex::default(),
+            expulsion: OnceLock::new(),
+            serving: link_endpoint.partitions().into(),
+            bell: Arc::new(Bell { link_endpoint: link_endpoint.clone(), partition, has_rung: true.into() }),
+        }
+    }
+
+    fn change_report(&self, change: impl FnOnce(&mut Report)) {
+        let (control, report) = &mut *lock(&self.control);
+        change(report);
+        control.report(report.clone());
+    }
+
+    /// The others take a process that has left for ended, so only the last partition says so.
+    pub fn retire_partition(&self) {
+        if self.serving.fetch_sub(1, AcqRel) == 1 {
+            lock(&self.control).0.leave();
+        }
+    }
+}
+
+impl Cluster {
+    /// Whether a [`Control`] says who is in.
+    pub fn has_control(&self) -> bool {
+        self.0.controlled.is_some()
+    }
+
+    /// This process.
+    pub fn id(&self) -> Id {
+        Id { number: self.0.gateway, process: self.0.incarnation }
+    }
+
+    /// The latest plan that lists this process. `None` until it is admitted.
+    pub fn plan(&self) -> Option<Arc<Plan>> {
+        lock(&self.0.controlled.as_ref()?.plan).clone()
+    }
+
+    /// Replaces what this gateway tells the planner. It cannot take back that the gateway is leaving.
+    pub fn report(&self, report: Report) {
+        let replace = |last: &mut Report| *last = Report { is_leaving: last.is_leaving || report.is_leaving, ..report };
+        self.0.controlled.as_ref().map(|it| it.change_report(replace)).unwrap_or_default()
+    }
+
+    /// Why the cluster has shut this gateway down, if it has.
+    pub fn expulsion(&self) -> Option<Expulsion> {
+        self.0.controlled.as_ref()?.expulsion.get().copied()
+    }
+
+    pub(super) fn report_leaving(&self) {
+        self.0.controlled.iter().for_each(|it| it.change_report(|report| report.is_leaving = true));
+    }
+
+    /// Until it is admitted, another live process may have this one's number.
+    pub(crate) fn awaits_admission(&self) -> bool {
+        self.0.controlled.as_ref().is_some_and(|it| lock(&it.plan).is_none())
+    }
+
+    /// Has the lease renewed until the view is no older than `since`.
+    pub(super) fn want_view_since(&self, since: Instant) {
+        let Some(controlled) = &self.0.controlled else { return };
+        let mut wanted = lock(&controlled.wanted);
+        if *wanted < since {
+            *wanted = since;
+            controlled.bell.wake_by_ref();
+        }
+    }
+}
+
+/// One partition's work for the whole gateway.
+pub(super) struct Membership {
+    cluster: Cluster,
+    waker: Waker,
+    plan: Option<Arc<Plan>>,
+    view: Option<Arc<View>>,
+    lease: Lease,
+    /// When it last asked for a renewal.
+    asked: Instant,
+    /// Siblings that are heard again, and have no link yet. They may still be sending on one that this end has given up.
+    returned: BTreeSet<u16>,
+    is_retired: bool,
+    next_tick: Instant,
+    next_reminder: Instant,
+    deadline: Instant,
+}
+
+impl Membership {
+    pub fn new(cluster: Cluster) -> Option<Self> {
+        Some(Self {
+            waker: cluster.0.controlled.as_ref()?.bell.clone().into(),
+            cluster,
+            plan: None,
+            view: None,
+            lease: Lease::default(),
+            asked: Instant::default(),
+            returned: BTreeSet::new(),
+            is_retired: false,
+            next_tick: Instant::default(),
+            next_reminder: Instant::default(),
+            deadline: Instant::default(),
+        })
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    pub fn retire(&mut self, cx: &Context) {
+        (self.is_retired, self.deadline) = (true, Instant::NEVER);
+        self.publish(cx, None);
+    }
+
+    pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox) {
+        let Some(controlled) = &self.cluster.0.controlled else { return };
+        let messages = std::mem::take(&mut *lock(&self.cluster.0.inbox));
+        let has_rung = controlled.bell.has_rung.swap(false, AcqRel);
+        if self.is_retired || messages.is_empty() && !has_rung && cx.now < self.deadline {
+            return;
+        }
+        let events = Vec::from_iter(std::iter::from_fn(|| lock(&controlled.control).0.poll(&self.waker)));
+        // Read after the events have come, since this thread may have been paused in between.
+        let now = clock.now();
+        self.follow(cx, events, now);
+        for (message, _) in messages {
+            match Probe::decode(&message) {
+                Some(probe) => self.cluster.on_probe(cx, now, probe, out),
+                None => self.refuse_earlier_cluster(now),
+            }
+        }
+        let is_tick = self.next_tick <= now;
+        if is_tick {
+            self.next_tick = now + TICK;
+        }
+        self.renew(now);
+        self.tend_links(cx, now, is_tick, out);
+    }
+
+    fn follow(&mut self, cx: &Context, events: Vec<ControlEvent>, now: Instant) {
+        let (id, last, lease) = (self.cluster.id(), self.plan.clone(), self.lease);
+        for event in events {
+            match event {
+                ControlEvent::Plan(plan) if plan.member(id).is_some() => self.plan = Some(plan),
+                ControlEvent::Plan(_) if self.plan.is_none() => {}
+                ControlEvent::Plan(plan) if plan.members.contains_key(&id.number) => {
+                    return self.expel(cx, Expulsion::Replaced);
+                }
+                ControlEvent::Plan(_) => return self.expel(cx, Expulsion::Removed),
+                ControlEvent::Renewed(asked) => {
+                    let own = self.plan.as_ref().and_then(|plan| plan.member(id));
+                    own.into_iter().for_each(|own| self.lease.renew(own, asked));
+                }
+                ControlEvent::Expelled(reason) => return self.expel(cx, reason),
+            }
+        }
+        let Some(plan) = self.plan.clone() else { return };
+        let is_new = last.as_ref().is_none_or(|last| !Arc::ptr_eq(last, &plan));
+        if is_new {
+            self.take_addresses(last.as_deref(), &plan);
+            self.cluster.0.controlled.iter().for_each(|it| *lock(&it.plan) = Some(plan.clone()));
+        }
+        if lease.until <= now && lease.until < self.lease.until {
+            // An inquiry may have passed this process over, so no record from before may be adopted.
+            self.cluster.moves().into_iter().for_each(|moves| moves.ledger().change_pass());
+        }
+        if is_new || lease != self.lease {
+            let peers = |has: &dyn Fn(State) -> bool| {
+                plan.members.values().filter(|it| it.id == id || has(it.state)).map(|it| Peer::from(it.id)).collect()
+            };
+            let (members, holders) = (peers(&|it| it == State::Up), peers(&|it| it != State::Lapsed));
+            let view = View { own: id.into(), members, holders, lease: self.lease, sightings: Arc::default() };
+            self.publish(cx, Some(Arc::new(view)));
+        }
+        if is_new {
+            self.cluster.tell(&Event::Plan);
+        }
+    }
+
+    fn expel(&mut self, cx: &Context, reason: Expulsion) {
+        tracing::error!(gateway = self.cluster.gateway(), "shutting down: {reason}");
+        self.cluster.0.controlled.iter().for_each(|it| _ = it.expulsion.set(reason));
+        cx.endpoint().shut_down();
+    }
+
+    fn take_addresses(&mut self, last: Option<&Plan>, plan: &Plan) {
+        let was = |member: &Member| last.and_then(|last| last.member(member.id)).map(|it| it.state);
+        let fresh = plan.members.values().filter(|it| it.state == State::Up && was(it) != Some(State::Up));
+        let fresh = Vec::from_iter(fresh.filter(|it| last.is_some() && it.id != self.cluster.id()));
+        self.returned.extend(fresh.iter().filter(|it| was(it).is_some()).map(|it| it.id.number));
+        self.cluster.follow_rolls(plan.members.values().map(|it| (it.id.into(), it.address)).collect());
+        fresh.iter().for_each(|it| self.cluster.give_up_dial(it.id.number));
+    }
+
+    fn publish(&mut self, cx: &Context, view: Option<Arc<View>>) {
+        *lock(&self.cluster.0.view) = view.clone().map(|view| (view, Instant::NEVER));
+        let last = std::mem::replace(&mut self.view, view);
+        self.cluster.announce(cx, last.as_deref(), self.view.as_deref());
+    }
+
+    /// A gateway that takes no part in moves needs no lease.
+    fn renew(&mut self, now: Instant) {
+        let Some(controlled) = self.cluster.0.controlled.as_ref().filter(|_| self.cluster.moves().is_some()) else {
+            return;
+        };
+        let wanted = *lock(&controlled.wanted);
+        let is_due = self.lease.asked < wanted || self.lease.asked + RENEW_EVERY <= now || self.lease.until <= now;
+        if self.plan.is_some() && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
+            self.asked = now;
+            lock(&controlled.control).0.renew(now);
+        }
+    }
+
+    fn tend_links(&mut self, cx: &Context, now: Instant, is_tick: bool, out: &mut Outbox) {
+        let members = || self.plan.iter().flat_map(|plan| plan.members.values());
+        let is_up = |gateway| self.view.as_ref().is_some_and(|view| view.has(gateway));
+        self.cluster.pace_dials(self.plan.as_ref().map_or(0, |plan| plan.members.len()), is_tick, true);
+        self.returned.retain(|&gateway| is_up(gateway) && self.cluster.link(gateway).is_err());
+        // One that is silent may be cut off only from the voters.
+        let may_answer = |gateway| self.plan.as_ref().is_some_and(|plan| plan.members.contains_key(&gateway));
+        let relays =
+            || BTreeMap::from_iter(members().filter(|it| it.state == State::Up).map(|it| (it.id.number, it.address)));
+        for probe in self.cluster.take_probes(now, may_answer, is_tick, relays) {
+            self.cluster.send_probe(cx, probe, out);
+        }
+        cx.metrics.set(Metric::ClusterLinks, self.cluster.links_up() as u64);
+        let links = lock(&self.cluster.0.links);
+        cx.metrics.set(Metric::ClusterDetours, links.detours.len() as u64);
+        self.deadline = self.next_tick.min(links.detours.deadline());
+    }
+
+    fn refuse_earlier_cluster(&mut self, now: Instant) {
+        if self.next_reminder <= now {
+            self.next_reminder = now + REMIND_EVERY;
+            tracing::error!(
+                "a gateway of a cluster that has a list is calling this one, and the two kinds cannot mix; take this \
+                 address off that list, give this cluster its own address and numbers, and then drain the other"
+            );
+        }
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        *lock(&self.cluster.0.view) = None;
+    }
+}
