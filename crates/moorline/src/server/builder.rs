@@ -44,6 +44,7 @@ pub struct ServerBuilder {
     pub(crate) settings: Settings,
     pub(super) tls: ServerTls,
     pub(super) layers: Vec<Arc<dyn Layer>>,
+    pub(super) wrapper: Option<Wrapper>,
     pub(crate) keyring: Option<Keyring>,
     pub(crate) gateway_id: Option<u16>,
     pub(super) siblings: Option<HashMap<u16, SocketAddr>>,
@@ -60,6 +61,8 @@ pub struct ServerBuilder {
     pub(crate) succession: Arc<Succession>,
     pub(crate) read_keyring: Option<Box<dyn Fn() -> io::Result<Keyring> + Send + Sync>>,
 }
+
+type Wrapper = Box<dyn FnOnce(Arc<dyn Service>) -> Arc<dyn Service> + Send + Sync>;
 
 /// How a server's [hand-over](ServerBuilder::hand_over) has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +96,20 @@ impl ServerBuilder {
     pub fn layer(mut self, layer: impl Layer) -> Self {
         self.layers.push(Arc::new(layer));
         self
+    }
+
+    /// Puts what `wrap` makes of the application's service in its place. `moorline-rooms` takes its own streams so.
+    #[doc(hidden)]
+    pub fn wrap_service(
+        mut self,
+        wrap: impl FnOnce(Arc<dyn Service>) -> Arc<dyn Service> + Send + Sync + 'static,
+    ) -> Self {
+        self.wrapper = Some(Box::new(wrap));
+        self
+    }
+
+    pub(super) fn wrapped(&mut self, service: impl Service) -> Arc<dyn Service> {
+        self.wrapper.take().into_iter().fold(Arc::new(service), |service, wrap| wrap(service))
     }
 
     /// How datagrams reach the network. If AF_XDP cannot start, neither does the server, and the error says why.
@@ -236,6 +253,7 @@ impl ServerBuilder {
         if self.takes_over {
             return Err(ConfigError("a take-over needs the server's own threads".into()).into());
         }
-        self.open(Local::Address(address), Arc::new(service)).map(Driver::for_host)
+        let service = self.wrapped(service);
+        self.open(Local::Address(address), service).map(Driver::for_host)
     }
 }

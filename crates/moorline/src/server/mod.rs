@@ -48,6 +48,7 @@ impl Server {
             settings: Settings::new(thread::available_parallelism().map_or(1, usize::from)),
             tls,
             layers: Vec::new(),
+            wrapper: None,
             keyring: None,
             gateway_id: None,
             siblings: None,

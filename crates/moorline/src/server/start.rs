@@ -22,7 +22,7 @@ use std::time::Duration;
 
 impl ServerBuilder {
     pub(crate) fn start(mut self, local: Local, service: impl Service) -> Result<Server, BindError> {
-        let (address, service) = (local.address(), Arc::new(service) as Arc<dyn Service>);
+        let (address, service) = (local.address(), self.wrapped(service));
         if self.takes_over && !self.has_port_to_pass(&local)? {
             return Err(ConfigError("a take-over needs Linux, and not portable or supplied sockets".into()).into());
         }
