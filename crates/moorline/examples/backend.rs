@@ -83,7 +83,7 @@ async fn room(
     let mut member = send.join_with(&room, &framed(b"joined"))?;
     loop {
         while let Some(message) = take_message(&mut read)? {
-            member.publish_waiting(&framed(&[&player[..], b": ", &message].concat())).await;
+            member.publish_or_wait(&framed(&[&player[..], b": ", &message].concat())).await?;
         }
         let state = [&room.name().to_be_bytes(), &read[..]].concat();
         (send, recv, member) = (send, recv, member).park(state).when_readable(1).await?;
@@ -100,7 +100,7 @@ async fn room(
 async fn game_server(game: &Group) -> Result<()> {
     let mut publisher = game.publisher();
     for call in ["ready", "go"] {
-        publisher.publish_waiting(&framed(call.as_bytes())).await;
+        publisher.publish_or_wait(&framed(call.as_bytes())).await?;
     }
     Ok(publisher.confirmed().await?)
 }

@@ -152,28 +152,3 @@ fn a_successor_that_speaks_only_another_version_is_refused() {
         players.play().await.unwrap();
     });
 }
-
-/// The relay makes each successor's hello that of 0.2.0, so that one gateway writes version 3 and the next reads it.
-#[test]
-fn every_kind_of_stream_passes_in_the_version_of_0_2_0() {
-    let site = Site::new();
-    let (mut old, client) = (site.gateway(""), site.client());
-    block_on(async {
-        let (mut players, mut passed) = (Players::join(&client, old.address).await, 0);
-        while passed < 3 {
-            let (ends, is_taken) = (stand_before(&old), AtomicBool::new(false));
-            let mut new = Gateway::spawn(successor(&site, old.address, &format!("--workers {}", 1 + passed)));
-            relay(ends, |number, message| match number {
-                0 => message.body[..8].copy_from_slice(&[0, 0, 0, 2, 0, 0, 0, 3]),
-                1 => assert_eq!(message.body[..4], [0, 0, 0, 3]),
-                _ => _ = is_taken.fetch_or(message.kind == TAKEN, SeqCst),
-            });
-            new.await_serving();
-            players.play().await.unwrap();
-            assert!(std::mem::replace(&mut old, new).await_exit().success());
-            // After a freeze that a busy machine has abandoned, the successor asks again without the relay.
-            passed += usize::from(is_taken.into_inner());
-        }
-        players.leave().await;
-    });
-}

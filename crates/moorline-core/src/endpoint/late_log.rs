@@ -5,7 +5,7 @@
 
 use super::late::Item;
 use super::{Key, Operation, Queued, lock};
-use crate::{Endpoint, StreamId};
+use crate::{Endpoint, Group, StreamId};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
@@ -14,8 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 /// In a log, each item is *bytes* behind its [stamp](LateLog::stamp) (8).
-pub(super) const STAMP_LEN: u64 = 8;
-const HEAD_LEN: u64 = STAMP_LEN + 4;
+const HEAD_LEN: u64 = 8 + 4;
 
 /// Memory that one old process appends to, and that passes from each of its successors to the next.
 pub trait LateLog: Send + Sync {
@@ -46,6 +45,8 @@ pub struct LateMarks {
     pub(super) taken: AtomicU64,
     /// What was taken after this has overfilled a group, and still keeps the old process's publishers waiting.
     pub(super) released: AtomicU64,
+    /// Behind the last member's finish. A writer need not set it.
+    pub(super) finished: AtomicU64,
 }
 
 #[derive(Default)]
@@ -62,6 +63,8 @@ struct State {
     is_suspended: bool,
     /// The members that have left meanwhile, each with the stamp before which it is owed the logs' publications.
     leavers: Vec<(u64, Key, Leaving)>,
+    /// The groups that take no message meanwhile, since such a member would hear it.
+    closed: Vec<Group>,
 }
 
 /// Which of a connection's members get no more.
@@ -186,6 +189,7 @@ impl Endpoint {
                 reader.overtaken.clear();
                 reader.published_to.clear();
             }
+            state.closed.drain(..).for_each(|group| group.resume());
         });
         lock(&self.0.inherited.state).is_suspended = false;
     }
@@ -193,7 +197,7 @@ impl Endpoint {
     /// They are another process's now, or nobody's.
     #[doc(hidden)]
     pub fn forget_late_logs(&self) {
-        self.with_late_logs(|state| state.logs.clear());
+        self.with_late_logs(|state| (state.logs.clear(), state.closed.clear()));
     }
 
     /// Takes what the logs hold now, as a task would, and lets go of those that are over.
@@ -228,23 +232,35 @@ impl Endpoint {
         });
     }
 
+    /// Ahead of this process's own publication, which a member that an earlier process has finished must not hear.
+    #[inline]
+    pub(crate) fn catch_up_with_finishes(&self) {
+        self.with_late_logs(|State { logs, is_suspended, .. }| {
+            if !*is_suspended && logs.iter().any(|it| it.taken() < it.log.marks().finished.load(SeqCst)) {
+                _ = self.read_logs(logs, None, u64::MAX);
+            }
+        });
+    }
+
     /// The same ahead of a member's finish. Returns the call's stamp if a publication to its group must wait.
     #[inline]
     pub(crate) fn catch_up_with_group(&self, name: u64) -> Option<u64> {
-        self.with_late_logs(|State { logs, is_suspended, .. }| {
+        self.with_late_logs(|State { logs, is_suspended, closed, .. }| {
             if !*is_suspended {
                 _ = logs.iter().any(Reader::has_unread).then(|| self.read_logs(logs, None, u64::MAX));
                 return None;
             }
             let stamp = logs.first()?.log.stamp();
-            logs.iter_mut().any(|reader| reader.has_publication(name)).then_some(stamp)
+            let is_behind = logs.iter_mut().any(|reader| reader.has_publication(name));
+            closed.extend(is_behind.then(|| self.group(name)).inspect(Group::suspend));
+            is_behind.then_some(stamp)
         })?
     }
 
     /// Has members get what earlier processes have published before `stamp`, or else before now, and no more. The caller has
     /// queued their ending, which has taken all that it could.
     pub(crate) fn end_behind_late(&self, connection: Key, leaving: Leaving, stamp: Option<u64>) {
-        let put_off = self.with_late_logs(|State { logs, is_suspended, leavers }| {
+        let put_off = self.with_late_logs(|State { logs, is_suspended, leavers, .. }| {
             let behind = logs.iter().find(|reader| *is_suspended && reader.has_unread());
             behind.map(|reader| leavers.push((stamp.unwrap_or_else(|| reader.log.stamp()), connection, leaving)))
         });

@@ -6,7 +6,7 @@
 use super::Operation;
 use crate::connection::Connection;
 use crate::take_over::Unfit;
-use crate::{DatagramOptions, StreamId, micros};
+use crate::{DatagramOptions, Endpoint, Group, StreamId, micros};
 use bytes::{Buf, BufMut, Bytes};
 use std::time::Duration;
 
@@ -28,22 +28,16 @@ const REPLACED: u8 = 15;
 const OVERTAKING: u8 = 16;
 
 const NONE: u64 = u64::MAX;
+/// A call's number and arguments.
+const HEAD_LEN: usize = 1 + 8 + 8;
 
 pub(crate) enum Passage {
     Post(Vec<u8>),
-    /// For a successor that [takes calls](Self::has_calls).
     Call(Vec<u8>),
     /// The successor does the same without it, or it matters only to this process's tasks.
     Needless,
     /// It needs this process's code or writers, so its connection must end.
     Impossible,
-}
-
-impl Passage {
-    /// Whether that version of the take-over has any but posts.
-    pub fn has_calls(version: u32) -> bool {
-        version > 3
-    }
 }
 
 impl Operation {
@@ -56,8 +50,10 @@ impl Operation {
             Self::Post { stream, ref data, .. } => post(stream, data),
             Self::Overflow(stream) => post(stream, &[]),
             Self::FinishPosts(stream) => call(FINISH, stream.0, 0, &[]),
-            Self::Left { stream, fin, behind, .. } => {
-                call(LEFT, stream.0, fin.into(), behind.map(u64::to_be_bytes).as_slice().as_flattened())
+            Self::Left { stream, fin, behind, ref group } => {
+                let name = behind.and(group.as_ref()).map(Group::name);
+                let bytes = Vec::from_iter(behind.into_iter().chain(name).flat_map(u64::to_be_bytes));
+                call(LEFT, stream.0, fin.into(), &bytes)
             }
             Self::Dropped(stream) => call(LEFT, stream.0, 0, &[]),
             Self::ResetStream(stream, code) => call(RESET, stream.0, code, &[]),
@@ -104,12 +100,21 @@ impl Operation {
         Ok(if data.is_empty() { Self::Overflow(stream) } else { Self::Post { stream, data, is_counted: false } })
     }
 
+    /// From a record. A finish that waits for late publications names its group, behind its stamp.
+    pub(crate) fn take_recorded_call(from: &[u8], endpoint: &Endpoint) -> Result<Self, Unfit> {
+        let mut call = Self::take_call(from)?;
+        if let Self::Left { group, .. } = &mut call {
+            *group = from.get(HEAD_LEN + 8..).and_then(|mut rest| rest.try_get_u64().ok()).map(|it| endpoint.group(it));
+        }
+        Ok(call)
+    }
+
     pub(crate) fn take_call(mut from: &[u8]) -> Result<Self, Unfit> {
         let (number, first, second) = (from.try_get_u8()?, from.try_get_u64()?, from.try_get_u64()?);
         let (stream, setting) = (StreamId(first), Some(first).filter(|&it| it != NONE));
         Ok(match number {
             FINISH => Self::FinishPosts(stream),
-            LEFT => Self::Left { stream, fin: second != 0, behind: from.try_get_u64().ok(), _group: None },
+            LEFT => Self::Left { stream, fin: second != 0, behind: from.try_get_u64().ok(), group: None },
             RESET => Self::ResetStream(stream, second),
             STOP => Self::StopStream(stream, second),
             PRIORITY => Self::SetPriority(stream, second as i32),

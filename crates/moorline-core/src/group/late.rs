@@ -1,8 +1,8 @@
 //! The groups' part in what an old process sends [late](crate::take_over::Late).
 
-use super::Group;
 use super::member::NOBODY;
 use super::roster::{Effects, Index, Place, Publisher, Roster};
+use super::{Group, Subscription};
 use crate::connection::Connection;
 use crate::endpoint::Leaving;
 use crate::endpoint::{Key, Operation};
@@ -85,12 +85,27 @@ impl Group {
             (roster.is_saved, self.vacating(roster, index, Roster::drop_handle))
         });
         if is_saved || behind.is_some() {
-            self.tell(connection, Operation::Left { stream, fin: true, behind, _group: Some(self.clone()) });
+            self.tell(connection, Operation::Left { stream, fin: true, behind, group: Some(self.clone()) });
         }
         if behind.is_some() {
             self.0.endpoint.end_behind_late(connection, Leaving::Member(stream), behind);
         }
         (connection, stream)
+    }
+
+    /// In a successor, before anything is published: gives a member whose finish waits for late publications a place in which
+    /// to hear them, if no handler has brought it back.
+    pub(crate) fn seat_leaver(&self, connection: Key, stream: StreamId) {
+        let seated = self.change_for(Some((connection, stream)), |roster, _, index| {
+            index.inspect(|&index| roster.reopen_unclaimed(index));
+            index.is_none().then(|| roster.join_unclaimed(connection, stream))
+        });
+        seated.into_iter().for_each(|index| self.rejoin_unclaimed(connection, stream, index));
+    }
+
+    pub(super) fn rejoin_unclaimed(&self, connection: Key, stream: StreamId, index: Index) {
+        self.note_seat(connection, index);
+        self.tell(connection, Operation::Rejoin(stream, Subscription::new(self.clone(), index)));
     }
 
     /// Publishes as a task would. The sender does not get it, if that member has passed.

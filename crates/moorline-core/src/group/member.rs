@@ -3,7 +3,7 @@
 use super::roster::{Index, Publisher, Roster};
 use super::{Group, Subscription};
 use crate::endpoint::{Key, Operation, lock};
-use crate::{Full, StreamId};
+use crate::{Full, SendError, StreamId};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::task::{Context, Poll};
@@ -100,13 +100,13 @@ impl Member {
         }
     }
 
-    /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.
-    pub async fn publish_waiting(&self, message: &[u8]) {
-        std::future::poll_fn(|context| self.poll_publish(context, message)).await;
+    /// Like [`Self::publish`], and waits as [`Group::publish_or_wait`] does. Cancel-safe.
+    pub async fn publish_or_wait(&self, message: &[u8]) -> Result<(), SendError> {
+        std::future::poll_fn(|context| self.poll_publish_or_wait(context, message)).await
     }
 
-    /// [`Self::publish_waiting`] for hand-written futures. `Pending` has published nothing.
-    pub fn poll_publish(&self, context: &mut Context<'_>, message: &[u8]) -> Poll<()> {
+    /// [`Self::publish_or_wait`] for hand-written futures. `Pending` has published nothing.
+    pub fn poll_publish_or_wait(&self, context: &mut Context<'_>, message: &[u8]) -> Poll<Result<(), SendError>> {
         self.group.poll_append(Some(self.index), context, message)
     }
 

@@ -86,18 +86,20 @@ impl Group {
     /// a take-over's freeze. It is not full for a handler whose connection has ended.
     ///
     /// After a hand-over the message goes to the successor's group of this name. With no successor, the group stays full.
-    /// So does a cluster's group after a shutdown, where [`Self::publish_waiting`] returns without publishing.
+    /// So does a cluster's group after a shutdown.
     pub fn publish(&self, message: &[u8]) -> Result<(), Full> {
         self.append(None, message, None)
     }
 
     /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.
-    pub async fn publish_waiting(&self, message: &[u8]) {
-        std::future::poll_fn(|context| self.poll_publish(context, message)).await;
+    ///
+    /// If the group stays full for good, it gives [`SendError::GroupLost`].
+    pub async fn publish_or_wait(&self, message: &[u8]) -> Result<(), SendError> {
+        std::future::poll_fn(|context| self.poll_publish_or_wait(context, message)).await
     }
 
-    /// [`Self::publish_waiting`] for hand-written futures. `Pending` has published nothing.
-    pub fn poll_publish(&self, context: &mut Context<'_>, message: &[u8]) -> Poll<()> {
+    /// [`Self::publish_or_wait`] for hand-written futures. `Pending` has published nothing.
+    pub fn poll_publish_or_wait(&self, context: &mut Context<'_>, message: &[u8]) -> Poll<Result<(), SendError>> {
         self.poll_append(None, context, message)
     }
 
@@ -105,8 +107,18 @@ impl Group {
         self.0.endpoint.is(endpoint).then_some(()).ok_or(SendError::ForeignGroup)
     }
 
-    fn poll_append(&self, sender: Option<Index>, context: &Context<'_>, message: &[u8]) -> Poll<()> {
-        self.append(sender, message, Some(Publisher::Task(context.waker(), sender))).map_or(Poll::Pending, Poll::Ready)
+    fn poll_append(&self, sender: Option<Index>, context: &Context<'_>, message: &[u8]) -> Poll<Result<(), SendError>> {
+        let (appended, endpoint) =
+            (self.append(sender, message, Some(Publisher::Task(context.waker(), sender))), &self.0.endpoint);
+        let is_lost = match self.cluster() {
+            Some(_) => endpoint.is_shut_down(),
+            None => appended.is_err() && endpoint.late().is_some_and(|late| late.refuses()),
+        };
+        if is_lost {
+            Poll::Ready(Err(SendError::GroupLost))
+        } else {
+            appended.map_or(Poll::Pending, |()| Poll::Ready(Ok(())))
+        }
     }
 
     fn append(&self, sender: Option<Index>, message: &[u8], publisher: Option<Publisher<'_>>) -> Result<(), Full> {
@@ -116,6 +128,7 @@ impl Group {
             let task = if let Some(Publisher::Task(waker, _)) = publisher { Some(waker) } else { None };
             return if message.is_empty() { Ok(()) } else { cluster.publish(self, sender, message, task) };
         }
+        self.0.endpoint.catch_up_with_finishes();
         self.change(|roster, effects| self.append_to(roster, effects, sender, message, publisher))
     }
 

@@ -28,13 +28,13 @@ impl Publisher {
         self.group.append(self.seat, message, None)
     }
 
-    /// Like [`Self::publish`], and waits while the group is full. Cancel-safe.
-    pub async fn publish_waiting(&mut self, message: &[u8]) {
-        poll_fn(|context| self.poll_publish(context, message)).await;
+    /// Like [`Self::publish`], and waits as [`Group::publish_or_wait`] does. Cancel-safe.
+    pub async fn publish_or_wait(&mut self, message: &[u8]) -> Result<(), SendError> {
+        poll_fn(|context| self.poll_publish_or_wait(context, message)).await
     }
 
-    /// [`Self::publish_waiting`] for hand-written futures. `Pending` has published nothing.
-    pub fn poll_publish(&mut self, context: &mut Context<'_>, message: &[u8]) -> Poll<()> {
+    /// [`Self::publish_or_wait`] for hand-written futures. `Pending` has published nothing.
+    pub fn poll_publish_or_wait(&mut self, context: &mut Context<'_>, message: &[u8]) -> Poll<Result<(), SendError>> {
         self.group.poll_append(self.seat, context, message)
     }
 
@@ -44,8 +44,7 @@ impl Publisher {
     /// It gives [`SendError::GroupLost`] if any was given up since the last answer: it was sent to a log that was lost.
     /// Some members may have had it, and the publisher can go on. While no home can be reached it waits, however long.
     ///
-    /// It gives the same error after a shutdown. Nothing is published then: [`Self::publish`] gives [`Full`], and
-    /// [`Self::publish_waiting`] returns at once.
+    /// It gives the same error after a shutdown. Nothing is published then.
     pub async fn confirmed(&mut self) -> Result<(), SendError> {
         poll_fn(|context| self.poll_confirmed(context)).await
     }

@@ -1,8 +1,7 @@
 //! Groups in a take-over. Only one that owes a member messages, its end or a turn has a record.
 
+use super::Group;
 use super::roster::Backlog;
-use super::{Group, Subscription};
-use crate::endpoint::Operation;
 use crate::snapshot::chunks::Exported;
 use crate::snapshot::{self, Loading, Value, Writer, schema};
 use crate::sync::lock;
@@ -18,6 +17,11 @@ impl Group {
         if roster.log.len() > 0 || roster.owes_an_end() || roster.members_in_line().next().is_some() {
             roster.describe(self.0.name, chunks, |group| record::put(out, Kind::Group, 0, |out| group.write(out)));
         }
+    }
+
+    /// The same with no record yet.
+    pub(crate) fn suspend(&self) {
+        lock(&self.0.roster).is_saved = true;
     }
 
     pub(crate) fn resume(&self) {
@@ -42,10 +46,7 @@ impl Endpoint {
             }
             unclaimed
         });
-        for (connection, stream, index) in unclaimed {
-            group.note_seat(connection, index);
-            group.tell(connection, Operation::Rejoin(stream, Subscription::new(group.clone(), index)));
-        }
+        unclaimed.into_iter().for_each(|(connection, stream, index)| group.rejoin_unclaimed(connection, stream, index));
         Ok(())
     }
 }

@@ -26,8 +26,8 @@ use thiserror::Error;
 /// The newest version of a take-over's records and messages.
 pub const VERSION: u32 = 4;
 
-/// All that this release reads and writes. Version 3 is that of 0.2.0, which skips the fields that it does not know.
-pub const VERSIONS: RangeInclusive<u32> = 3..=VERSION;
+/// All that this release reads and writes.
+pub const VERSIONS: RangeInclusive<u32> = 4..=VERSION;
 
 /// A freeze is abandoned if one of its steps takes this long, as when the successor or the application hangs.
 pub const STEP_MAX: Duration = Duration::from_millis(100);

@@ -116,7 +116,7 @@ fn a_publisher_that_finds_the_log_full_is_woken_when_the_laggard_goes() {
         });
         let alarm = Arc::<Alarm>::default();
         let waker = Waker::from(alarm.clone());
-        while group.poll_publish(&mut Context::from_waker(&waker), b"x").is_pending() {
+        while group.poll_publish_or_wait(&mut Context::from_waker(&waker), b"x").is_pending() {
             alarm.wait();
         }
         leaver.join().unwrap();

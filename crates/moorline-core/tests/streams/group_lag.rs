@@ -149,11 +149,11 @@ fn a_publisher_that_was_woken_gets_in_once_although_another_has_filled_the_log_a
     let (member, context) = (phones[0].member(), &mut Context::from_waker(Waker::noop()));
     let fill = || while group.publish(&[0; 1 << 20]).is_ok() {};
     fill();
-    assert!(member.publish(b"quiet").is_err() && group.poll_publish(context, b"quiet").is_pending());
+    assert!(member.publish(b"quiet").is_err() && group.poll_publish_or_wait(context, b"quiet").is_pending());
     world.run_for(10 * RTT);
     fill();
-    assert!(member.publish(b"quiet").is_ok() && group.poll_publish(context, b"quiet").is_ready());
-    assert!(member.publish(b"again").is_err() && group.poll_publish(context, b"again").is_pending());
+    assert!(member.publish(b"quiet").is_ok() && group.poll_publish_or_wait(context, b"quiet").is_ready());
+    assert!(member.publish(b"again").is_err() && group.poll_publish_or_wait(context, b"again").is_pending());
 }
 
 /// Rooms of one member each, which is sent 200 KB, on a budget for a fifth of that. Returns the world, and the members.

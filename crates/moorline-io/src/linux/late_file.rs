@@ -48,7 +48,8 @@ impl LateFile {
     pub fn inherit(passed: OwnedFd) -> io::Result<Self> {
         let (file, access) = (File::from(passed), ProtFlags::READ | ProtFlags::WRITE);
         let metadata = file.metadata()?;
-        if metadata.len() < size_of::<LateMarks>() as u64 {
+        // The whole first page can then be read. A mark that the writer does not know is 0.
+        if metadata.len() == 0 {
             return Err(io::ErrorKind::InvalidData.into());
         }
         // SAFETY: a new mapping, at an address of the kernel's choice.
@@ -109,6 +110,14 @@ impl Drop for LateFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_log_with_fewer_marks_is_inherited() {
+        let file = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(24).unwrap();
+        let log = LateFile::inherit(file.into()).unwrap();
+        assert_eq!(format!("{:?}", log.marks()), format!("{:?}", LateMarks::default()));
+    }
 
     #[test]
     fn what_was_written_outlasts_the_writer_and_what_was_read_takes_no_memory() {

@@ -67,4 +67,6 @@ fn a_shutdown_ends_the_wait_for_a_confirmation_and_nothing_is_accepted_after_it(
     stage.run(100 * MS);
     assert_eq!(outcome(&mut publisher), Poll::Ready(Err(SendError::GroupLost)));
     assert!(publisher.publish(b"late").is_err() && stage.group(1).publish(b"late").is_err());
+    let waited = publisher.poll_publish_or_wait(&mut Context::from_waker(Waker::noop()), b"late");
+    assert_eq!(waited, Poll::Ready(Err(SendError::GroupLost)));
 }

@@ -205,7 +205,7 @@ impl Loud {
     fn poll(&mut self) {
         let waker = Waker::from(self.woken.clone());
         if self.woken.0.swap(false, Relaxed) {
-            while self.publisher.poll_publish(&mut Context::from_waker(&waker), &[b'.'; 8000]).is_ready() {
+            while self.publisher.poll_publish_or_wait(&mut Context::from_waker(&waker), &[b'.'; 8000]).is_ready() {
                 self.count += 1;
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::faults::{churn, spoil_link};
 use crate::scene::*;
-use moorline_core::take_over::{Sorter, Terms, VERSION, VERSIONS};
+use moorline_core::take_over::{Sorter, Terms};
 use moorline_core::{Handler, Service, Turn};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -49,17 +49,13 @@ pub fn echoing(setup: &mut EndpointSetup) {
 }
 
 pub fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
-    deploy_in(VERSION, world, old, configure)
-}
-
-fn deploy_in(version: u32, world: &mut World, old: HostId, configure: fn(&mut EndpointSetup)) -> HostId {
     let heritage = world[old].endpoint.heritage();
     let new = world.add_server(|setup| {
         configure(setup);
         heritage.pass_to(setup, None).unwrap();
     });
     let (mut sorter, mut records) = (Sorter::new(world[new].endpoint.clone()), Vec::new());
-    let (terms, frozen_at) = (Terms::new(world[new].endpoint.steering(), version), world.now);
+    let (terms, frozen_at) = (Terms::new(world[new].endpoint.steering()), world.now);
     for index in 0..2 {
         world.on_worker(new, index, |worker, _, clock| worker.await_commit(clock.now(), sorter.writer()));
         world.on_worker(old, index, |worker, io, clock| {
@@ -154,13 +150,13 @@ fn a_successor_without_the_layer_never_serves_a_session_or_its_handshake() {
             panic!("the service was given HTTP/3")
         }
     }
-    for (version, age) in VERSIONS.flat_map(|it| [(it, RTT), (it, 5 * RTT)]) {
+    for age in [RTT, 5 * RTT] {
         let mut world = world_with(echoing);
         let browser = dial(&mut world, URL);
         world.run_for(age);
-        deploy_in(version, &mut world, SERVER, |setup| setup.server.as_mut().unwrap().1 = Arc::new(Nobody));
+        deploy(&mut world, SERVER, |setup| setup.server.as_mut().unwrap().1 = Arc::new(Nobody));
         world.quieten();
-        assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR), "version {version}, after {age} µs");
+        assert_eq!(browser.peer_failure(), Some(Code::NO_ERROR), "after {age} µs");
     }
 }
 
@@ -223,7 +219,7 @@ fn streams_that_are_stopped_or_discarded_as_they_open_leave_nothing_behind() {
             send(&mut world, raw, id, 0, b"\x40\x41\0", true);
         }
         world.quieten();
-        let (terms, mut records) = (Terms::new(world[SERVER].endpoint.steering(), VERSION), Vec::new());
+        let (terms, mut records) = (Terms::new(world[SERVER].endpoint.steering()), Vec::new());
         world.on_worker(SERVER, 0, |worker, io, clock| {
             worker.begin_copying(terms.clone());
             worker.freeze(io, clock);

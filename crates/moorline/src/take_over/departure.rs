@@ -4,7 +4,6 @@
 //! successor either: this process has let go of the address.
 
 use super::dials::Dials;
-use super::messages::AMENDMENT;
 use super::predecessor::Predecessor;
 use super::{late, patiently};
 use crate::server::Hooks;
@@ -101,11 +100,11 @@ impl Departure {
     fn send_amendment(&self) -> io::Result<()> {
         let amendment = catch_unwind(AssertUnwindSafe(|| self.service.amendment()));
         let amendment = amendment.map_err(|_| io::Error::other("it panicked as it saved them"))?;
-        let mut outcome = Ok(1);
+        let mut outcome = Ok(true);
         if !amendment.is_empty() {
             self.wait_for("the successor to take its amendment", |this| {
-                outcome = this.send(AMENDMENT, &amendment);
-                !matches!(outcome, Ok(0))
+                outcome = late::send_amendment(&this.listener, &this.endpoint, &amendment);
+                !matches!(outcome, Ok(false))
             });
         }
         outcome.map(drop)
@@ -120,10 +119,6 @@ impl Departure {
             Some(owed).filter(|owed| !owed.is_nothing())
         });
         self.wait_for("the connections that it has dialled to deliver their bytes", |_| debts.are_settled());
-    }
-
-    fn send(&self, kind: u8, items: &[u8]) -> io::Result<usize> {
-        late::send(&self.listener, &self.endpoint, kind, items)
     }
 
     fn late(&self) -> &Late {

@@ -80,7 +80,7 @@ impl Import {
                 LOGS => {
                     let logs = message.descriptors.into_iter().map(|it| LateFile::inherit(it).map(Arc::new));
                     self.older_logs = logs.collect::<io::Result<_>>()?;
-                    self.last_log = self.older_logs.pop_if(|_| message.body.first() == Some(&1));
+                    self.last_log = self.older_logs.pop();
                 }
                 COMMIT => return Ok(message),
                 _ => return Err(unfit(Unfit::Unreadable)),

@@ -31,7 +31,7 @@ async fn relay(connection: Connection, room: u64) {
     recv.read_u8().await.unwrap();
     let (member, mut message) = (send.join_with(&connection.cluster_group(room), b"!").unwrap(), message(0, 0));
     while recv.read_exact(&mut message).await.is_ok() {
-        member.publish_waiting(&message).await;
+        member.publish_or_wait(&message).await.unwrap();
     }
     member.finish();
     send.delivered().await.unwrap();
@@ -77,7 +77,7 @@ async fn members_on_three_gateways_hear_each_other_and_a_game_server_in_one_orde
         assert_eq!([room.members(), namesake.members()], [2, 0]);
         let mut publisher = room.publisher();
         for number in 0..MESSAGES {
-            publisher.publish_waiting(&message(PHONES, number)).await;
+            publisher.publish_or_wait(&message(PHONES, number)).await.unwrap();
         }
         publisher.confirmed().await.unwrap();
         let mut heard = Vec::new();

@@ -225,7 +225,7 @@ async fn an_evacuation_waits_for_the_task_that_relays_a_closed_connections_last_
         let message = recv.read_u16().await.unwrap();
         // A store that takes longer than an empty gateway stays.
         sleep(Duration::from_secs(3)).await;
-        member.publish_waiting(&message.to_be_bytes()).await;
+        member.publish_or_wait(&message.to_be_bytes()).await.unwrap();
         drop((send, recv));
     });
     patiently(scene.listeners[0].evacuate(100, Duration::from_secs(600))).await;

@@ -167,7 +167,7 @@ async fn a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything
     assert!(!old.await_hand_over().is_complete);
     let group = old.server.endpoint().group(ROOM);
     assert_eq!(group.publish(b"more"), Err(Full));
-    patiently(group.publish_waiting(b"more")).await;
+    assert_eq!(patiently(group.publish_or_wait(b"more")).await, Err(SendError::GroupLost));
 }
 
 #[tokio::test]
@@ -187,16 +187,16 @@ async fn late_publishers_wait_for_room_in_the_successors_group_and_lose_nothing(
 
     let (group, message) = (old.server.endpoint().group(ROOM), |number: usize| vec![number as u8; 1 << 16]);
     let mut published = 0;
-    while tokio::time::timeout(Duration::from_secs(1), group.publish_waiting(&message(published))).await.is_ok() {
+    while tokio::time::timeout(Duration::from_secs(1), group.publish_or_wait(&message(published))).await.is_ok() {
         published += 1;
         assert!(published << 16 < 3 * BOUND, "nothing slowed the publisher");
     }
     let last = message(published);
-    let mut waiting = std::pin::pin!(group.publish_waiting(&last));
+    let mut waiting = std::pin::pin!(group.publish_or_wait(&last));
     assert!(poll_once(&mut waiting).is_pending() && group.publish(b"more") == Err(Full));
     drop(release);
-    let (_, heard) = tokio::join!(patiently(waiting), hear(&mut member.2, (published + 1) << 16));
-    assert!(heard == Vec::from_iter((0..=published).flat_map(message)));
+    let (waited, heard) = tokio::join!(patiently(waiting), hear(&mut member.2, (published + 1) << 16));
+    assert!(waited.is_ok() && heard == Vec::from_iter((0..=published).flat_map(message)));
 }
 
 #[derive(Default)]

@@ -20,7 +20,7 @@ async fn tasks_that_publish_at_once_reach_every_other_member_whole_and_in_their_
         let publishers = members.into_iter().zip(0..).map(|((member, send), sender)| {
             tokio::spawn(async move {
                 for number in 0..MESSAGES {
-                    member.publish_waiting(&[sender, number].repeat(LEN / 2)).await;
+                    member.publish_or_wait(&[sender, number].repeat(LEN / 2)).await.unwrap();
                     tokio::task::yield_now().await;
                 }
                 (member, send)
@@ -52,7 +52,7 @@ async fn a_member_that_does_not_read_gets_an_error_at_both_ends() {
     let (client, server) = ends.connect().await;
     let (group, mut send) = (ends.listener.endpoint().group(1), server.open_uni().await.unwrap());
     let _member = send.join(&group).unwrap();
-    group.publish_waiting(&pattern(4 << 20)).await;
+    group.publish_or_wait(&pattern(4 << 20)).await.unwrap();
     let mut recv = client.accept_uni().await.unwrap();
     assert_eq!(patiently(send.delivered()).await, Err(SendError::Overflow));
     let error = loop {

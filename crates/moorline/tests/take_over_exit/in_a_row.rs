@@ -52,7 +52,7 @@ async fn record(connection: Connection, backend: Connection, count: Arc<Count>) 
     let record = recv.recv_to_end(4).await?;
     sleep(STORE * if number(&record).is_multiple_of(10) { 3 } else { 1 }).await;
     count.0.fetch_add(1, SeqCst);
-    connection.group(7).publish_waiting(&record).await;
+    connection.group(7).publish_or_wait(&record).await.unwrap();
     let mut to = backend.open_uni().await?;
     to.post(record.into())?;
     Ok(to.finish()?)

@@ -220,14 +220,14 @@ impl Player {
         let Ok(mut member) = send.join_with(&group, &[0, 0]) else {
             // A phone that has closed cannot join. What it has sent is relayed all the same.
             while let Some(data) = recv.recv().await? {
-                group.publish_waiting(&self.store(&mut progress, &data).await).await;
+                group.publish_or_wait(&self.store(&mut progress, &data).await).await?;
             }
             return Ok(());
         };
         loop {
             (send, recv, member) = (send, recv, member).park(progress.state()).when_readable(1).await?;
             let Some(data) = recv.recv().await? else { break };
-            member.publish_waiting(&self.store(&mut progress, &data).await).await;
+            member.publish_or_wait(&self.store(&mut progress, &data).await).await?;
         }
         member.finish();
         Ok(())
@@ -239,7 +239,7 @@ impl Player {
         loop {
             (send, recv) = (send, recv).park(progress.state()).when_readable(1).await?;
             let Some(data) = recv.recv().await? else { return Ok(send.finish()?) };
-            publisher.publish_waiting(&self.store(&mut progress, &data).await).await;
+            publisher.publish_or_wait(&self.store(&mut progress, &data).await).await?;
             if publisher.confirmed().await.is_err() {
                 send.reset(CODE_ROOM_LOST);
                 recv.stop(CODE_ROOM_LOST);

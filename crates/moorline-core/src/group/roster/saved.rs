@@ -132,8 +132,7 @@ impl Roster {
         let place = |mut owed: Member| {
             let (connection, stream) = name(&owed);
             let index = at_head.remove(&(connection, stream)).unwrap_or_else(|| {
-                let index = self.join(connection, stream);
-                self.drop_handle(index);
+                let index = self.join_unclaimed(connection, stream);
                 unclaimed.push((connection, stream, index));
                 owed.end.get_or_insert(len);
                 index
@@ -159,6 +158,21 @@ impl Roster {
             self.activate(index, effects);
         }
         unclaimed
+    }
+
+    /// A place for a member that no handler has brought back.
+    pub fn join_unclaimed(&mut self, connection: Key, stream: StreamId) -> Index {
+        let index = self.join(connection, stream);
+        self.drop_handle(index);
+        index
+    }
+
+    /// Takes back the end that [`Self::restore`] has given such a member.
+    pub fn reopen_unclaimed(&mut self, index: Index) {
+        let entry = self.entry(index);
+        if let Some(rare) = entry.rare.as_mut().filter(|_| !entry.has_handle) {
+            rare.end.take_if(|(_, fin)| !*fin);
+        }
     }
 
     pub fn ends_without_fin(&self, index: Index) -> bool {

@@ -100,35 +100,15 @@ fn late_posts_past_half_of_the_memory_budget_reset_their_stream() {
     let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| {
         (setup.config.memory_budget, setup.config.transport.backlog_max) = (8 << 20, 16 << 20);
     });
-    scene.has_logs = false;
     let (phone, old) = (scene.guest_for(b"hello", |_| {}), scene.world[scene.gateway].endpoint.clone());
     scene.deploy();
     let (late, message) = (old.late().unwrap(), bytes::Bytes::from(vec![0; 1 << 20]));
     (0..100).for_each(|_| feed.first().post(StreamId(0), message.clone()).unwrap());
-    assert_eq!(late.waiting(), 5);
-    late.confirm(4);
-    let (mut written, context) = (Vec::new(), Context::from_waker(Waker::noop()));
-    late.write(&mut written);
-    assert!(scene.world[scene.gateway].endpoint.poll_take_late(&context, &mut &written[..]).is_ready());
-    scene.world.run_for(SECOND);
-    assert_eq!((scene.world[scene.gateway].endpoint.total(Metric::StreamOverflows), phone.error()), (1, None));
-}
-
-#[test]
-fn late_posts_past_half_of_the_memory_budget_reset_their_stream_through_a_log_too() {
-    let feed = Feed::default();
-    let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| {
-        (setup.config.memory_budget, setup.config.transport.backlog_max) = (8 << 20, 16 << 20);
-    });
-    let (phone, old) = (scene.guest_for(b"hello", |_| {}), scene.world[scene.gateway].endpoint.clone());
-    scene.deploy();
-    let (late, message) = (old.late().unwrap(), bytes::Bytes::from(vec![0; 1 << 20]));
-    (0..100).for_each(|_| feed.first().post(StreamId(0), message.clone()).unwrap());
-    assert_eq!((late.waiting(), late.waiting_in_log(), late.lost()), (5, 5, 96));
+    assert_eq!((late.waiting(), late.settle(), late.lost()), (5, 5, 96));
     let new = scene.world[scene.gateway].endpoint.clone();
     assert!(new.poll_late_logs(&Context::from_waker(Waker::noop())).is_ready());
     scene.world.run_for(SECOND);
-    assert_eq!((new.total(Metric::StreamOverflows), phone.error(), late.waiting_in_log()), (1, None, 0));
+    assert_eq!((new.total(Metric::StreamOverflows), phone.error(), late.settle()), (1, None, 0));
     assert!(matches!(phone.read_end(StreamId(0)), Some(Err(moorline_core::ReadError::Reset(_)))));
 }
 

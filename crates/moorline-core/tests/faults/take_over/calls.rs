@@ -6,7 +6,6 @@
 use super::Scene;
 use super::steps::TakeOver;
 use crate::harness::*;
-use moorline_core::take_over::{VERSION, VERSIONS};
 use moorline_core::{
     ConnectionRef, Group, Handler, Member, ReadError, SendError, Service, StreamOpener, StreamWriter, Turn,
 };
@@ -189,10 +188,10 @@ fn phone_for(scene: &mut Scene, number: u8) -> App {
 }
 
 /// Returns the cases that went wrong, or `None` if the take-over has fewer steps.
-fn play(seed: u64, version: u32, is_abandoned: bool, step: usize) -> Option<Vec<&'static str>> {
+fn play(seed: u64, is_abandoned: bool, step: usize) -> Option<Vec<&'static str>> {
     let (old, new) = (Process::default(), Process::default());
     let mut scene = Scene::bare(seed, Arc::new(old.clone()), |_| {});
-    (scene.version, scene.fails_at_commit, scene.piece_len) = (version, is_abandoned, 1 << 20);
+    (scene.fails_at_commit, scene.piece_len) = (is_abandoned, 1 << 20);
     (scene.service, scene.world.recording) = (Arc::new(new.clone()), false);
     let phones = Vec::from_iter((0..CASES.len() as u8 + 20).map(|number| phone_for(&mut scene, number)));
     phones[0].log().paused = true;
@@ -220,8 +219,7 @@ fn play(seed: u64, version: u32, is_abandoned: bool, step: usize) -> Option<Vec<
     });
     assert_eq!(TakeOver::new(&mut scene, None).run().0.is_err(), is_abandoned);
     let (was_committed, accepted) = accepted.take()?;
-    // 0.2.0 takes only posts after its last records. The old process then says that its hand-over is incomplete.
-    let is_told_of_loss = version < VERSION && scene.lost_late > 0;
+    assert_eq!(scene.lost_late, 0);
 
     let world = &mut scene.world;
     phones[0].log().paused = false;
@@ -240,7 +238,7 @@ fn play(seed: u64, version: u32, is_abandoned: bool, step: usize) -> Option<Vec<
         _ = connection.run(move |turn| _ = tell.send(turn.config().keep_alive));
         world.run_for(RTT);
         let seen = Seen { phone, read_by_server: read, keep_alive: keep_alive.try_recv().ok().flatten() };
-        let may_end = !is_abandoned && (kind == Kind::Local || version < VERSION && kind != Kind::Post);
+        let may_end = !is_abandoned && kind == Kind::Local;
         if phone.peer_failure() == Some(Code::NO_ERROR) {
             return may_end && has_ended && b"ab".starts_with(&phone.read(POSTED).data);
         }
@@ -248,26 +246,26 @@ fn play(seed: u64, version: u32, is_abandoned: bool, step: usize) -> Option<Vec<
             return was_committed && kind != Kind::Post && seen.has(POSTED, b"ac", false);
         }
         let has_posts = kind == Kind::Final || [&b"ac"[..], b"abc"].iter().any(|it| seen.has(POSTED, it, false));
-        has_effect(&seen) && has_posts || may_end && is_told_of_loss
+        has_effect(&seen) && has_posts
     };
     Some(Vec::from_iter((0..CASES.len()).filter(|&number| !is_right(number)).map(|number| CASES[number].0)))
 }
 
-fn at_every_step(version: u32, is_abandoned: bool) {
+fn at_every_step(is_abandoned: bool) {
     for seed in 0..2 {
-        let steps = Vec::from_iter((0..).map_while(|step| Some((step, play(seed, version, is_abandoned, step)?))));
+        let steps = Vec::from_iter((0..).map_while(|step| Some((step, play(seed, is_abandoned, step)?))));
         assert!(steps.len() > 10, "only {} steps", steps.len());
         let wrong = Vec::from_iter(steps.iter().filter(|(_, wrong)| !wrong.is_empty()));
-        assert!(wrong.is_empty(), "version {version}, seed {seed}, of {} steps: {wrong:?}", steps.len());
+        assert!(wrong.is_empty(), "seed {seed}, of {} steps: {wrong:?}", steps.len());
     }
 }
 
 #[test]
 fn an_accepted_call_takes_effect_once_whichever_step_of_a_take_over_it_meets() {
-    VERSIONS.rev().for_each(|version| at_every_step(version, false));
+    at_every_step(false);
 }
 
 #[test]
 fn an_abandoned_take_over_refuses_no_call_and_ends_no_connection() {
-    at_every_step(VERSION, true);
+    at_every_step(true);
 }

@@ -7,41 +7,55 @@ use crate::harness::*;
 use moorline_core::{ConnectionRef, Endpoint, Handler, Member, Service, Turn};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 
 const STREAM: StreamId = StreamId(0);
 
-fn post_and_finish_in_the_successor(configure: fn(&mut Scene)) {
-    let (feed, stream) = (Feed::default(), StreamId(0));
-    let mut scene = Scene::bare(0, Arc::new(feed.clone()), |_| {});
-    let phone = scene.guest_for(b"hello", |_| {});
-    configure(&mut scene);
-    scene.deploy();
-    let both = feed.0.lock().unwrap().clone();
-    both[0].post(stream, "earlier".into()).unwrap();
-    both[both.len() - 1].finish(stream).unwrap();
-    scene.world.run_for(RTT);
-    let Reading { data, end } = phone.read(stream);
-    assert!(end != Some(Ok(())) || data == b"earlier", "a clean end without the post");
-}
-
 #[test]
 fn a_successors_fin_follows_the_predecessors_earlier_post() {
-    post_and_finish_in_the_successor(|_| {});
+    let (mut scene, host, phone) = Ending::Finish.scene();
+    let first = host.latest();
+    scene.deploy();
+    Ending::Finish.follow(&first, &host.latest(), || unreachable!());
+    Ending::Finish.check(&mut scene, &phone);
 }
 
-/// A known issue, once 0.2.0 has served between the two: the post waits for the old process's next call.
+/// parked-1
 #[test]
-#[should_panic(expected = "a clean end without the post")]
-fn a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log() {
-    post_and_finish_in_the_successor(|scene| scene.has_logs = false);
+fn a_call_that_the_log_cannot_take_is_refused_and_so_is_every_later_one() {
+    for is_before_commit in [false, true] {
+        let (mut scene, host, phone) = Ending::Finish.scene();
+        let (old, first, writes_fail) =
+            (scene.world[scene.gateway].endpoint.clone(), host.latest(), scene.writes_fail.clone());
+        let post = move || {
+            first.post(STREAM, "earlier".into()).unwrap();
+            writes_fail.store(true, SeqCst);
+            assert!(first.post(STREAM, " lost".into()).is_err(), "it was accepted");
+            writes_fail.store(false, SeqCst);
+            assert!(first.post(STREAM, " behind a hole".into()).is_err(), "it was accepted");
+        };
+        if is_before_commit {
+            scene.before_commit = Box::new(post.clone());
+        }
+        scene.deploy();
+        (!is_before_commit).then(post);
+        let waited = old.group(0).poll_publish_or_wait(&mut Context::from_waker(Waker::noop()), b"lost");
+        assert_eq!(waited, Poll::Ready(Err(moorline_core::SendError::GroupLost)));
+        assert!(old.late().unwrap().lost() >= 3);
+        host.latest().finish(STREAM).unwrap();
+        Ending::Finish.check(&mut scene, &phone);
+    }
 }
 
-/// The same issue, as with 0.2.0.
 #[test]
-#[should_panic(expected = "a clean end without the post")]
-fn a_successors_fin_follows_an_earlier_post_in_version_3() {
-    post_and_finish_in_the_successor(|scene| scene.version = 3);
+fn items_that_a_predecessor_sends_by_its_line_are_taken() {
+    let (mut scene, _, phone) = Ending::MembersFinish.scene();
+    scene.deploy();
+    // Its length, its kind, the group's name, and the message.
+    let (item, new) = (b"\0\0\0\x0d\0\0\0\0\0\0\0\0\0late", scene.world[scene.gateway].endpoint.clone());
+    assert_eq!(new.poll_take_late(&Context::from_waker(Waker::noop()), &mut &item[..]), Poll::Ready(Ok(())));
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read(STREAM).data, b"late");
 }
 
 /// It can reach the one phone's latest handler, and says whether handlers finish their members when they are dropped.
@@ -217,7 +231,7 @@ fn endings_that_overfill_a_group_do_not_let_the_old_process_publish_for_ever() {
     let (new, context): (Endpoint, _) =
         (scene.world[scene.gateway].endpoint.clone(), Context::from_waker(Waker::noop()));
     let (message, mut published) = (vec![7; 1 << 16], 0);
-    let drive = || (new.poll_late_logs(&context), old.late().unwrap().waiting_in_log()).1;
+    let drive = || (new.poll_late_logs(&context), old.late().unwrap().settle()).1;
     // No time passes, so the member reads nothing.
     for _ in 0..1000 {
         published += usize::from(old.group(0).publish(&message).is_ok());
@@ -232,24 +246,6 @@ fn endings_that_overfill_a_group_do_not_let_the_old_process_publish_for_ever() {
     }
     let Reading { data, end } = phone.read(STREAM);
     assert_eq!((data.len(), end, drive()), (published << 16, Some(Ok(())), 0));
-}
-
-#[test]
-fn a_late_finish_that_meets_a_roll_back_resets_its_stream_and_costs_no_other_post() {
-    let (feed, stream) = (Feed::default(), StreamId(0));
-    let mut scene = Scene::bare(0, Arc::new(feed.clone()), |setup| setup.partitions = 1);
-    let phones = [(); 3].map(|()| scene.guest_for(b"hello", |_| {}));
-    let connections = feed.0.lock().unwrap().clone();
-    scene.before_commit = Box::new(move || {
-        connections.iter().for_each(|it| it.post(stream, "a gift".into()).unwrap());
-        connections[1].finish(stream).unwrap();
-    });
-    scene.is_rolled_back_at_once = true;
-    scene.deploy();
-    scene.world.run_for(SECOND);
-    let [first, finished, last] = phones.map(|phone| phone.read(stream));
-    assert_eq!([first.data, last.data], [b"a gift"; 2]);
-    assert!(matches!(finished.end, Some(Err(_))) && scene.lost_late == 1);
 }
 
 #[test]
@@ -443,19 +439,6 @@ fn an_ending_in_a_second_freeze_comes_between_an_older_processs_publications() {
 }
 
 #[test]
-fn a_members_finish_after_a_hand_over_to_0_2_0_ends_its_stream() {
-    let (mut scene, host, phone) = Ending::MembersFinish.scene();
-    let (old, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
-    scene.version = 3;
-    scene.at_each_step =
-        Box::new(move || member.take_if(|_| old.late().is_some()).into_iter().for_each(Member::finish));
-    scene.deploy();
-    scene.world.run_for(SECOND);
-    assert!(phone.read_end(STREAM).is_some(), "the stream stays open");
-    assert_eq!(scene.lost_late, 1);
-}
-
-#[test]
 fn a_members_finish_follows_after_the_old_handlers_have_been_dropped() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let (first, member) = (host.latest(), host.take_member());
@@ -490,24 +473,38 @@ fn every_call_that_comes_after_relaying_has_failed_counts_as_lost() {
     assert_eq!((before, posted, published, late.lost()), (0, (true, 1), (true, 2), 3));
 }
 
-/// What remains of relays-3.
+/// relays-3
 #[test]
-#[should_panic(expected = "no FIN")]
 fn a_member_that_is_not_brought_back_gets_its_own_groups_late_message_and_its_fin() {
-    let (mut scene, host, phone) = Ending::MembersFinish.scene();
-    let first = host.latest();
-    scene.deploy();
-    let mut member = Some(host.take_member());
-    scene.after_last_copy = Box::new(move || Ending::MembersFinish.follow(&first, &first, || member.take().unwrap()));
-    scene.service = Arc::new(Feed::default());
-    scene.deploy();
-    scene.world.run_for(SECOND);
-    assert_eq!(phone.read(STREAM), Reading { data: b"earlier".into(), end: Some(Ok(())) }, "no FIN");
+    for (is_behind, is_before_records) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut scene, host, phone) = Ending::MembersFinish.scene();
+        let first = host.latest();
+        scene.deploy();
+        let (second, member, due) = (host.latest(), host.take_member(), Arc::<Place>::default());
+        let (taken, mut member, older) = (due.clone(), Some(member), first.clone());
+        scene.before_last_round = Box::new(move || {
+            // The group's record then has the member.
+            is_behind.then(|| second.group(0).publish(b"earl").unwrap());
+            *due.lock().unwrap() = member.take();
+        });
+        let finish = Box::new(move || {
+            if let Some(member) = taken.lock().unwrap().take() {
+                first.group(0).publish(if is_behind { b"ier" } else { b"earlier" }).unwrap();
+                member.finish();
+            }
+        });
+        *(if is_before_records { &mut scene.at_each_step } else { &mut scene.after_last_copy }) = finish;
+        scene.before_commit = Box::new(move || older.group(0).publish(b" secret").unwrap());
+        scene.service = Arc::new(Feed::default());
+        scene.deploy();
+        scene.world.run_for(SECOND);
+        let whole = Reading { data: b"earlier".into(), end: Some(Ok(())) };
+        assert_eq!(phone.read(STREAM), whole, "behind: {is_behind}, before the records: {is_before_records}");
+    }
 }
 
-/// What remains of relays-4: the logs are suspended, and the group has yet to be saved.
+/// relays-4: the logs are suspended, and the group has yet to be saved.
 #[test]
-#[should_panic(expected = "it has heard more")]
 fn a_member_whose_finish_waits_for_an_older_publication_does_not_hear_its_own_processs_next() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let first = host.latest();
@@ -582,32 +579,8 @@ fn an_older_processs_later_calls_stay_behind_a_close_in_a_second_freeze() {
     }
 }
 
+/// batons-4
 #[test]
-fn after_a_call_that_0_2_0_could_not_take_a_later_finish_or_post_resets_its_stream() {
-    for ending in [Ending::MembersFinish, Ending::Finish] {
-        let (mut scene, host, phone) = ending.scene();
-        let (old, first) = (scene.world[scene.gateway].endpoint.clone(), host.latest());
-        let (member, same) = (ending.is_members().then(|| host.take_member()), first.clone());
-        scene.version = 3;
-        scene.before_commit = Box::new(move || same.set_priority(STREAM, 1).unwrap());
-        scene.deploy();
-        match member {
-            Some(member) => member.finish(),
-            None => assert!(first.post(STREAM, "a post".into()).is_err()),
-        }
-        let mut written = Vec::new();
-        old.late().unwrap().write(&mut written);
-        assert!(!written.is_empty(), "the successor is told nothing");
-        let context = Context::from_waker(Waker::noop());
-        assert!(scene.world[scene.gateway].endpoint.poll_take_late(&context, &mut &written[..]).is_ready());
-        scene.world.run_for(SECOND);
-        assert!(matches!(phone.read_end(STREAM), Some(Err(_))), "{ending:?}");
-    }
-}
-
-/// batons-4: only an ending reads the logs first.
-#[test]
-#[should_panic(expected = "it has heard more")]
 fn a_member_does_not_hear_what_the_successor_publishes_after_its_late_finish() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let member = host.take_member();
@@ -628,7 +601,7 @@ fn a_members_finish_at_a_second_commit_is_not_dropped_while_an_older_log_is_unre
     let (second, mut member) = (scene.world[scene.gateway].endpoint.clone(), Some(host.take_member()));
     scene.before_commit = Box::new(move || {
         // A real process seals its queues before it forgets the older logs.
-        second.keep_late(moorline_core::take_over::VERSION, Waker::noop().clone());
+        second.keep_late();
         Ending::MembersFinish.follow(&first, &first, || member.take().unwrap());
     });
     scene.deploy();

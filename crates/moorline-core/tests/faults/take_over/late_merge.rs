@@ -46,7 +46,7 @@ impl Generations {
     /// As the library's threads do. Returns whether something still waits for room.
     fn read_logs(&self) -> bool {
         let is_pending = self.serving.poll_late_logs(&Context::from_waker(Waker::noop())).is_pending();
-        self.olds.iter().for_each(|(_, old)| _ = old.late().unwrap().waiting_in_log());
+        self.olds.iter().for_each(|(_, old)| _ = old.late().unwrap().settle());
         is_pending
     }
 

@@ -17,7 +17,7 @@ use crate::harness::*;
 use moorline_core::Service;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::Keyring;
-use moorline_core::take_over::{Terms, VERSION, VERSIONS};
+use moorline_core::take_over::Terms;
 use phones::Phone;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -39,7 +39,6 @@ struct Scene {
     rounds: usize,
     /// What a worker copies in one step.
     piece_len: usize,
-    version: u32,
     service: Arc<dyn Service>,
     configure: fn(&mut EndpointSetup),
     /// A successor's own.
@@ -58,15 +57,13 @@ struct Scene {
     before_commit: Box<dyn FnMut()>,
     /// The successor dies in the last moment in which the old process can still serve on.
     fails_at_commit: bool,
-    /// What is sent late meets 0.2.0, as if that had replaced the successor.
-    is_rolled_back_at_once: bool,
     /// A replaced process can still finish streams.
     keeps_old_handlers: bool,
     /// In the last take-over.
     copied_in_freeze: usize,
     lost_late: u64,
-    /// Whether an old process has a log, where the version allows it.
-    has_logs: bool,
+    /// The kernel has no memory for the logs of late calls.
+    writes_fail: Arc<std::sync::atomic::AtomicBool>,
     /// Those that pass to the next successor.
     logs: Vec<Arc<steps::Log>>,
 }
@@ -80,7 +77,6 @@ impl Scene {
             gateway: SERVER,
             phones: Vec::new(),
             rounds: [1, 2, 5][seed as usize % 3],
-            version: VERSION,
             piece_len: 3_000,
             service,
             configure,
@@ -92,11 +88,10 @@ impl Scene {
             after_last_copy: Box::new(|| {}),
             before_commit: Box::new(|| {}),
             fails_at_commit: false,
-            is_rolled_back_at_once: false,
             keeps_old_handlers: false,
             copied_in_freeze: 0,
             lost_late: 0,
-            has_logs: true,
+            writes_fail: Arc::default(),
             logs: Vec::new(),
         };
         scene.gateway = scene.start_process(|_| {});
@@ -168,10 +163,9 @@ impl Scene {
 }
 
 /// Returns false if the take-over had fewer steps.
-fn play(seed: u64, version: u32, step: usize, fault: Fault) -> bool {
-    println!("seed {seed}, version {version}: {fault:?} at step {step}");
+fn play(seed: u64, step: usize, fault: Fault) -> bool {
+    println!("seed {seed}: {fault:?} at step {step}");
     let mut scene = Scene::new(seed);
-    scene.version = version;
     scene.world.treat_at_random(0.02, Fate::Lose);
     scene.play(100 * MS);
     let (outcome, was_reached) = TakeOver::new(&mut scene, Some((step, fault))).run();
@@ -200,8 +194,8 @@ fn play(seed: u64, version: u32, step: usize, fault: Fault) -> bool {
 
 fn at_every_step(fault: Fault) {
     let seeds = std::env::var("TAKE_OVER_SEEDS").map_or(3, |count| count.parse().unwrap());
-    for (seed, version) in (0..seeds).flat_map(|seed| VERSIONS.map(move |version| (seed, version))) {
-        let steps = (0..).take_while(|&step| play(seed, version, step, fault)).count();
+    for seed in 0..seeds {
+        let steps = (0..).take_while(|&step| play(seed, step, fault)).count();
         assert!(steps > 12, "only {steps} steps");
     }
 }
@@ -247,7 +241,7 @@ fn a_successor_can_give_up_while_it_has_the_copy_of_a_closed_connection() {
 fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_the_take_over_fails() {
     let Scene { mut world, gateway, phones, .. } = Scene::new(0);
     let (room, workers) = (world[gateway].endpoint.group(0), world[gateway].partitions().count());
-    let terms = Terms::new(world[gateway].endpoint.steering(), VERSION);
+    let terms = Terms::new(world[gateway].endpoint.steering());
     for index in 0..workers {
         world.on_worker(gateway, index, |worker, io, clock| {
             worker.begin_copying(terms.clone());
@@ -256,7 +250,7 @@ fn a_publisher_on_another_thread_waits_once_its_group_is_saved_and_goes_on_if_th
         });
     }
     assert!(room.publish(b"lost").is_err());
-    world.threads().spawn(0, async move { room.publish_waiting(b"late").await });
+    world.threads().spawn(0, async move { room.publish_or_wait(b"late").await.unwrap() });
     world.run_for(50 * MS);
     terms.abandon(&world[gateway].endpoint);
     (0..workers).for_each(|index| world.on_worker(gateway, index, |worker, _, clock| worker.resume(clock.now())));

@@ -3,7 +3,6 @@
 use super::Scene;
 use crate::harness::*;
 use moorline_core::driver::EndpointSetup;
-use moorline_core::take_over::VERSION;
 use moorline_core::{ConnectionRef, Handler, Member, ReadError, Service, Turn};
 use moorline_sim::world::Bottleneck;
 use std::sync::{Arc, Mutex};
@@ -52,9 +51,9 @@ impl Handler for Guest {
         };
         let is_published = match self.relay.waits_as_task {
             true if self.relay.through_group => {
-                member.group().poll_publish(&mut Context::from_waker(&self.waker), data).is_ready()
+                member.group().poll_publish_or_wait(&mut Context::from_waker(&self.waker), data).is_ready()
             }
-            true => member.poll_publish(&mut Context::from_waker(&self.waker), data).is_ready(),
+            true => member.poll_publish_or_wait(&mut Context::from_waker(&self.waker), data).is_ready(),
             false => member.publish(data).is_ok(),
         };
         self.relay.turns.lock().unwrap().extend(data.first().filter(|_| is_published));
@@ -74,10 +73,10 @@ fn windows<const LEN: u32>(setup: &mut EndpointSetup) {
 }
 
 /// Each speaker's count of turns, if they are unfair. A round of turns takes two seconds, and a server lasts for half of one.
-fn unfair_turns(relay: Relay, version: u32, stopped: usize, deploys: bool) -> Option<Vec<usize>> {
+fn unfair_turns(relay: Relay, stopped: usize, deploys: bool) -> Option<Vec<usize>> {
     const SPEAKERS: u8 = 8;
     let mut scene = Scene::bare(0, Arc::new(relay.clone()), windows::<32_000>);
-    (scene.version, scene.piece_len, scene.world.recording) = (version, 1 << 20, false);
+    (scene.piece_len, scene.world.recording) = (1 << 20, false);
     let speakers = Vec::from_iter((0..SPEAKERS).map(|_| scene.guest_for(b"R", windows::<2_500>)));
     speakers[..stopped].iter().for_each(|app| scene.world.turn(app, |turn| turn.stop(ROOM, 0)));
     scene.world.run_for(2 * RTT);
@@ -98,11 +97,9 @@ fn unfair_turns(relay: Relay, version: u32, stopped: usize, deploys: bool) -> Op
 #[test]
 fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_replaced() {
     let mut unfair = Vec::new();
-    for case @ (version, waits_as_task, stopped) in
-        [(3, false, 4), (VERSION, false, 0), (VERSION, true, 0), (VERSION, false, 4)]
-    {
+    for case @ (waits_as_task, stopped) in [(false, 0), (true, 0), (false, 4)] {
         let relay = Relay { waits_as_task, ..Relay::default() };
-        unfair.extend(unfair_turns(relay, version, stopped, true).map(|counts| (case, counts)));
+        unfair.extend(unfair_turns(relay, stopped, true).map(|counts| (case, counts)));
     }
     assert_eq!(unfair, []);
 }
@@ -111,13 +108,13 @@ fn the_publishers_of_a_full_room_get_in_by_turns_however_often_its_server_is_rep
 #[test]
 fn tasks_that_publish_through_the_group_get_in_by_turns_between_deploys() {
     let relay = Relay { waits_as_task: true, through_group: true, ..Relay::default() };
-    assert_eq!(unfair_turns(relay, VERSION, 0, false), None);
+    assert_eq!(unfair_turns(relay, 0, false), None);
 }
 
 /// It is past its bound after 3 s, and then has 9.
-fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
+fn is_slow_member_reset(beats_per_deploy: u32) -> bool {
     let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.config.shuffle_per_s = 0);
-    (scene.version, scene.piece_len, scene.world.recording) = (version, 128 << 10, false);
+    (scene.piece_len, scene.world.recording) = (128 << 10, false);
     let [speaker, slow] = [(); 2].map(|()| scene.guest_for(b"R", |_| {}));
     // It is the last host.
     let (address, mut link) = (scene.world[HostId(2)].address, Bottleneck::new(50_000, 5_000));
@@ -138,19 +135,19 @@ fn is_slow_member_reset(version: u32, beats_per_deploy: u32) -> bool {
 
 #[test]
 fn a_member_on_a_slow_path_is_reset_although_its_server_is_replaced_every_second() {
-    let cases = [(VERSION, 40), (VERSION, 20), (VERSION, 10), (3, 20)];
-    assert_eq!(cases.map(|(version, beats)| is_slow_member_reset(version, beats)), [true; 4]);
+    let cases = [40, 20, 10];
+    assert_eq!(cases.map(is_slow_member_reset), [true; 3]);
 }
 
 #[test]
 fn a_member_on_a_slow_path_is_reset_although_servers_last_only_a_third_of_a_second() {
-    assert!(is_slow_member_reset(VERSION, 3), "it was not reset");
+    assert!(is_slow_member_reset(3), "it was not reset");
 }
 
 #[test]
 #[should_panic(expected = "they lost their places")]
 fn tasks_that_publish_through_the_group_keep_their_places_in_line() {
     let relay = || Relay { waits_as_task: true, through_group: true, ..Relay::default() };
-    assert_eq!(unfair_turns(relay(), VERSION, 0, false), None, "it is unfair without deploys");
-    assert_eq!(unfair_turns(relay(), VERSION, 0, true), None, "they lost their places");
+    assert_eq!(unfair_turns(relay(), 0, false), None, "it is unfair without deploys");
+    assert_eq!(unfair_turns(relay(), 0, true), None, "they lost their places");
 }

@@ -6,7 +6,7 @@ use crate::harness::*;
 use bytes::Bytes;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Keyring, Secret, Stage};
-use moorline_core::take_over::{Terms, VERSION, VERSIONS};
+use moorline_core::take_over::Terms;
 use moorline_core::{Admission, Handler, Member, ReadError, Service, Turn};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -156,11 +156,11 @@ fn bytes_that_many_connections_send_stay_one_copy() {
 }
 
 /// A speaker that only publishes has filled the room, whose listener takes 32 KiB in each round trip.
-fn full_room(version: u32, len: usize) -> (Scene, App) {
+fn full_room(len: usize) -> (Scene, App) {
     let mut scene = Scene::bare(0, Arc::new(Relay::default()), |setup| {
         (setup.config.transport.stream_window, setup.config.transport.stream_window_max) = (256 << 10, 256 << 10);
     });
-    (scene.version, scene.piece_len, scene.rounds, scene.world.recording) = (version, 128 << 10, 3, false);
+    (scene.piece_len, scene.rounds, scene.world.recording) = (128 << 10, 3, false);
     let slow = |setup: &mut EndpointSetup| {
         (setup.config.transport.stream_window, setup.config.transport.stream_window_max) = (32 << 10, 32 << 10);
     };
@@ -182,14 +182,12 @@ fn full_room(version: u32, len: usize) -> (Scene, App) {
 #[test]
 fn a_full_room_is_copied_before_the_freeze_and_its_waiting_publisher_goes_on() {
     const LEN: usize = 30_000 * MESSAGE_LEN;
-    for version in VERSIONS {
-        let (mut scene, listener) = full_room(version, LEN);
-        let copied = scene.deploy();
-        scene.world.resume(&listener, StreamId(0));
-        scene.world.expect(120 * SECOND, |_| listener.read_len(StreamId(0)) == LEN);
-        assert!(listener.read(StreamId(0)).data == pattern(LEN));
-        assert!(copied < 1 << 20, "{copied} bytes in the freeze");
-    }
+    let (mut scene, listener) = full_room(LEN);
+    let copied = scene.deploy();
+    scene.world.resume(&listener, StreamId(0));
+    scene.world.expect(120 * SECOND, |_| listener.read_len(StreamId(0)) == LEN);
+    assert!(listener.read(StreamId(0)).data == pattern(LEN));
+    assert!(copied < 1 << 20, "{copied} bytes in the freeze");
 }
 
 #[test]
@@ -231,8 +229,7 @@ fn no_group_refuses_a_worker_that_has_resumed_however_late_another_is() {
     for is_saved_late in [false, true] {
         let Scene { mut world, gateway, .. } = Scene::bare(0, Arc::new(Relay::default()), |setup| setup.partitions = 2);
         let endpoint = world[gateway].endpoint.clone();
-        let (terms, rooms) =
-            (Terms::new(endpoint.steering(), VERSION), Vec::from_iter((0..20).map(|it| endpoint.group(it))));
+        let (terms, rooms) = (Terms::new(endpoint.steering()), Vec::from_iter((0..20).map(|it| endpoint.group(it))));
         let save = |world: &mut World, index| {
             world.on_worker(gateway, index, |worker, io, clock| {
                 worker.begin_copying(terms.clone());
@@ -299,23 +296,21 @@ fn a_restart_without_hints_holds_a_retired_secret_for_one_grace_to_reset_its_pho
 
 #[test]
 fn logs_that_are_past_the_budget_already_keep_no_take_over_from_passing() {
-    let (mut scene, _listener) = full_room(VERSION, 30_000 * MESSAGE_LEN);
+    let (mut scene, _listener) = full_room(30_000 * MESSAGE_LEN);
     scene.configure = |setup| setup.config.memory_budget = 8 << 20;
     scene.deploy();
 }
 
 #[test]
 fn a_member_that_holds_its_room_up_is_reset_however_often_its_server_is_replaced() {
-    for version in VERSIONS {
-        let (mut scene, listener) = full_room(version, 30_000 * MESSAGE_LEN);
-        for _ in 0..6 {
-            scene.deploy();
-            scene.world.run_for(SECOND);
-        }
-        scene.world.resume(&listener, StreamId(0));
-        scene.world.run_for(2 * RTT);
-        assert!(matches!(listener.read_end(StreamId(0)), Some(Err(ReadError::Reset(_)))), "it was given more time");
+    let (mut scene, listener) = full_room(30_000 * MESSAGE_LEN);
+    for _ in 0..6 {
+        scene.deploy();
+        scene.world.run_for(SECOND);
     }
+    scene.world.resume(&listener, StreamId(0));
+    scene.world.run_for(2 * RTT);
+    assert!(matches!(listener.read_end(StreamId(0)), Some(Err(ReadError::Reset(_)))), "it was given more time");
 }
 
 /// The phone counts itself established, and the gateway has yet to get its Finished.

@@ -15,7 +15,10 @@ async fn a_send_between_the_commit_and_its_connections_end_says_that_the_server_
     let (scene, connection) = Scene::new().await;
     let mut send = connection.open_uni().await.unwrap();
     flush(&connection).await;
-    scene.listeners[0].endpoint().keep_late(moorline_core::take_over::VERSION, std::task::Waker::noop().clone());
+    let (endpoint, log) = (scene.listeners[0].endpoint(), Arc::new(moorline_io::LateFile::create().unwrap().0));
+    let terms = moorline_core::take_over::Terms::new(endpoint.steering());
+    endpoint.begin_late_log(&terms, std::task::Waker::noop().clone(), log, &mut Vec::new()).unwrap();
+    endpoint.keep_late();
     assert_eq!(send.try_send(b"tick"), Err(SendError::Connection(replaced())));
 }
 

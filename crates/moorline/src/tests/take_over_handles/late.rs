@@ -42,7 +42,7 @@ async fn an_amendment_that_waits_for_a_publisher_does_not_keep_it_waiting() {
     release.send(()).unwrap();
     tokio::time::sleep(Duration::from_millis(300)).await;
     for _ in 0..3000 {
-        patiently(room.publish_waiting(&[0; 1000])).await;
+        patiently(room.publish_or_wait(&[0; 1000])).await.unwrap();
     }
     drop(tick);
     patiently(old.accept()).await.unwrap_err();

@@ -33,7 +33,7 @@ async fn a_member_that_is_parked_with_its_sender_keeps_its_place_and_hears_what_
     moved.group(7).publish(b"first ").unwrap();
     let [mut send] = restored_uni(&moved).await;
     let _member = send.join(&moved.group(7)).unwrap();
-    patiently(connection.group(7).publish_waiting(b"last")).await;
+    patiently(connection.group(7).publish_or_wait(b"last")).await.unwrap();
     let (mut heard, mut all) = (patiently(scene.phone.accept_uni()).await.unwrap(), [0; 10]);
     patiently(heard.read_exact(&mut all)).await.unwrap();
     assert_eq!(&all, b"first last");
