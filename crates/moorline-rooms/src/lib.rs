@@ -4,6 +4,10 @@
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+mod client;
+pub mod phone;
 pub mod wire;
 
+pub use client::{Login, Request, RequestError, Room, Session, SessionBuilder, SessionConfig, Tokens, Undelivered};
+pub use phone::{End, Event, Fate, GapCause, PublishError, RoomConfig, Ticket};
 pub use wire::{Position, Start};

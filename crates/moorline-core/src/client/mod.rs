@@ -8,6 +8,7 @@
 
 mod member;
 mod order;
+mod suspicion;
 
 use crate::config::require;
 use crate::endpoint::{Endpoint, lock};

@@ -220,6 +220,10 @@ impl Idle {
         is_excused
     }
 
+    pub fn is_silence_told(&self) -> bool {
+        self.is_silence_told
+    }
+
     /// Returns what it was before.
     #[inline]
     pub fn set_silence_told(&mut self, is_told: bool) -> bool {

@@ -152,6 +152,18 @@ impl Connection {
         self.notify(cx, Event::Silent);
     }
 
+    /// For a client whose layer has had no answer to a probe that it `asked` for.
+    pub fn tell_silence_early(&mut self, cx: &mut Context, asked: Instant) {
+        if !self.idle.is_silence_told() && self.is_open() && self.idle.last_received() < asked {
+            self.tell_silence(cx);
+        }
+    }
+
+    /// Twice the round trip, or the probe timeout if that is longer.
+    pub fn probe_answer_time(&self) -> Micros {
+        self.recovery.probe_pto().max(2 * self.recovery.rtt.smoothed())
+    }
+
     /// Asks a silent peer for an answer now, however far the PTO has backed off.
     pub fn probe_silent_peer(&mut self, now: Instant) {
         self.hurry_routes(now);

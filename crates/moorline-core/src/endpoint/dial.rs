@@ -107,7 +107,9 @@ impl Endpoint {
         dialling.servers.values().filter(|(key, _)| self.directory().is_open(*key)).map(|&(_, server)| server).collect()
     }
 
-    pub(crate) fn fork_rng(&self) -> StdRng {
+    /// Random numbers that a simulation's seed fixes.
+    #[doc(hidden)]
+    pub fn fork_rng(&self) -> StdRng {
         StdRng::from_rng(&mut lock(&self.0.dialling).rng)
     }
 

@@ -77,6 +77,21 @@ impl StreamOpener {
         Some(BareWriter::new(stream, link))
     }
 
+    /// Opens a stream for the handler, in a turn of the connection. `None` if the peer allows no more, or if one that was
+    /// named here has yet to be [announced](crate::Handler::on_stream_opened).
+    #[doc(hidden)]
+    pub fn open_for_handler(&mut self, turn: &mut Turn<'_>, direction: Direction) -> Option<StreamId> {
+        let index = direction as usize;
+        if turn.stream_limits()[index] <= self.next[index] {
+            self.ask_once(direction);
+            return None;
+        }
+        let stream = turn.connection.streams.open_beside_opener(direction, self.next[index])?;
+        (self.next[index], self.available[index]) = (self.next[index] + 1, self.available[index].saturating_sub(1));
+        turn.post_prefix(stream);
+        Some(stream)
+    }
+
     /// If none is available, tells the peer so, once for each limit.
     pub fn ask_once(&mut self, direction: Direction) {
         if self.available(direction) == 0 && !std::mem::replace(&mut self.has_asked[direction as usize], true) {

@@ -4,7 +4,7 @@ use super::Connection;
 use super::bridge::Bridge;
 use super::shared::Shared;
 use super::watched::Topic;
-use crate::{Client, ConnectionError, ConnectionRef, Dial, DialError};
+use crate::{Client, ConnectionError, ConnectionRef, Dial, DialError, Direction, Handler, StreamId, Turn};
 use std::fmt;
 use std::future::poll_fn;
 use std::net::SocketAddr;
@@ -66,6 +66,23 @@ impl Client {
 /// A handshake that is under way. Await it, or ask it with [`Self::try_established`]. Dropping it ends the attempt.
 #[must_use = "dropping it ends the attempt"]
 pub struct Connecting(Connection);
+
+/// For a layer that keeps some streams for itself, and passes all else on to the handles.
+#[doc(hidden)]
+impl Connection {
+    /// Handles for an established connection, and the handler that serves them.
+    pub fn with_handler(turn: &mut Turn<'_>) -> (Self, Box<dyn Handler>) {
+        let shared = Arc::new(Shared::default());
+        let mut bridge = Bridge::new(shared.clone());
+        bridge.establish(turn);
+        (Self::new(turn.handle(), shared, None), Box::new(bridge))
+    }
+
+    /// A bidirectional stream that the handles know nothing of, as `StreamOpener::open_for_handler` gives it.
+    pub fn open_for_handler(&self, turn: &mut Turn<'_>) -> Option<StreamId> {
+        self.state().opener.as_mut()?.open_for_handler(turn, Direction::Bidirectional)
+    }
+}
 
 impl Connecting {
     fn start(dial: impl FnOnce(Bridge) -> Result<ConnectionRef, DialError>) -> Result<Self, DialError> {

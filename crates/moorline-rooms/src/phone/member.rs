@@ -1,0 +1,428 @@
+//! One member's side of one room, across any number of streams.
+
+use super::inbox::Inbox;
+use super::outbox::{Held, Outbox};
+use super::{Assembler, End, Event, Fate, GapCause, PublishError, Ticket};
+use crate::wire::{Broken, Down, Join, MARK, MESSAGE_MAX, Position, Start, Up, Welcome};
+use bytes::Bytes;
+use moorline_core::Instant;
+use std::cmp::Ordering;
+use std::time::Duration;
+
+/// Messages are framed only as the stream takes them, so that a brief one can still expire while it waits.
+const BATCH: usize = 4 << 10;
+
+/// A member's limits and waits. Start from `default()` and change fields.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct RoomConfig {
+    /// The bytes of messages that may await their fate, each counted with 64 more. Past it, publishing gives
+    /// [`PublishError::Full`]. One message always fits. 256 KiB.
+    pub outbox_max: usize,
+    /// The bytes of events that may wait for the application, counted in the same way. Past it the member stops reading, and
+    /// so hears no fates, and publishing gives [`PublishError::Full`]. Nothing is lost unless the room's history runs
+    /// out, which is a gap. 1 MiB.
+    pub inbox_max: usize,
+    /// How long a confirmation may wait for another member's message to share its packet, before the member asks for it.
+    /// Zero asks with each message, which costs a quiet room more packets (journal/rooms-confirmations.md). 5 s.
+    pub confirm_within: Duration,
+}
+
+impl Default for RoomConfig {
+    fn default() -> Self {
+        Self { outbox_max: 256 << 10, inbox_max: 1 << 20, confirm_within: Duration::from_secs(5) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Stage {
+    Detached,
+    AwaitsWelcome,
+    Welcomed,
+    /// It has sent LEAVE.
+    AwaitsEnd,
+    Ended(End),
+}
+
+/// The seat whose messages a member counts.
+#[derive(Clone, Copy, Debug)]
+struct Seat {
+    /// With the epoch. A "new seat" flag would not do, since the WELCOME that had it may be lost.
+    id: (u64, u64),
+    decided: u64,
+}
+
+/// One member's side of one room, across any number of streams.
+///
+/// Its driver opens a stream while it [wants one](Self::wants_stream), sends its [output](Self::output), and passes on what
+/// [arrives](Self::receive). Its application [publishes](Self::publish), and takes [events](Self::next_event).
+#[derive(Debug)]
+pub struct Member {
+    room: u64,
+    config: RoomConfig,
+    stage: Stage,
+    /// Where the next stream is to hear from.
+    start: Start,
+    seat: Option<Seat>,
+    outbox: Outbox,
+    inbox: Inbox,
+    input: Assembler,
+    output: Vec<u8>,
+    /// Verdicts on earlier tickets are wanted at once.
+    urgent_until: Ticket,
+    is_leaving: bool,
+    is_silent: bool,
+    /// The application's last word was [`Event::Away`].
+    is_away: bool,
+    /// It is leaving, and has told the application that it keeps no more of the others' entries.
+    is_skipping: bool,
+    unknown: u64,
+}
+
+impl Member {
+    /// A member that has yet to join.
+    pub fn new(room: u64, start: Start, config: RoomConfig) -> Self {
+        Self {
+            room,
+            config,
+            stage: Stage::Detached,
+            start,
+            seat: None,
+            outbox: Outbox::default(),
+            inbox: Inbox::default(),
+            input: Assembler::default(),
+            output: Vec::new(),
+            urgent_until: 0,
+            is_leaving: false,
+            is_silent: false,
+            is_away: false,
+            is_skipping: false,
+            unknown: 0,
+        }
+    }
+
+    /// The room's number.
+    pub fn room(&self) -> u64 {
+        self.room
+    }
+
+    /// Takes a message, which gets an [`Event::Fate`].
+    pub fn publish(&mut self, message: Bytes) -> Result<Ticket, PublishError> {
+        self.check_publish(message.len())?;
+        Ok(self.outbox.push(message, Instant::NEVER))
+    }
+
+    /// Takes a message that is neither sent nor replayed once `lifetime` has passed.
+    pub fn publish_brief(&mut self, now: Instant, message: Bytes, lifetime: Duration) -> Result<Ticket, PublishError> {
+        if self.check_publish(message.len()) == Err(PublishError::Full) {
+            self.outbox.take_all_expired(now).into_iter().for_each(|held| self.tell_fate(held, Fate::Expired));
+        }
+        self.check_publish(message.len())?;
+        Ok(self.outbox.push(message, now + lifetime.min(Duration::from_millis(u32::MAX.into()))))
+    }
+
+    /// Whether a message of `len` bytes would be taken now.
+    pub fn check_publish(&self, len: usize) -> Result<(), PublishError> {
+        match &self.stage {
+            _ if len > MESSAGE_MAX => Err(PublishError::TooLong),
+            Stage::Ended(end) => Err(PublishError::Ended(end.clone())),
+            _ if self.is_leaving => Err(PublishError::Ended(End::Left)),
+            _ if self.is_inbox_full() || !self.outbox.has_room(len, self.config.outbox_max) => Err(PublishError::Full),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks for the fates of all messages so far, without [`RoomConfig::confirm_within`]. Returns the next ticket.
+    pub fn hurry(&mut self) -> Ticket {
+        self.urgent_until = self.outbox.next_ticket();
+        self.urgent_until
+    }
+
+    /// Whether every message before `ticket` has its fate.
+    pub fn has_decided_until(&self, ticket: Ticket) -> bool {
+        self.outbox.oldest_ticket().is_none_or(|oldest| oldest >= ticket)
+    }
+
+    /// How many messages have had [`Fate::Unknown`].
+    pub fn unknown(&self) -> u64 {
+        self.unknown
+    }
+
+    /// Leaves the room after all that was published. [`Event::Ended`] follows their fates.
+    pub fn leave(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Whether [`Self::leave`] has been called.
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
+    /// The oldest event that the application has not taken.
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.inbox.pop()
+    }
+
+    /// Whether [`Self::next_event`] has one.
+    pub fn has_event(&self) -> bool {
+        self.inbox.size() > 0
+    }
+
+    /// The place in the room's order after the last event that was taken.
+    pub fn position(&self) -> Option<Position> {
+        self.inbox.position()
+    }
+
+    /// Why the room has ended, if it has.
+    pub fn ended(&self) -> Option<&End> {
+        if let Stage::Ended(end) = &self.stage { Some(end) } else { None }
+    }
+
+    /// Ends the room from this side. What was sent and is undecided is unknown. Returns how many messages were never sent.
+    pub fn end(&mut self, end: End) -> usize {
+        if self.ended().is_some() {
+            return 0;
+        }
+        while self.decide(Fate::Unknown).is_ok() {}
+        let unsent = self.outbox.take_all_expired(Instant::NEVER);
+        let count = unsent.len();
+        unsent.into_iter().for_each(|held| self.tell_fate(held, Fate::Expired));
+        self.tell(Event::Ended(end.clone()));
+        (self.stage, self.output, self.input) = (Stage::Ended(end), Vec::new(), Assembler::default());
+        count
+    }
+
+    /// Whether it has no stream, and could use one.
+    pub fn wants_stream(&self) -> bool {
+        self.stage == Stage::Detached && self.is_reading()
+    }
+
+    /// Begins on a new stream. `attempt` must be higher than any that the session has used.
+    pub fn attach(&mut self, attempt: u64) {
+        self.detach();
+        if self.stage == Stage::Detached {
+            self.stage = Stage::AwaitsWelcome;
+            self.output.extend_from_slice(&MARK);
+            Up::Join(Join { room: self.room, attempt, is_first: self.seat.is_none(), from: self.start })
+                .put(&mut self.output);
+        }
+    }
+
+    /// The stream or its connection has ended.
+    pub fn detach(&mut self) {
+        if self.ended().is_none() {
+            (self.stage, self.is_silent) = (Stage::Detached, false);
+            (self.output, self.input) = Default::default();
+            self.set_away(true);
+        }
+    }
+
+    /// Whether the stream has had its WELCOME.
+    pub fn is_welcomed(&self) -> bool {
+        matches!(self.stage, Stage::Welcomed | Stage::AwaitsEnd)
+    }
+
+    /// While the connection is silent, messages wait here. There they can expire, and their fates stay certain.
+    pub fn set_silent(&mut self, is_silent: bool) {
+        self.is_silent = is_silent;
+        if self.is_welcomed() {
+            self.set_away(is_silent);
+        }
+    }
+
+    /// What is to be sent on the stream now. Say how much it took by [`Self::advance`], and ask again.
+    pub fn output(&mut self, now: Instant) -> &[u8] {
+        if self.output.is_empty() && self.stage == Stage::Welcomed && !self.is_silent {
+            self.write_batch(now);
+        }
+        &self.output
+    }
+
+    /// The stream has taken `len` bytes of the output.
+    pub fn advance(&mut self, len: usize) {
+        self.output.drain(..len);
+    }
+
+    /// When there will be output, even if nothing else happens.
+    pub fn deadline(&self) -> Instant {
+        let can_write = self.output.is_empty() && self.stage == Stage::Welcomed && !self.is_silent;
+        let unasked = self.outbox.unasked().filter(|_| can_write);
+        unasked.map_or(Instant::NEVER, |held| held.sent_at + self.config.confirm_within)
+    }
+
+    /// Whether the gateway owes a prompt answer to a JOIN, an ASK or a LEAVE, and the member would read it.
+    pub fn awaits_answer(&self) -> bool {
+        self.is_reading()
+            && match self.stage {
+                Stage::Detached | Stage::AwaitsWelcome | Stage::AwaitsEnd => true,
+                Stage::Welcomed => self.outbox.awaits_verdict(),
+                Stage::Ended(_) => false,
+            }
+    }
+
+    /// Whether [`Self::receive`] takes bytes. It stops until the application has taken events.
+    pub fn is_reading(&self) -> bool {
+        self.is_leaving || !self.is_inbox_full()
+    }
+
+    /// Takes bytes of the stream, and returns how many. A gateway that breaks the protocol ends the room, since another
+    /// stream would only meet the same fault.
+    pub fn receive(&mut self, bytes: &[u8]) -> usize {
+        let (mut rest, mut input) = (bytes, std::mem::take(&mut self.input));
+        while self.is_reading() && !rest.is_empty() {
+            if matches!(self.stage, Stage::Detached | Stage::Ended(_)) {
+                return bytes.len();
+            }
+            if let Err(broken) | Ok(Some(Err(broken))) = input.take(&mut rest, |frame| self.handle_frame(frame)) {
+                self.end(broken.into());
+                return bytes.len();
+            }
+        }
+        self.input = input;
+        bytes.len() - rest.len()
+    }
+
+    fn is_inbox_full(&self) -> bool {
+        self.inbox.size() > self.config.inbox_max
+    }
+
+    fn write_batch(&mut self, now: Instant) {
+        while self.output.len() < BATCH {
+            if let Some(held) = self.outbox.take_expired(now) {
+                self.tell_fate(held, Fate::Expired);
+                continue;
+            }
+            let Some(Held { message, expires, .. }) = self.outbox.send(now) else { break };
+            let lifetime_ms = (*expires != Instant::NEVER).then(|| (*expires - now).div_ceil(1000) as u32);
+            Up::Publish { lifetime_ms, message }.put(&mut self.output);
+        }
+        if self.is_leaving && !self.outbox.has_unsent() {
+            Up::Leave.put(&mut self.output);
+            self.stage = Stage::AwaitsEnd;
+        } else if self.should_ask(now) {
+            Up::Ask.put(&mut self.output);
+            self.outbox.on_asked();
+        }
+    }
+
+    fn should_ask(&self, now: Instant) -> bool {
+        let Some(oldest) = self.outbox.unasked() else { return false };
+        // An ASK that goes with a message takes no packet of its own, so that is worth going early for.
+        let wait = self.config.confirm_within / if self.output.is_empty() { 1 } else { 2 };
+        let is_filling = 2 * self.outbox.size() >= self.config.outbox_max;
+        oldest.ticket < self.urgent_until || oldest.sent_at + wait <= now || is_filling
+    }
+
+    fn handle_frame(&mut self, frame: Down<'_>) -> Result<(), Broken> {
+        let entry = match frame {
+            Down::Welcome(welcome) if !self.is_welcomed() => return self.handle_welcome(welcome),
+            Down::End { cause, reason } => {
+                if self.is_welcomed() {
+                    // It follows the verdict on all that the log has.
+                    self.outbox.rewind(0);
+                }
+                self.end(End::of(cause, reason));
+                return Ok(());
+            }
+            Down::Hello | Down::Welcome(_) | Down::Answer(_) => return Err(Broken("a frame is out of place")),
+            _ if !self.is_welcomed() => return Err(Broken("an entry came before WELCOME")),
+            entry => entry,
+        };
+        if let Start::At(position) = &mut self.start {
+            position.index = position.index.checked_add(1).filter(|&index| index < 1 << 62).ok_or(INDEX_OVERFLOWS)?;
+        }
+        match entry {
+            Down::Own => self.decide(Fate::Confirmed)?,
+            Down::Refused => self.decide(Fate::Refused)?,
+            Down::Message { from, message } => {
+                let mut message = Bytes::from([from, message].concat());
+                self.hear(Event::Message { from: message.split_to(from.len()), message });
+            }
+            Down::Joined(player) => self.hear(Event::Joined(Bytes::copy_from_slice(player))),
+            Down::Left(player) => self.hear(Event::Left(Bytes::copy_from_slice(player))),
+            Down::Stale => self.hear(Event::Stale),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_welcome(&mut self, welcome: Welcome<'_>) -> Result<(), Broken> {
+        let Welcome { position, count, last_refused, .. } = welcome;
+        let (id, is_first) = ((position.epoch, welcome.seat), self.seat.is_none());
+        let decided = match self.seat.filter(|seat| seat.id == id) {
+            Some(seat) => seat.decided,
+            None => {
+                while self.decide(Fate::Unknown).is_ok() {}
+                self.seat = Some(Seat { id, decided: 0 });
+                0
+            }
+        };
+        // The fence makes `count` final: a later message is in no log, and never will be.
+        let in_log = count.checked_sub(decided).filter(|&in_log| in_log <= self.outbox.sent() as u64);
+        let in_log = in_log.ok_or(Broken("its count of the seat's messages is not the phone's"))?;
+        self.outbox.rewind(in_log as usize);
+        if !is_first {
+            self.hurry();
+        }
+        let asked = if let Start::At(asked) = self.start { Some(asked) } else { None };
+        (self.start, self.stage) = (Start::At(position), Stage::Welcomed);
+        let gap = match asked.filter(|&asked| asked != position) {
+            None => None,
+            Some(asked) if asked.epoch != position.epoch => Some(GapCause::LogLost),
+            Some(asked) if asked.index > position.index && !is_first => return Err(Broken("its log has gone back")),
+            Some(asked) => {
+                for number in decided + 1..=count {
+                    self.decide(match number.cmp(&last_refused) {
+                        Ordering::Less => Fate::Unknown,
+                        Ordering::Equal => Fate::Refused,
+                        Ordering::Greater => Fate::Confirmed,
+                    })?;
+                }
+                // If its own messages were all that it skipped, it has missed nothing.
+                (asked.index + in_log != position.index).then_some(GapCause::HistoryGone)
+            }
+        };
+        let players = || Vec::from_iter(welcome.players.iter().map(Bytes::copy_from_slice));
+        if is_first {
+            self.tell(Event::Entered { players: players() });
+        }
+        self.set_away(self.is_silent);
+        if let Some(cause) = gap {
+            self.hear(Event::Gap { cause, players: players() });
+        }
+        Ok(())
+    }
+
+    fn decide(&mut self, fate: Fate) -> Result<(), Broken> {
+        let held = self.outbox.take_sent().ok_or(Broken("it decided a message that was not sent"))?;
+        self.seat.iter_mut().for_each(|seat| seat.decided += 1);
+        self.tell_fate(held, fate);
+        Ok(())
+    }
+
+    fn tell_fate(&mut self, Held { ticket, message, .. }: Held, fate: Fate) {
+        self.unknown += u64::from(fate == Fate::Unknown);
+        self.tell(Event::Fate { ticket, fate, message });
+    }
+
+    /// A member that is leaving must reach its fates and its END, even if its application reads no more.
+    fn hear(&mut self, event: Event) {
+        if !(self.is_skipping || self.is_leaving && self.is_inbox_full()) {
+            self.tell(event);
+        } else if !std::mem::replace(&mut self.is_skipping, true) {
+            self.tell(Event::Gap { cause: GapCause::Unread, players: Vec::new() });
+        }
+    }
+
+    fn set_away(&mut self, is_away: bool) {
+        if self.seat.is_some() && std::mem::replace(&mut self.is_away, is_away) != is_away {
+            self.tell(if is_away { Event::Away } else { Event::Back });
+        }
+    }
+
+    fn tell(&mut self, event: Event) {
+        self.inbox.push(event, if let Start::At(position) = self.start { Some(position) } else { None });
+    }
+}
+
+const INDEX_OVERFLOWS: Broken = Broken("its index has run out");
