@@ -38,6 +38,10 @@ impl Source {
     pub fn of(member: &Member) -> Self {
         Self(member.since << 16 | u64::from(member.id.number))
     }
+
+    pub(crate) fn since(self) -> u64 {
+        self.0 >> 16
+    }
 }
 
 /// Where and when a command is applied.
@@ -80,6 +84,25 @@ impl Effects {
     pub fn item(&self, reader: Source, out: &mut Vec<u8>) -> bool {
         let parts = self.parts.iter().filter(|(readers, _)| self.readers[readers.clone()].contains(&reader));
         parts.map(|(_, bytes)| out.extend_from_slice(&self.bytes[bytes.clone()])).count() > 0
+    }
+
+    /// Gives each gateway its one item.
+    pub(crate) fn deal(&self, source: Option<Source>, scratch: &mut Vec<u8>, mut give: impl FnMut(Source, &[u8])) {
+        for (readers, bytes) in &self.parts {
+            let (earlier, later) = (&self.readers[..readers.start], &self.readers[readers.end..]);
+            for &reader in self.readers[readers.clone()].iter().filter(|it| !earlier.contains(it)) {
+                if later.contains(&reader) {
+                    scratch.clear();
+                    self.item(reader, scratch);
+                    give(reader, scratch);
+                } else {
+                    give(reader, &self.bytes[bytes.clone()]);
+                }
+            }
+        }
+        if let Some(source) = source.filter(|source| !self.readers.contains(source)) {
+            give(source, &[]);
+        }
     }
 
     /// Makes it ready for the next command.

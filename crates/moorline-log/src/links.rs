@@ -1,0 +1,153 @@
+//! The bytes that wait to go to each peer, those that have come from it, and whether it answers promptly.
+
+use crate::tape::Tape;
+use crate::wire::{self, Frame, MAGIC, VERSION};
+use crate::{Id, Map, Micros};
+
+/// Tapes are not read into a link that holds this much. What waits is then held once, where it already is.
+const FULL: usize = 64 << 10;
+
+/// A peer that takes this long to answer is reported to the planner.
+const LATE_AFTER: Micros = 250_000;
+
+/// A peer that speaks and is not in the plan may be newer than the plan.
+const STRANGER_KEPT: Micros = 600_000_000;
+
+/// Why a link must be reset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum LinkError {
+    /// The peer is of a release that this one cannot speak with.
+    #[error("the peer speaks version {0} of the log's frames, and this gateway speaks version {VERSION}")]
+    Version(u8),
+    /// The bytes are not a frame.
+    #[error("the peer sent a malformed frame")]
+    Malformed,
+    /// The two ends differ in how many shards or nodes there are.
+    #[error("the peer sent a frame for shard {0}, which this node does not have")]
+    Shard(u16),
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    unsent: Tape,
+    pub unread: Tape,
+    /// Nothing more is read from it until it is reset.
+    pub is_broken: bool,
+    /// Its process has ended, so it carries nothing either way. Bytes from it may still be on their way.
+    pub has_ended: bool,
+    pub heard_at: Option<Micros>,
+    /// A shard waits for room in it.
+    has_refused: bool,
+    /// It has carried something since the last ping. Idle links have none.
+    is_used: bool,
+    pinged_at: Option<Micros>,
+}
+
+impl Link {
+    fn write(&mut self, shard: u16, frame: &Frame) {
+        if self.has_ended {
+            return;
+        }
+        if self.unsent.end() == 0 {
+            wire::put(&(MAGIC, VERSION), self.unsent.writer());
+        }
+        wire::put(&(shard, frame), self.unsent.writer());
+    }
+}
+
+pub(crate) struct Links {
+    me: Id,
+    pub all: Map<Id, Link>,
+    /// Whether a link has refused since this was last taken.
+    pub has_refused: bool,
+}
+
+impl Links {
+    pub fn new(me: Id) -> Self {
+        Self { me, all: Map::default(), has_refused: false }
+    }
+
+    /// Sends a short frame, however full the link is.
+    pub fn send(&mut self, to: Id, shard: u16, frame: &Frame) {
+        let link = self.all.entry(to).or_default();
+        link.is_used |= !matches!(frame, Frame::Pong);
+        link.write(shard, frame);
+    }
+
+    /// If not, the shard gets another turn once there is.
+    pub fn has_room(&mut self, to: Id) -> bool {
+        let Some(link) = self.all.get_mut(&to).filter(|link| link.unsent.len() >= FULL || link.has_ended) else {
+            return true;
+        };
+        (link.has_refused, self.has_refused) = (true, true);
+        false
+    }
+
+    /// Offers each peer's bytes, and says whether that made room for a shard that waits.
+    pub fn drain(&mut self, mut take: impl FnMut(Id, &[u8]) -> usize) -> bool {
+        let mut has_made_room = false;
+        for (&peer, link) in self.all.iter_mut().filter(|(peer, link)| **peer != self.me && !link.unsent.is_empty()) {
+            let taken = take(peer, link.unsent.all());
+            link.unsent.forget(taken);
+            has_made_room |= link.unsent.len() < FULL && std::mem::take(&mut link.has_refused);
+        }
+        has_made_room
+    }
+
+    /// What a node says to itself takes no link. Returns `None` if there was nothing, and else as `drain`.
+    pub fn loop_back(&mut self) -> Option<bool> {
+        let link = self.all.get_mut(&self.me).filter(|link| !link.unsent.is_empty())?;
+        link.unread.writer().extend_from_slice(link.unsent.all());
+        link.unsent.forget(link.unsent.len());
+        Some(std::mem::take(&mut link.has_refused))
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.all.iter().any(|(&peer, link)| peer != self.me && !link.unsent.is_empty())
+    }
+
+    pub fn on_pong(&mut self, from: Id) {
+        self.all.entry(from).or_default().pinged_at = None;
+    }
+
+    /// Forgets both directions. A peer that was being waited for is still late until it answers.
+    pub fn reset(&mut self, peer: Id) {
+        let Some(link) = self.all.get_mut(&peer).filter(|link| !link.has_ended) else { return };
+        *link = Link { pinged_at: link.pinged_at, heard_at: link.heard_at, ..Link::default() };
+        if link.pinged_at.is_some() {
+            link.write(0, &Frame::Ping);
+        }
+    }
+
+    pub fn end(&mut self, peer: Id, now: Micros) {
+        self.all.insert(peer, Link { has_ended: true, heard_at: Some(now), ..Link::default() });
+    }
+
+    pub fn ping(&mut self, now: Micros) {
+        for (_, link) in
+            self.all.iter_mut().filter(|(peer, link)| **peer != self.me && link.pinged_at.is_none() && !link.has_ended)
+        {
+            if std::mem::take(&mut link.is_used) {
+                link.pinged_at = Some(now);
+                link.write(0, &Frame::Ping);
+            }
+        }
+    }
+
+    /// Forgets the links to processes that have ended, and says whether there were any.
+    pub fn prune(&mut self, is_member: impl Fn(Id) -> bool, now: Micros) -> bool {
+        let count = self.all.len();
+        let is_new = |link: &Link| link.heard_at.is_some_and(|at| now < at + STRANGER_KEPT);
+        self.all.retain(|&peer, link| peer == self.me || is_member(peer) || is_new(link));
+        self.all.len() < count
+    }
+
+    pub fn late(&self, now: Micros) -> impl Iterator<Item = Id> {
+        self.all.iter().filter(move |(_, link)| link.pinged_at.is_some_and(|at| at + LATE_AFTER < now)).map(|it| *it.0)
+    }
+
+    pub fn tapes(&mut self) -> impl Iterator<Item = &mut Tape> {
+        self.all.values_mut().flat_map(|link| [&mut link.unsent, &mut link.unread])
+    }
+}

@@ -1,0 +1,155 @@
+//! What a shard's committed entries come to: its rooms, and each gateway's place in its queue and its feed.
+
+use crate::feed::Feed;
+use crate::tape::Tape;
+use crate::wire::{self, Entry, Record};
+use crate::{Effects, Map, Millis, Room, RoomId, Source, Step};
+use serde::{Deserialize, Serialize};
+
+/// How far the log has got in one gateway's queue.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Intake {
+    offset: u64,
+    /// The beginning of a record that came in pieces.
+    #[serde(with = "serde_bytes")]
+    partial: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(crate) struct Gateway {
+    pub intake: Intake,
+    pub feed: Feed,
+}
+
+/// What all of a node's shards share while they apply commands.
+pub(crate) struct Workspace<R: Room> {
+    pub settings: R::Settings,
+    effects: Effects,
+    pub scratch: Vec<u8>,
+}
+
+impl<R: Room> Workspace<R> {
+    pub fn new(settings: R::Settings) -> Self {
+        Self { settings, effects: Effects::default(), scratch: Vec::new() }
+    }
+
+    pub fn shrink(&mut self) {
+        self.scratch.clear();
+        self.scratch.shrink_to(wire::PIECE);
+        self.effects.clear();
+        self.effects.bytes.shrink_to(wire::PIECE);
+    }
+}
+
+pub(crate) struct Machine<R> {
+    pub log: u64,
+    /// How many commands have been applied.
+    pub index: u64,
+    /// The latest of their times.
+    pub now: Millis,
+    pub gateways: Map<Source, Gateway>,
+    rooms: Map<RoomId, R>,
+    room_bytes: usize,
+    /// Rooms whose state a recruit has yet to get. It skips their commands, which that state will include.
+    pub missing: Map<RoomId, ()>,
+}
+
+impl<R: Room> Machine<R> {
+    pub fn new(log: u64) -> Self {
+        let (gateways, rooms, missing) = Default::default();
+        Self { log, index: 0, now: 0, gateways, rooms, room_bytes: 0, missing }
+    }
+
+    pub fn rooms(&self) -> &Map<RoomId, R> {
+        &self.rooms
+    }
+
+    pub fn install(&mut self, id: RoomId, room: R) {
+        self.room_bytes += room.bytes_held();
+        self.rooms.insert(id, room);
+    }
+
+    pub fn apply(&mut self, entry: Entry, space: &mut Workspace<R>) {
+        match entry {
+            Entry::Queued { at, source, offset, bytes } => {
+                self.now = self.now.max(at);
+                self.take_in(source, offset, bytes, space);
+            }
+            Entry::Upkeep { at, record } => {
+                self.now = self.now.max(at);
+                self.step(None, record, space);
+            }
+            Entry::Forget(source) => _ = self.gateways.swap_remove(&source),
+        }
+    }
+
+    /// A gateway sends again all that is unanswered whenever it is in doubt. This alone makes each record count once.
+    fn take_in(&mut self, source: Source, offset: u64, bytes: &[u8], space: &mut Workspace<R>) {
+        let intake = &mut self.gateways.entry(source).or_default().intake;
+        let Some(new) = intake.offset.checked_sub(offset).and_then(|had| bytes.get(had as usize..)) else { return };
+        intake.offset += new.len() as u64;
+        let mut joined = std::mem::take(&mut intake.partial);
+        let mut rest = new;
+        if !joined.is_empty() {
+            joined.extend_from_slice(new);
+            rest = &joined;
+        }
+        while let Some(record) = wire::take(&mut rest) {
+            self.step(Some(source), record, space);
+        }
+        if !rest.is_empty() {
+            self.gateways[&source].intake.partial = if rest.len() == joined.len() { joined } else { rest.to_vec() };
+        }
+    }
+
+    fn step(&mut self, source: Option<Source>, Record { room: id, command }: Record, space: &mut Workspace<R>) {
+        self.index += 1;
+        if self.missing.contains_key(&id) {
+            return;
+        }
+        let Workspace { settings, effects, scratch } = space;
+        let step = Step { room: id, log: self.log, index: self.index, now: self.now, source };
+        let room = self.rooms.entry(id).and_modify(|room| self.room_bytes -= room.bytes_held());
+        let room = room.or_insert_with(|| R::new(&step));
+        effects.clear();
+        room.apply(&step, command, settings, effects);
+        if room.is_over() {
+            self.rooms.swap_remove(&id);
+        } else {
+            self.room_bytes += room.bytes_held();
+        }
+        effects.deal(source, scratch, |reader, item| {
+            if let Some(gateway) = self.gateways.get_mut(&reader) {
+                gateway.feed.push((Some(reader) != source).then_some(id), item);
+            }
+        });
+    }
+
+    /// Calls `visit` with every `stride`th room from `first`.
+    pub fn sweep(&mut self, first: usize, stride: usize, mut visit: impl FnMut(RoomId, &mut R)) {
+        for place in (first..self.rooms.len()).step_by(stride) {
+            let (&id, room) = self.rooms.get_index_mut(place).expect("it is below the length");
+            self.room_bytes -= room.bytes_held();
+            visit(id, room);
+            self.room_bytes += room.bytes_held();
+        }
+    }
+
+    pub fn tapes(&mut self) -> impl Iterator<Item = &mut Tape> {
+        self.gateways.values_mut().map(|gateway| &mut gateway.feed.tape)
+    }
+
+    pub fn shrink(&mut self) {
+        if self.rooms.capacity() > 4 * self.rooms.len() + 4 {
+            self.rooms.shrink_to(2 * self.rooms.len());
+        }
+    }
+
+    /// All but the tapes'.
+    pub fn bytes_held(&self) -> usize {
+        let partials: usize = self.gateways.values().map(|gateway| gateway.intake.partial.capacity()).sum();
+        let tables = self.rooms.capacity() * size_of::<(RoomId, R, [usize; 2])>()
+            + self.gateways.capacity() * size_of::<(Source, Gateway, [usize; 2])>();
+        self.room_bytes + partials + tables
+    }
+}

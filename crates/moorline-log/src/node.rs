@@ -1,0 +1,416 @@
+//! A gateway's side of the log, for some of the shards.
+
+use crate::links::Links;
+use crate::machine::Workspace;
+use crate::roster::{PATIENCE, Roster};
+use crate::shard::{Context, Shard};
+use crate::tape::Tape;
+use crate::wire::{self, Frame, MAGIC, PIECE, VERSION};
+use crate::{Event, Id, LinkError, Micros, Millis, Plan, Report, Room, RoomId, Row, SHARDS};
+use std::collections::VecDeque;
+
+mod lone;
+
+pub use lone::RestoreError;
+
+/// Word that can wait goes out this often, and so shares its packets: pings, cursors, and commits with no entry to ride on.
+const TICK: Micros = 100_000;
+
+/// Each room is looked after once in so many ticks. An idle node sleeps through the others.
+const SWEEP: u64 = 10;
+
+/// A node that is its own leader needs three passes to answer a command. The rest are for long messages.
+const PASSES_MAX: usize = 8;
+
+/// Above this, memory sets no limit on the age of history.
+const AGE_MAX: Millis = 128_000;
+
+/// Which shards a node has: those whose number leaves `index` when divided by `count`.
+///
+/// A gateway runs `count` nodes, which share nothing, and each speaks only with its like at other gateways. So all
+/// gateways of a cluster must agree on `count` and `shards`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// Which node this is.
+    pub index: u16,
+    /// How many nodes a gateway has.
+    pub count: u16,
+    /// How many shards there are, which is the number of rows in the plan.
+    pub shards: u16,
+}
+
+impl Part {
+    /// The `index`th of `count` nodes, among [`SHARDS`] shards.
+    pub fn new(index: u16, count: u16) -> Self {
+        Self { index, count, shards: SHARDS }
+    }
+
+    /// The index of the node that has that room.
+    pub fn index_of(self, room: RoomId) -> u16 {
+        room.shard(self.shards) % self.count
+    }
+
+    fn shards(self) -> impl Iterator<Item = u16> {
+        (self.index..self.shards).step_by(self.count.into())
+    }
+
+    fn place_of(self, shard: u16) -> Option<usize> {
+        (shard < self.shards && shard % self.count == self.index).then_some(usize::from(shard / self.count))
+    }
+}
+
+/// The shards that have work, each at most once.
+#[derive(Default)]
+struct Line {
+    places: VecDeque<usize>,
+    has: Vec<bool>,
+}
+
+impl Line {
+    fn push(&mut self, place: usize) {
+        if self.has.len() <= place {
+            self.has.resize(place + 1, false);
+        }
+        if !std::mem::replace(&mut self.has[place], true) {
+            self.places.push_back(place);
+        }
+    }
+
+    fn pop(&mut self) -> Option<usize> {
+        self.places.pop_front().inspect(|&place| self.has[place] = false)
+    }
+}
+
+/// What a node's shards share.
+struct Common<R: Room> {
+    me: Id,
+    part: Part,
+    links: Links,
+    roster: Roster,
+    space: Workspace<R>,
+}
+
+impl<R: Room> Common<R> {
+    fn context<'a>(&'a mut self, place: usize, now: Micros, tell: &'a mut dyn FnMut(Event)) -> Context<'a, R> {
+        let Self { me, part, links, roster, space } = self;
+        Context { me: *me, shard: place as u16 * part.count + part.index, now, links, roster, space, tell }
+    }
+}
+
+/// A gateway's side of the log: a queue for each shard that it uses, and a copy of each that the plan gives it.
+///
+/// Give it commands, plans and peers' bytes as they come. Then end the round with [`flush`](Self::flush), which does
+/// all the work, and [`drain`](Self::drain). It needs the planner only to change a row, so it goes on without one.
+pub struct Node<R: Room> {
+    common: Common<R>,
+    shards: Vec<Shard<R>>,
+    ready: Line,
+    /// Those that wait for room in a link.
+    blocked: Line,
+    new_rows: Vec<(usize, Row)>,
+    /// Peers whose links have new bytes.
+    unread: Vec<Id>,
+    /// The last tick, and the next that is needed, counted from the clock's zero so that all nodes wake together.
+    ticked: u64,
+    next_tick: Option<u64>,
+    /// The last tick before which there was traffic.
+    used_at: u64,
+    bytes_held: usize,
+    budget: usize,
+    age_max: Millis,
+}
+
+impl<R: Room> Node<R> {
+    /// A node of a cluster. Its commands wait until a plan lists `me`.
+    ///
+    /// **A process must not make a second node for the same part under the same `me`,** which would be taken to have
+    /// the first one's copies.
+    pub fn new(me: Id, part: Part, settings: R::Settings) -> Self {
+        let (links, space) = (Links::new(me), Workspace::new(settings));
+        Self {
+            common: Common { me, part, links, roster: Roster::default(), space },
+            shards: part.shards().map(|_| Shard::new(None)).collect(),
+            ready: Line::default(),
+            blocked: Line::default(),
+            new_rows: Vec::new(),
+            unread: Vec::new(),
+            ticked: 0,
+            next_tick: None,
+            used_at: 0,
+            bytes_held: 0,
+            budget: usize::MAX,
+            age_max: AGE_MAX,
+        }
+    }
+
+    /// The shard that orders that room.
+    pub fn shard_of(&self, room: RoomId) -> u16 {
+        room.shard(self.common.part.shards)
+    }
+
+    fn place_of(&self, shard: u16) -> usize {
+        self.common.part.place_of(shard).expect("the shard belongs to another node")
+    }
+
+    /// Takes a committed plan. One that is no newer than the last is ignored.
+    pub fn adopt(&mut self, plan: &Plan, now: Micros) {
+        let Common { me, part, links, roster, .. } = &mut self.common;
+        if plan.version <= roster.version {
+            return;
+        }
+        roster.adopt(*me, plan, now).into_iter().for_each(|ended| links.end(ended, now));
+        for (place, shard) in part.shards().enumerate() {
+            let row = plan.rows.get(usize::from(shard)).filter(|row| row.epoch > self.shards[place].row.epoch);
+            self.new_rows.extend(row.map(|row| (place, row.clone())));
+            self.ready.push(place);
+        }
+    }
+
+    /// Queues the command that `write` appends, for a room of this node's [`Part`]. It comes back with `token` in an
+    /// [`Event`]. This never refuses, so that a member can always leave: publishers should ask
+    /// [`has_room`](Self::has_room) first.
+    pub fn submit(&mut self, room: RoomId, token: u64, write: impl FnOnce(&mut Vec<u8>)) {
+        let place = self.place_of(self.shard_of(room));
+        let command = &mut self.common.space.scratch;
+        command.clear();
+        write(command);
+        self.shards[place].tap.push(room, token, command);
+        self.ready.push(place);
+    }
+
+    /// Whether the queue of that room's shard is short. It gets shorter only as its commands come back.
+    pub fn has_room(&self, room: RoomId) -> bool {
+        self.shards[self.place_of(self.shard_of(room))].tap.has_room()
+    }
+
+    /// Since when that shard's queue has had commands and no answer.
+    pub fn waiting_since(&self, shard: u16) -> Option<Micros> {
+        self.shards[self.place_of(shard)].tap.waiting_since
+    }
+
+    /// That shard's row, as of the last flush.
+    pub fn row(&self, shard: u16) -> &Row {
+        &self.shards[self.place_of(shard)].row
+    }
+
+    /// Takes the next bytes of what that peer's like node gave to its `drain`, in pieces of any size.
+    pub fn receive(&mut self, from: Id, bytes: &[u8]) {
+        let link = self.common.links.all.entry(from).or_default();
+        if !link.is_broken && !link.has_ended && !bytes.is_empty() {
+            link.unread.writer().extend_from_slice(bytes);
+            if self.unread.last() != Some(&from) {
+                self.unread.push(from);
+            }
+        }
+    }
+
+    /// Says that the link to that peer has ended, so that both directions begin afresh.
+    ///
+    /// Each end that drained or received any bytes on a link must call this after the last of them, and before it
+    /// drains or receives any on the next. It may be called more than once in between.
+    pub fn link_reset(&mut self, peer: Id) {
+        self.common.links.reset(peer);
+        for (place, shard) in self.shards.iter_mut().enumerate() {
+            shard.on_link_reset(peer, &mut self.common.context(place, 0, &mut |_| {}));
+            self.ready.push(place);
+        }
+    }
+
+    /// Ends a round: does a bounded amount of what can be done, and tells what came of it.
+    pub fn flush(&mut self, now: Micros, tell: &mut dyn FnMut(Event)) {
+        let is_used = self.has_work();
+        for (place, row) in std::mem::take(&mut self.new_rows) {
+            self.shards[place].adopt(row, &mut self.common.context(place, now, tell));
+        }
+        for pass in 0..PASSES_MAX {
+            while let Some(peer) = self.unread.pop() {
+                self.read(peer, now, tell);
+            }
+            // After reading, so that a pause of its own does not count against its readers.
+            if pass == 0 && self.next_tick.is_some_and(|tick| tick <= now / TICK) {
+                self.tick(now, tell);
+            }
+            for _ in 0..self.ready.places.len() {
+                let Some(place) = self.ready.pop() else { break };
+                if self.shards[place].turn(&mut self.common.context(place, now, tell)) {
+                    self.ready.push(place);
+                }
+                if std::mem::take(&mut self.common.links.has_refused) {
+                    self.blocked.push(place);
+                }
+            }
+            if let Some(has_made_room) = self.common.links.loop_back() {
+                self.unread.push(self.common.me);
+                self.unblock(has_made_room);
+            } else if self.ready.places.is_empty() {
+                break;
+            }
+        }
+        if is_used {
+            self.used_at = now / TICK;
+            self.next_tick = Some(self.used_at + 1);
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        !self.unread.is_empty() || !self.ready.places.is_empty()
+    }
+
+    /// Those that have waited go ahead of new work, so a busy shard cannot keep a link from the others.
+    fn unblock(&mut self, has_made_room: bool) {
+        if has_made_room {
+            while let Some(place) = self.ready.pop() {
+                self.blocked.push(place);
+            }
+            std::mem::swap(&mut self.ready, &mut self.blocked);
+        }
+    }
+
+    fn read(&mut self, peer: Id, now: Micros, tell: &mut dyn FnMut(Event)) {
+        let Some(link) = self.common.links.all.get_mut(&peer).filter(|link| !link.unread.is_empty()) else { return };
+        let mut unread = std::mem::take(&mut link.unread);
+        let outcome = self.read_frames(peer, &mut unread, now, tell);
+        let link = &mut self.common.links.all[&peer];
+        link.heard_at = Some(now);
+        match outcome {
+            Ok(()) => link.unread = unread,
+            Err(error) => {
+                link.is_broken = true;
+                tell(Event::BadLink { peer, error });
+            }
+        }
+    }
+
+    fn read_frames(
+        &mut self,
+        peer: Id,
+        unread: &mut Tape,
+        now: Micros,
+        tell: &mut dyn FnMut(Event),
+    ) -> Result<(), LinkError> {
+        let mut rest = unread.all();
+        if unread.start() == 0 {
+            match wire::take(&mut rest) {
+                None => return Ok(()),
+                Some((MAGIC, VERSION)) => {}
+                Some((MAGIC, other)) => return Err(LinkError::Version(other)),
+                Some(_) => return Err(LinkError::Malformed),
+            }
+        }
+        while !rest.is_empty() {
+            let (shard, frame);
+            ((shard, frame), rest) = match postcard::take_from_bytes(rest) {
+                Ok(taken) => taken,
+                Err(postcard::Error::DeserializeUnexpectedEnd) if rest.len() < 2 * PIECE => break,
+                Err(_) => return Err(LinkError::Malformed),
+            };
+            match frame {
+                Frame::Ping => self.common.links.send(peer, shard, &Frame::Pong),
+                Frame::Pong => self.common.links.on_pong(peer),
+                frame => {
+                    let place = self.common.part.place_of(shard).ok_or(LinkError::Shard(shard))?;
+                    self.ready.push(place);
+                    let cx = &mut self.common.context(place, now, tell);
+                    self.shards[place].on_frame(peer, frame, cx).ok_or(LinkError::Malformed)?;
+                }
+            }
+        }
+        unread.forget(unread.len() - rest.len());
+        Ok(())
+    }
+
+    fn tick(&mut self, now: Micros, tell: &mut dyn FnMut(Event)) {
+        let tick = now / TICK;
+        let passed = (tick - self.ticked).min(SWEEP);
+        // History gives way quickly, and then grows back as time passes. Feeds give way only when it is all gone.
+        let is_short = self.bytes_held > self.budget;
+        let patience = if is_short && self.age_max == 0 { PATIENCE / 10 } else { PATIENCE };
+        self.age_max = if is_short { self.age_max * 3 / 4 } else { AGE_MAX.min(self.age_max + passed * TICK / 1000) };
+        let age_max = if self.age_max == AGE_MAX { Millis::MAX } else { self.age_max };
+        let phases = if is_short { 0..SWEEP } else { tick + SWEEP + 1 - passed..tick + SWEEP + 1 };
+
+        let (mut is_busy, mut has_rooms) = (is_short, false);
+        self.bytes_held = 0;
+        for (place, shard) in self.shards.iter_mut().enumerate() {
+            let cx = &mut self.common.context(place, now, tell);
+            let (mut has_work, mut shrinks) = (shard.tick(patience, cx), false);
+            for first in phases.clone().map(|phase| ((phase + place as u64) % SWEEP) as usize) {
+                has_work |= shard.sweep(first, SWEEP as usize, age_max, cx);
+                shrinks |= first == 0;
+            }
+            if has_work {
+                self.ready.push(place);
+            }
+            is_busy |= has_work;
+            has_rooms |= shard.copy().is_some_and(|copy| !copy.machine.rooms().is_empty());
+            self.bytes_held += shard.bytes_held(shrinks);
+        }
+        let shrinks = is_short || tick / SWEEP > self.ticked / SWEEP;
+        if shrinks {
+            self.common.space.shrink();
+        }
+        self.bytes_held += self.common.links.tapes().map(|tape| tape.weigh(shrinks)).sum::<usize>();
+        self.common.links.ping(now);
+        // Rows that are newer than the plan may name processes that it does not.
+        let Common { links, roster, .. } = &mut self.common;
+        if self.shards.iter().all(|shard| shard.row.epoch <= roster.version) {
+            let has_pruned = links.prune(|peer| roster.has(peer), now);
+            self.unblock(has_pruned);
+        }
+        self.ticked = tick;
+        // After the last traffic, tapes take a few sweeps to give back their memory.
+        let sweeps = has_rooms || tick < self.used_at + 3 * SWEEP;
+        self.next_tick = if is_busy { Some(tick + 1) } else { sweeps.then_some((tick / SWEEP + 1) * SWEEP) };
+    }
+
+    /// Offers the bytes that wait for each peer. `take` says how many it took, from the front.
+    ///
+    /// Leave what a link has no room for. The node then adds little to it, and shares it fairly among the shards.
+    pub fn drain(&mut self, take: impl FnMut(Id, &[u8]) -> usize) {
+        let has_made_room = self.common.links.drain(take);
+        self.unblock(has_made_room);
+    }
+
+    /// Whether `drain` has anything to offer.
+    pub fn has_unsent(&self) -> bool {
+        self.common.links.has_unsent()
+    }
+
+    /// When `flush` is next needed, which may be at once. Ask after any other call, `drain` included.
+    pub fn deadline(&self) -> Option<Micros> {
+        if self.has_work() { Some(0) } else { self.next_tick.map(|tick| tick * TICK) }
+    }
+
+    /// What the planner should know. A shard with only one copy left waits for its `ready`, so ask often.
+    pub fn report(&self, now: Micros) -> Report {
+        let shards = self.common.part.shards().zip(&self.shards);
+        let ready = shards.filter(|(_, it)| it.has_ready_recruit()).map(|(shard, it)| (shard, it.row.epoch)).collect();
+        Report { late: self.common.links.late(now).collect(), ready, ..Report::default() }
+    }
+
+    /// How many submitted commands have not come back.
+    pub fn unconfirmed(&self) -> usize {
+        self.shards.iter().map(|shard| shard.tap.unanswered()).sum()
+    }
+
+    /// Whether any row names this process. With nothing unconfirmed and no copies, it can exit at no cost to others.
+    pub fn holds_copies(&self) -> bool {
+        self.shards.iter().any(|shard| shard.copy().is_some())
+    }
+
+    /// The rooms of which it holds a copy, as far as it has applied their commands.
+    pub fn rooms(&self) -> impl Iterator<Item = (RoomId, &R)> {
+        self.shards.iter().filter_map(Shard::copy).flat_map(|copy| copy.machine.rooms()).map(|(&id, room)| (id, room))
+    }
+
+    /// The heap memory of its rooms, queues, logs, feeds and links, as of at most a tenth of a second ago.
+    pub fn bytes_held(&self) -> usize {
+        self.bytes_held
+    }
+
+    /// While it holds more, it drops history, oldest first, and then the feeds of gateways that are a second behind.
+    /// Seats and unanswered commands are never dropped.
+    pub fn set_budget(&mut self, bytes: usize) {
+        self.budget = bytes;
+    }
+}

@@ -1,0 +1,91 @@
+//! What the Raft group's leader proposes. A wrong suspicion costs a copy's work, and never a message.
+
+use crate::{Change, Id, Member, Micros, Plan, Report, SILENT_AFTER, State};
+use benches::Benches;
+use placement::{Fitness, Placement};
+use std::collections::{BTreeMap, BTreeSet};
+
+mod benches;
+mod placement;
+
+/// The last that has been heard of one process.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting<'a> {
+    /// The process.
+    pub id: Id,
+    /// For how long it has not been heard. A pause of the listener's own should not count.
+    pub silence_us: Micros,
+    /// Its latest report.
+    pub report: &'a Report,
+}
+
+/// Decides members' states and shards' rows. What it remembers is not durable: make a new one for each term as leader.
+pub struct Planner {
+    random: u64,
+    /// Each member's committed state, and when this planner first saw it so.
+    states: BTreeMap<Id, (State, Micros)>,
+    benches: Benches,
+    /// The last inputs that called for no new rows.
+    settled: Option<(u64, BTreeMap<Id, Fitness>, bool)>,
+}
+
+impl Planner {
+    /// `seed` must be random, since new logs' IDs come from it.
+    pub fn new(seed: u64) -> Self {
+        Self { random: seed, states: BTreeMap::new(), benches: Benches::default(), settled: None }
+    }
+
+    /// What should change in `plan`, which must be committed. A change that is not applied is made again.
+    ///
+    /// Call it every few tens of milliseconds. It admits and ends nobody.
+    pub fn plan(&mut self, plan: &Plan, now: Micros, sightings: &[Sighting]) -> Option<Change> {
+        let mut change = Change::default();
+        let sightings: BTreeMap<Id, &Sighting> = sightings.iter().map(|sighting| (sighting.id, sighting)).collect();
+        let nothing = Report::default();
+        let mut heard = BTreeMap::new();
+        self.states.retain(|&id, _| plan.member(id).is_some());
+        for member in plan.members.values() {
+            let sighting = sightings.get(&member.id);
+            let state = self.state_of(member, sighting.map(|it| it.silence_us), now);
+            change.members.extend((state != member.state).then_some(Member { state, ..*member }));
+            heard.extend((state == State::Up).then(|| (member.id, sighting.map_or(&nothing, |it| it.report))));
+        }
+
+        self.benches.update(&heard, now);
+        let fitness = |(&id, report): (&Id, &&Report)| match (report.is_leaving, self.benches.has(id, now)) {
+            (_, true) => (id, if report.is_leaving { Fitness::LeavingAndBenched } else { Fitness::Benched }),
+            (true, false) => (id, Fitness::Leaving),
+            (false, false) => (id, Fitness::Sound),
+        };
+        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded(now));
+
+        // A leader's word holds even if it has since fallen silent, as it awaits the recruit for the rest of the epoch.
+        let claims =
+            sightings.values().flat_map(|it| it.report.ready.iter().map(|&(shard, epoch)| (it.id, shard, epoch)));
+        let is_current = |&(id, shard, epoch): &(Id, u16, u64)| {
+            plan.rows.get(usize::from(shard)).is_some_and(|row| row.epoch == epoch && row.leader() == Some(id))
+        };
+        let ready: BTreeSet<u16> = claims.filter(is_current).map(|claim| claim.1).collect();
+
+        if !ready.is_empty() || self.settled.as_ref() != Some(&inputs) {
+            change.rows = Placement::new(plan, &inputs.1, inputs.2).rows(&ready, &mut self.random);
+            self.settled = change.rows.is_empty().then_some(inputs);
+        }
+        (!change.is_empty()).then_some(change)
+    }
+
+    fn state_of(&mut self, member: &Member, silence: Option<Micros>, now: Micros) -> State {
+        let known = self.states.entry(member.id).or_insert((member.state, now));
+        if known.0 != member.state {
+            *known = (member.state, now);
+        }
+        let lasted = now - known.1;
+        match member.state {
+            _ if silence.is_some_and(|silence| silence < SILENT_AFTER) => State::Up,
+            State::Up if silence.is_none() && lasted < SILENT_AFTER => State::Up,
+            State::Up => State::Silent,
+            State::Silent if lasted < Micros::from(member.lease_s) * 1_000_000 => State::Silent,
+            State::Silent | State::Lapsed => State::Lapsed,
+        }
+    }
+}

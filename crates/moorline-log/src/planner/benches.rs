@@ -1,0 +1,79 @@
+//! Which gateways are heard, but too slow to hold copies. All must acknowledge, so one slow copy delays its shards.
+
+use crate::{Id, Micros, Report};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// It doubles for a gateway that is soon benched again, since each trial delays rooms.
+const BENCH_MIN: Micros = 5_000_000;
+const BENCH_MAX: Micros = 40_000_000;
+
+/// How long an overload is remembered.
+const TRUCE: Micros = 2_000_000;
+
+/// One gateway's word is enough once it has stood this long. The other end of a dead link may have nothing to send.
+const INSISTED: Micros = 1_000_000;
+
+#[derive(Clone, Copy)]
+struct Bench {
+    blamed_at: Micros,
+    lasts: Micros,
+}
+
+#[derive(Default)]
+pub(super) struct Benches {
+    benches: BTreeMap<Id, Bench>,
+    /// Who calls whom late, and since when.
+    accusations: BTreeMap<(Id, Id), Micros>,
+    truce_until: Micros,
+}
+
+impl Benches {
+    pub fn has(&self, id: Id, now: Micros) -> bool {
+        self.benches.get(&id).is_some_and(|bench| now < bench.blamed_at + bench.lasts)
+    }
+
+    /// So many are slow that moving copies would only add to the work.
+    pub fn is_overloaded(&self, now: Micros) -> bool {
+        now < self.truce_until
+    }
+
+    pub fn update(&mut self, heard: &BTreeMap<Id, &Report>, now: Micros) {
+        let links = heard.iter().flat_map(|(&id, report)| report.late.iter().map(move |&peer| (id, peer)));
+        let links = links.filter(|link| link.0 != link.1 && heard.contains_key(&link.1));
+        self.accusations = links.map(|link| (link, *self.accusations.get(&link).unwrap_or(&now))).collect();
+        self.benches.retain(|_, bench| now < bench.blamed_at + bench.lasts + BENCH_MAX);
+
+        let blamed = self.blame(now);
+        let most = heard.len() / 3;
+        if blamed.len().max(heard.values().filter(|report| report.is_slow).count()) > most {
+            self.truce_until = now + TRUCE;
+        }
+        for id in blamed.into_iter().filter(|_| now >= self.truce_until) {
+            let growth = if self.has(id, now) { 1 } else { 2 };
+            let lasts = self.benches.get(&id).map_or(BENCH_MIN, |bench| BENCH_MAX.min(bench.lasts * growth));
+            self.benches.insert(id, Bench { blamed_at: now, lasts });
+        }
+
+        // The newest evidence wins, so that a wrong guess does not keep the right one out.
+        let benched = heard.keys().filter(|&&id| self.has(id, now));
+        let benched: BTreeSet<_> = benched.map(|id| (self.benches[id].blamed_at, *id)).collect();
+        benched.iter().rev().skip(most).for_each(|(_, id)| _ = self.benches.remove(id));
+    }
+
+    /// The fewest gateways that explain all late links, by a greedy choice.
+    fn blame(&self, now: Micros) -> Vec<Id> {
+        let (mut links, mut blamed) = (self.accusations.clone(), Vec::new());
+        loop {
+            let mut accusers = BTreeMap::<Id, usize>::new();
+            links.keys().for_each(|link| *accusers.entry(link.1).or_default() += 1);
+            // Nobody is blamed for accusing: the last living copy accuses both others.
+            let is_credible = |&(&(from, to), &since): &(&(Id, Id), &Micros)| {
+                accusers[&to] > 1 || links.contains_key(&(to, from)) || since + INSISTED < now
+            };
+            let suspects = links.iter().filter(is_credible).map(|(link, _)| link.1);
+            let Some(worst) = suspects.max_by_key(|&id| (accusers[&id], self.has(id, now))) else { return blamed };
+            links.retain(|link, _| link.0 != worst && link.1 != worst);
+            blamed.push(worst);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Where each shard's copies should be: on sound gateways, in different zones, and evenly spread.
+
+use crate::{Id, Plan, Row, mix};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, BTreeSet};
+
+const COPIES: usize = 3;
+
+/// How many recruits a gateway has at once, before it takes more for shards that have all their copies.
+const RECRUITS_MAX: usize = 64;
+
+type Copies = SmallVec<[Id; COPIES]>;
+
+/// How much a gateway is wanted as a copy, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Fitness {
+    Sound,
+    Benched,
+    Leaving,
+    LeavingAndBenched,
+    /// It is silent, or has ended.
+    Unheard,
+}
+
+impl Fitness {
+    fn is_slow(self) -> bool {
+        matches!(self, Self::Benched | Self::LeavingAndBenched)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Gateway {
+    fitness: Fitness,
+    zone: u8,
+    /// Its copies, once the moves that are under way have ended.
+    load: usize,
+    leads: usize,
+    recruits: usize,
+}
+
+pub(super) struct Placement<'a> {
+    plan: &'a Plan,
+    heard: BTreeMap<Id, Gateway>,
+    /// The worst that will do for a new copy, and how many such copies a shard should have.
+    worst: Fitness,
+    wanted: usize,
+    is_overloaded: bool,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(plan: &'a Plan, heard: &BTreeMap<Id, Fitness>, is_overloaded: bool) -> Self {
+        let count = |worst| heard.values().filter(|&&fitness| fitness <= worst).count();
+        let (worst, wanted) = match (count(Fitness::Sound), count(Fitness::Benched)) {
+            (sound @ 2.., _) => (Fitness::Sound, sound.min(COPIES)),
+            // Slowness alone never takes a shard below two copies.
+            (_, staying @ 1..) => (Fitness::Benched, staying.min(2)),
+            // If all are leaving, their last messages still need a log.
+            _ => (Fitness::LeavingAndBenched, heard.len().min(2)),
+        };
+        let gateway = |(&id, &fitness): (&Id, _)| {
+            (id, Gateway { fitness, zone: plan.members[&id.number].zone, load: 0, leads: 0, recruits: 0 })
+        };
+        Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded }
+    }
+
+    pub fn rows(mut self, ready: &BTreeSet<u16>, random: &mut u64) -> Vec<(u16, Row)> {
+        let plan = self.plan;
+        for row in &plan.rows {
+            row.copies.iter().chain(&row.recruit).for_each(|&id| self.alter(id, |it| it.load += 1));
+            row.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads += 1));
+            row.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits += 1));
+        }
+        // The copy that each recruit will replace.
+        let doomed: Vec<_> = plan.rows.iter().map(|row| self.doom(&row.copies, row.recruit)).collect();
+        let mut rows = Vec::new();
+        for ((shard, old), doomed) in (0..).zip(&plan.rows).zip(doomed) {
+            doomed.into_iter().for_each(|id| self.alter(id, |it| it.load += 1));
+            old.copies.iter().chain(&old.recruit).for_each(|&id| self.alter(id, |it| it.load -= 1));
+            old.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads -= 1));
+            old.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits -= 1));
+
+            let new = self.row(shard, old, ready.contains(&shard), random);
+
+            new.copies.iter().chain(&new.recruit).for_each(|&id| self.alter(id, |it| it.load += 1));
+            new.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads += 1));
+            new.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits += 1));
+            self.doom(&new.copies, new.recruit);
+            rows.extend((new != *old).then_some((shard, new)));
+        }
+        rows
+    }
+
+    fn alter(&mut self, id: Id, alter: impl FnOnce(&mut Gateway)) {
+        self.heard.get_mut(&id).map(alter);
+    }
+
+    fn doom(&mut self, copies: &[Id], recruit: Option<Id>) -> Option<Id> {
+        let recruit = recruit.filter(|_| copies.len() >= COPIES)?;
+        let all: SmallVec<[Id; 4]> = copies.iter().copied().chain([recruit]).collect();
+        let doomed = all[self.least_wanted(&all)];
+        self.alter(doomed, |it| it.load -= 1);
+        Some(doomed)
+    }
+
+    fn fitness(&self, id: Id) -> Fitness {
+        self.heard.get(&id).map_or(Fitness::Unheard, |it| it.fitness)
+    }
+
+    fn is_fit(&self, id: Id) -> bool {
+        self.fitness(id) <= self.worst
+    }
+
+    fn fit(&self, copies: &[Id]) -> usize {
+        copies.iter().filter(|&&id| self.is_fit(id)).count()
+    }
+
+    /// A copy to drop. A slow one goes before it is replaced, and a leaver only after.
+    fn spare(&self, copies: &[Id]) -> Option<usize> {
+        let (fit, last) = (self.fit(copies), self.least_wanted(copies));
+        let is_hindrance = |&id: &Id| self.fitness(id).is_slow() && (!self.is_fit(id) || fit > self.wanted);
+        let slow = copies.iter().position(is_hindrance).filter(|_| copies.len() > 2);
+        slow.or((copies.len() > COPIES || (fit >= self.wanted && !self.is_fit(copies[last]))).then_some(last))
+    }
+
+    /// What it costs to have `id` beside `others`. Lower is better, and the first part matters most.
+    fn cost(&self, id: Id, others: &[Id]) -> (Fitness, usize, usize) {
+        let Some(gateway) = self.heard.get(&id) else { return (Fitness::Unheard, 0, 0) };
+        let others = others.iter().filter(|&&other| other != id).filter_map(|other| self.heard.get(other));
+        let neighbours = others.filter(|it| it.zone == gateway.zone && it.fitness <= self.worst).count();
+        (gateway.fitness, neighbours, gateway.load)
+    }
+
+    /// Among equals it is the first, so that a recruit which has caught up stays.
+    fn least_wanted(&self, copies: &[Id]) -> usize {
+        (0..copies.len()).rev().max_by_key(|&place| self.cost(copies[place], copies)).unwrap_or(0)
+    }
+
+    /// The best gateway that is not among `copies`, to stand beside `others`.
+    fn best(&self, shard: u16, copies: &[Id], others: &[Id], recruits_max: usize) -> Option<Id> {
+        let fit = self.heard.iter().filter(|(id, it)| it.fitness <= self.worst && !copies.contains(id));
+        let lot = |id: Id| mix(u64::from(shard) << 16 | u64::from(id.number));
+        let (&best, gateway) = fit.min_by_key(|(id, _)| (self.cost(**id, others), lot(**id)))?;
+        (gateway.recruits < recruits_max).then_some(best)
+    }
+
+    /// The counts leave this shard out.
+    fn row(&self, shard: u16, old: &Row, is_ready: bool, random: &mut u64) -> Row {
+        let mut copies = old.copies.clone();
+        copies.extend(old.recruit.filter(|_| is_ready));
+        // A silent copy may be alive, and may still be confirming with the other two.
+        if copies.iter().all(|&id| self.plan.member(id).is_none()) {
+            return self.new_log(shard, random).unwrap_or_else(|| Row { is_stranded: old.log != 0, ..old.clone() });
+        }
+        let (mut heard, unheard): (Copies, Copies) = copies.iter().copied().partition(|id| self.heard.contains_key(id));
+        if heard.is_empty() {
+            return Row { copies, recruit: None, is_stranded: true, ..*old };
+        }
+
+        while let Some(place) = self.spare(&heard) {
+            heard.remove(place);
+        }
+        let recruit =
+            old.recruit.filter(|&id| self.is_fit(id) && !is_ready).or_else(|| match self.fit(&heard) < self.wanted {
+                true => self.best(shard, &copies, &heard, if heard.len() < COPIES { usize::MAX } else { RECRUITS_MAX }),
+                false => self.better(shard, &heard),
+            });
+        // A new leader begins a recruit's snapshot again, so the lead moves for balance only when that costs nothing.
+        let may_balance = !self.is_overloaded && (recruit.is_none() || recruit != old.recruit);
+        let claim = |id: Id| {
+            let Gateway { fitness, leads, .. } = self.heard[&id];
+            let is_new = Some(id) != old.leader();
+            (fitness.is_slow(), fitness, is_new && !may_balance, leads, is_new)
+        };
+        let leader = (0..heard.len()).min_by_key(|&place| claim(heard[place])).unwrap_or(0);
+        heard[..=leader].rotate_right(1);
+        // The last copy that is heard commits nothing until it has a second, since those that are not stay listed.
+        if heard.len() == 1 && recruit.is_some() {
+            heard.extend(unheard);
+        }
+        Row { copies: heard, recruit, is_stranded: false, ..*old }
+    }
+
+    /// A gateway that would do better than one of `copies`, by its zone or its load.
+    fn better(&self, shard: u16, copies: &Copies) -> Option<Id> {
+        if self.is_overloaded || self.worst != Fitness::Sound || copies.len() < COPIES {
+            return None;
+        }
+        let gain = |place: usize| {
+            let mut others = copies.clone();
+            let old = others.remove(place);
+            let new = self.best(shard, copies, &others, RECRUITS_MAX)?;
+            (self.cost(new, &others) < self.cost(old, &others)).then_some(new)
+        };
+        (0..copies.len()).find_map(gain)
+    }
+
+    fn new_log(&self, shard: u16, random: &mut u64) -> Option<Row> {
+        let mut copies = Copies::new();
+        while copies.len() < self.wanted {
+            copies.push(self.best(shard, &copies, &copies, usize::MAX)?);
+        }
+        let leader =
+            (0..copies.len()).min_by_key(|&place| (self.fitness(copies[place]), self.heard[&copies[place]].leads))?;
+        copies.swap(0, leader);
+        *random = random.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        Some(Row { log: mix(*random).max(1), copies, ..Row::default() })
+    }
+}

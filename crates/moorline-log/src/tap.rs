@@ -1,0 +1,159 @@
+//! A gateway's use of one shard: one queue going out and one cursor coming in, however many rooms it has there.
+
+use crate::shard::Context;
+use crate::tape::Tape;
+use crate::wire::{self, Frame, Item, Record};
+use crate::{Event, Micros, Own, Room, RoomId, Row};
+use serde_bytes::Bytes;
+use std::collections::VecDeque;
+
+/// Publishers should wait while a queue holds this much: two seconds of a full gateway's traffic, or a long message.
+const QUEUE_FULL: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Tap {
+    /// Records, until their answers come back in the feed.
+    queue: Tape,
+    tokens: VecDeque<u64>,
+    answered: u64,
+    /// When the queue last got an answer, or ceased to be empty.
+    pub waiting_since: Option<Micros>,
+    /// How much of the queue the leader has been sent, or `None` if it must be asked for the feed first.
+    sent: Option<u64>,
+    attempt: u32,
+    /// The beginning of an item that comes in pieces.
+    partial: Tape,
+    cursor: u64,
+    cursor_told: u64,
+}
+
+impl Tap {
+    pub fn push(&mut self, room: RoomId, token: u64, command: &[u8]) {
+        wire::put(&Record { room, command: Bytes::new(command) }, self.queue.writer());
+        self.tokens.push_back(token);
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.tokens.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queue.len() < QUEUE_FULL
+    }
+
+    fn is_used(&self) -> bool {
+        self.queue.end() > 0
+    }
+
+    /// The one repair, for a new row and a new link alike.
+    pub fn detach(&mut self) {
+        self.sent = None;
+        self.attempt = self.attempt.wrapping_add(1);
+        self.partial.forget(self.partial.len());
+    }
+
+    /// Says whether more could go at once.
+    pub fn send<R: Room>(&mut self, row: &Row, cx: &mut Context<R>) -> bool {
+        if !self.tokens.is_empty() {
+            self.waiting_since.get_or_insert(cx.now);
+        }
+        let (Some(leader), Some(source), true) = (row.leader(), cx.roster.own(), self.is_used()) else { return false };
+        if self.sent >= Some(self.queue.end()) || !cx.links.has_room(leader) {
+            return false;
+        }
+        if self.sent.is_none() {
+            cx.send(leader, &Frame::Row(row.clone()));
+            cx.send(leader, &Frame::Attach { epoch: row.epoch, source, attempt: self.attempt, cursor: self.cursor });
+            self.cursor_told = self.cursor;
+        }
+        let offset = self.sent.unwrap_or(0).max(self.queue.start());
+        let bytes = Bytes::new(self.queue.piece(offset));
+        if !bytes.is_empty() {
+            cx.send(leader, &Frame::Publish { offset, bytes });
+        }
+        self.sent = Some(offset + bytes.len() as u64);
+        self.sent < Some(self.queue.end())
+    }
+
+    pub fn tick<R: Room>(&mut self, row: &Row, cx: &mut Context<R>) {
+        if let Some(leader) = row.leader().filter(|_| self.sent.is_some() && self.cursor_told < self.cursor) {
+            self.cursor_told = self.cursor;
+            cx.send(leader, &Frame::Fed { cursor: self.cursor });
+        }
+    }
+
+    /// `None` if the feed answers a record that was never made.
+    pub fn on_feed<R: Room>(&mut self, attempt: u32, bytes: &[u8], cx: &mut Context<R>) -> Option<()> {
+        if attempt != self.attempt {
+            return Some(());
+        }
+        if self.partial.is_empty() {
+            let used = self.read_items(bytes, cx)?;
+            self.partial.writer().extend_from_slice(&bytes[used..]);
+        } else {
+            let mut partial = std::mem::take(&mut self.partial);
+            partial.writer().extend_from_slice(bytes);
+            partial.forget(self.read_items(partial.all(), cx)?);
+            self.partial = partial;
+        }
+        Some(())
+    }
+
+    fn read_items<R: Room>(&mut self, bytes: &[u8], cx: &mut Context<R>) -> Option<usize> {
+        let mut rest = bytes;
+        while let Some(Item { room, bytes }) = wire::take(&mut rest) {
+            match room {
+                Some(room) => (cx.tell)(Event::Item { room, bytes, own: None }),
+                None => self.pop(cx.now, |room, own| (cx.tell)(Event::Item { room, bytes, own: Some(own) }))?,
+            }
+            self.cursor += 1;
+        }
+        Some(bytes.len() - rest.len())
+    }
+
+    /// As `on_feed`.
+    pub fn on_skip<R: Room>(&mut self, attempt: u32, cursor: u64, own: u64, cx: &mut Context<R>) -> Option<()> {
+        if attempt == self.attempt {
+            self.cursor = cursor;
+            self.partial.forget(self.partial.len());
+            (cx.tell)(Event::Gap { shard: cx.shard });
+            while self.answered < own {
+                self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged: true }))?;
+            }
+        }
+        Some(())
+    }
+
+    /// Every copy of the log has ended. What had no answer is in doubt, and goes to no other log.
+    pub fn lose<R: Room>(&mut self, cx: &mut Context<R>) {
+        if self.is_used() {
+            (cx.tell)(Event::Lost { shard: cx.shard });
+        }
+        while self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged: false })).is_some() {}
+        *self = Self { attempt: self.attempt, ..Self::default() };
+    }
+
+    fn pop(&mut self, now: Micros, tell: impl FnOnce(RoomId, Own)) -> Option<()> {
+        let token = self.tokens.pop_front()?;
+        let mut rest = self.queue.all();
+        let Record { room, command } = wire::take(&mut rest).expect("each token has a record");
+        tell(room, Own { token, command });
+        self.queue.forget(self.queue.len() - rest.len());
+        self.answered += 1;
+        self.waiting_since = (!self.tokens.is_empty()).then_some(now);
+        Some(())
+    }
+
+    pub fn tapes(&mut self) -> [&mut Tape; 2] {
+        [&mut self.queue, &mut self.partial]
+    }
+
+    pub fn shrink(&mut self) {
+        self.tokens.shrink_to(self.queue.bytes_held() / size_of::<u64>());
+    }
+
+    /// All but the tapes'.
+    pub fn bytes_held(&self) -> usize {
+        self.tokens.capacity() * size_of::<u64>()
+    }
+}

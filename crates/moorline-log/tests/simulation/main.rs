@@ -1,0 +1,82 @@
+//! Seeded runs of nodes and the planner through faults, on a virtual clock.
+//!
+//! `SEEDS=0..10000 cargo test -p moorline-log --test simulation MODE -- --nocapture` sweeps more, and prints the waits.
+
+mod checker;
+#[path = "../common/mod.rs"]
+mod common;
+mod control;
+mod gateway;
+mod modes;
+mod network;
+mod world;
+
+use moorline_log::Micros;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const MS: Micros = 1000;
+
+/// SplitMix64, so that seeds outlive any library's version.
+struct Random(u64);
+
+impl Random {
+    fn next(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let value = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        value ^ value >> 31
+    }
+
+    fn below(&mut self, end: u64) -> u64 {
+        self.next() % end
+    }
+
+    fn between(&mut self, start: u64, end: u64) -> u64 {
+        start + self.below(end - start)
+    }
+
+    fn pick<T: Copy>(&mut self, from: &[T]) -> T {
+        from[self.below(from.len() as u64) as usize]
+    }
+}
+
+fn sweep(name: &str, seeds: Range<u64>) {
+    let seeds = std::env::var("SEEDS").map_or(seeds, |text| {
+        let (start, end) = text.split_once("..").expect("SEEDS is START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let mode = modes::MODES.iter().find(|mode| mode.0 == name).unwrap().1;
+    let mut waits = BTreeMap::<_, Vec<_>>::new();
+    for seed in seeds {
+        match std::panic::catch_unwind(|| mode(seed)).unwrap_or(Err(("panic", "see above".into()))) {
+            Ok((faults, wait)) => waits.entry(faults).or_default().push(wait / MS),
+            Err((rule, why)) => panic!("seed {seed} of {name} failed: {rule}: {why:.3000}"),
+        }
+    }
+    for (faults, mut waits) in waits {
+        waits.sort_unstable();
+        let (count, median, worst) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
+        println!("{faults}: {count} seeds; others waited {median} ms at the median, and {worst} ms at worst");
+    }
+}
+
+macro_rules! sweeps {
+    ($($(#[$attribute:meta])* $name:ident: $seeds:expr,)*) => {
+        $(#[test] $(#[$attribute])* fn $name() { sweep(stringify!($name), $seeds) })*
+    };
+}
+
+sweeps! {
+    one: 0..40,
+    two: 0..20,
+    zone: 0..10,
+    split: 0..5,
+    rolling: 0..5,
+    overload: 0..10,
+    pair: 0..10,
+    power: 0..10,
+    chaos: 0..20,
+    #[ignore = "takes long, with 100 gateways"]
+    large: 0..1,
+}
