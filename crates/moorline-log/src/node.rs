@@ -408,6 +408,11 @@ impl<R: Room> Node<R> {
         self.bytes_held
     }
 
+    /// For the commands and sweeps from now on.
+    pub fn set_settings(&mut self, settings: R::Settings) {
+        self.common.space.settings = settings;
+    }
+
     /// While it holds more, it drops history, oldest first, and then the feeds of gateways that are a second behind.
     /// Seats and unanswered commands are never dropped.
     pub fn set_budget(&mut self, bytes: usize) {

@@ -61,9 +61,10 @@ impl Control {
         now: Micros,
     ) {
         let is_awake = |number: &u16| gateways.get(number).is_some_and(|it| it.paused_until <= now);
-        let count = self.plan.members.len();
-        let mut voters: Vec<u16> =
-            self.plan.members.keys().copied().take((count.saturating_sub(1) | 1).min(5)).collect();
+        // A leaver passes its vote on before it exits.
+        let staying = || self.plan.members.values().filter(|it| !self.ended.contains(&it.id)).map(|it| it.id.number);
+        let count = staying().count();
+        let mut voters: Vec<u16> = staying().take((count.saturating_sub(1) | 1).min(5)).collect();
         voters.extend(gateways.keys().next().filter(|_| count == 0));
         let has_majority = |number: u16| {
             let reached = voters.iter().filter(|&voter| is_awake(voter) && network.connects(number, *voter)).count();
