@@ -2,6 +2,8 @@
 
 use clap::{ArgGroup, Parser};
 use moorline_sim::cluster::groups::{run_one_fault, run_orphans, run_split, run_succession, run_unkept};
+use moorline_sim::cluster::moves::run_moves_on;
+use moorline_sim::cluster::{Layer, run_cluster_on};
 use moorline_sim::{
     Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
     run_seed,
@@ -17,7 +19,7 @@ use std::time::{Duration, Instant};
 
 /// Moorline's deterministic simulator. It exits with 1 if a promise is broken.
 #[derive(Parser)]
-#[command(group(ArgGroup::new("what").required(true)))]
+#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("clustered").args(["cluster", "moves"])))]
 struct Arguments {
     /// Replays one seed and prints its trace
     #[arg(long, group = "what", value_name = "N")]
@@ -61,6 +63,9 @@ struct Arguments {
     /// Plays knots: last calls in any order, to a peer that reads only once it can write or has an outcome
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves", "groups", "ferry"])]
     knots: bool,
+    /// Has a simulated Raft group say who is in the cluster, in place of judges
+    #[arg(long, requires = "clustered")]
+    control: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -80,6 +85,8 @@ fn main() -> ExitCode {
     let run: Run = match arguments {
         Arguments { crowd: true, .. } => |seed, _| run_crowd(seed),
         Arguments { room: true, .. } => |seed, _| run_room(seed),
+        Arguments { cluster: true, control: true, .. } => |seed, _| run_cluster_on(Layer::Control, seed),
+        Arguments { moves: true, control: true, .. } => |seed, _| run_moves_on(Layer::Control, seed),
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         Arguments { moves: true, .. } => |seed, _| run_moves(seed),
         Arguments { one_fault: true, .. } => |seed, _| run_one_fault(seed),

@@ -32,7 +32,7 @@ pub trait Control: Send {
 /// What [`Control`] tells a gateway.
 #[derive(Clone, Debug)]
 pub enum ControlEvent {
-    /// It is committed, and later than the one before.
+    /// It is committed, and later than the one before. The first should need no leader, and may be an old one.
     Plan(Arc<Plan>),
     /// The answer to [`Control::renew`].
     Renewed(Instant),

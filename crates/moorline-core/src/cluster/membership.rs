@@ -105,6 +105,11 @@ impl Cluster {
         self.0.controlled.iter().for_each(|it| it.change_report(|report| report.is_leaving = true));
     }
 
+    /// Whether a plan has given that gateway's address.
+    pub(crate) fn has_planned(&self, gateway: u16) -> bool {
+        self.has_control() && lock(&self.0.links).address_of(gateway).is_some()
+    }
+
     /// Until it is admitted, another live process may have this one's number.
     pub(crate) fn awaits_admission(&self) -> bool {
         self.0.controlled.as_ref().is_some_and(|it| lock(&it.plan).is_none())
@@ -194,7 +199,8 @@ impl Membership {
         for event in events {
             match event {
                 ControlEvent::Plan(plan) if plan.member(id).is_some() => self.plan = Some(plan),
-                ControlEvent::Plan(_) if self.plan.is_none() => {}
+                // With no majority to admit it, it must still forward the others' packets.
+                ControlEvent::Plan(plan) if self.plan.is_none() => self.take_addresses(None, &plan),
                 ControlEvent::Plan(plan) if plan.members.contains_key(&id.number) => {
                     return self.expel(cx, Expulsion::Replaced);
                 }

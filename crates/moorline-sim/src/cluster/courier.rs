@@ -2,6 +2,7 @@
 
 use crate::check::{Verdict, demand};
 use moorline_core::cluster::{Cluster, ClusterUser, Event, Link, LinkError, Peer, Purpose, Term};
+use moorline_log::Id;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
@@ -84,6 +85,13 @@ impl Diary {
         !self.dialling.is_empty() || self.channels.iter().any(|channel| channel.is_full)
     }
 
+    /// The processes at the other ends of its links, in order.
+    pub fn link_ends(&self) -> Vec<Id> {
+        let mut ends = Vec::from_iter(self.channels.iter().map(|channel| channel.link.peer()));
+        ends.sort_unstable();
+        ends
+    }
+
     fn on_event(&mut self, event: &Event) -> Verdict {
         let position = |link: &Link| self.channels.iter().position(|channel| channel.link == *link);
         let (name, is_in_order) = match event {
@@ -111,6 +119,7 @@ impl Diary {
                 "a full channel had room",
                 position(link).is_some_and(|it| std::mem::take(&mut self.channels[it].is_full)),
             ),
+            Event::Plan => ("a new plan", true),
             _ => ("an unknown event", false),
         };
         *self.events.entry(name).or_default() += 1;
@@ -150,8 +159,14 @@ impl ClusterUser for Courier {
         self.purpose
     }
 
-    fn on_event(&self, _cluster: &Cluster, event: &Event) {
-        self.diary().judge(|diary| diary.on_event(event));
+    fn on_event(&self, cluster: &Cluster, event: &Event) {
+        let mut diary = self.diary();
+        diary.judge(|diary| diary.on_event(event));
+        if let Some(plan) = cluster.plan().filter(|_| *event == Event::Plan) {
+            let Diary { channels, dialling, .. } = &mut *diary;
+            let listed = channels.iter().map(|it| it.link.peer()).filter(|&id| plan.member(id).is_some());
+            listed.for_each(|id| _ = dialling.remove(&id.number));
+        }
     }
 
     fn on_message(&self, _cluster: &Cluster, link: &Link, message: &[u8]) -> bool {

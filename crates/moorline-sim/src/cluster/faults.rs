@@ -1,6 +1,6 @@
 //! What happens to a cluster in a seed.
 
-use super::{IN_WITHIN, JUDGES, OUT_WITHIN, Run};
+use super::{IN_WITHIN, JUDGES, Layer, OUT_WITHIN, Run};
 use crate::check::{Verdict, demand};
 use crate::choice::pick;
 use crate::world::{Costs, Datagram, HostId, MS, SECOND};
@@ -35,6 +35,9 @@ pub(super) enum Fault {
     HeavyLoss,
     Mend,
     AbortLink,
+    RaftTrouble,
+    /// An operator removes a machine that is dead.
+    Remove,
 }
 
 /// No gateway may go out for these but one that loses its process.
@@ -64,6 +67,8 @@ pub(super) const HARSH: [(Fault, usize); 12] = [
     (Fault::Mend, 5),
     (Fault::AbortLink, 1),
 ];
+
+pub(super) const OF_RAFT: [(Fault, usize); 2] = [(Fault::RaftTrouble, 3), (Fault::Remove, 2)];
 
 /// Each roll has three steps: a new secret is accepted, it mints, and the old one is left out.
 fn keyring_at(step: u8) -> Keyring {
@@ -104,6 +109,7 @@ impl Run {
             Fault::LostMachine if self.is_mild && self.listed.len() >= 3 => self.lose(host)?,
             Fault::LostMachine | Fault::Kill if !self.is_mild => self.site.kill(host),
             Fault::LostMachine | Fault::Kill => {}
+            Fault::ListStep if self.site.layer() == Layer::Control => self.scale()?,
             Fault::ListStep => self.step_lists()?,
             Fault::KeyringStep => self.step_keyrings(one),
             Fault::Overload => self.overload(host),
@@ -133,7 +139,16 @@ impl Run {
                 let mut wires = wires.borrow_mut();
                 (wires.loss, wires.jitter) = (pick(&mut self.rng, &[0.1, 0.5]), pick(&mut self.rng, &[0, 400 * MS]));
             }
-            Fault::Mend => hosts.iter().for_each(|&host| self.site.world[host].paused = false),
+            Fault::Mend => {
+                hosts.iter().for_each(|&host| self.site.world[host].paused = false);
+                self.site.mend_raft();
+            }
+            Fault::RaftTrouble => self.site.raft_mut().trouble(),
+            Fault::Remove => {
+                let dead = self.site.machines.iter().find(|it| !it.is_alive).map(|it| it.number);
+                let is_removed = dead.is_some_and(|number| self.site.raft_mut().remove(number));
+                *self.reached.entry("a removal").or_default() += u64::from(is_removed);
+            }
             Fault::AbortLink => {
                 let sibling = self.site.machine(hosts[hosts.len() - 1]).number;
                 self.site.cluster(host).link(sibling).iter().for_each(|link| link.abort());
@@ -157,6 +172,30 @@ impl Run {
         *self.reached.entry("judged: a lost machine").or_default() += 1;
         self.site.restart(host, |_| {});
         self.settle()
+    }
+
+    /// Starts a spare machine, or stops one for good. One that could not pass its vote on is started again.
+    fn scale(&mut self) -> Verdict {
+        let host = HostId(self.rng.random_range(0..self.site.machines.len() as u8));
+        self.note(("is to be added or removed", host));
+        if self.listed.contains(&host) {
+            self.excused[usize::from(host.0)] += 1;
+            self.site.world[host].endpoint.evacuate(1000, Duration::from_secs(1), 0);
+            self.chat_for(SECOND)?;
+            self.site.world[host].endpoint.shut_down();
+            self.site.run_for(50 * MS)?;
+            self.site.kill(host);
+            self.listed.retain(|&it| it != host);
+        } else {
+            self.listed.push(host);
+        }
+        let is_needed = self.listed.is_empty() || self.site.raft().voters().contains(&host);
+        self.listed.extend((is_needed && !self.listed.contains(&host)).then_some(host));
+        if self.listed.contains(&host) {
+            self.site.restart(host, |_| {});
+        }
+        *self.reached.entry("a gateway came or went").or_default() += 1;
+        if self.is_mild { self.settle() } else { Ok(()) }
     }
 
     /// Lists are never more than one gateway apart, nor within three seconds of that.

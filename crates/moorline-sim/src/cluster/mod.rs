@@ -4,24 +4,27 @@
 //! only what must put no healthy gateway out. Then `lists` puts a second cluster through any changes of its list,
 //! and grows a third.
 
+mod control;
 mod courier;
 mod faults;
 pub mod groups;
 mod lists;
 pub mod moves;
 mod network;
+mod raft;
 mod site;
 
 pub use courier::{Courier, Diary};
 pub use network::Wires;
-pub use site::{Machine, Site};
+pub use raft::Raft;
+pub use site::{Layer, Machine, Site};
 
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
 use crate::run::panics;
 use crate::world::{HostId, MS, SECOND};
-use faults::{Fault, HARSH, MILD};
+use faults::{Fault, HARSH, MILD, OF_RAFT};
 use moorline_core::{Metric, Micros};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -42,9 +45,17 @@ const HASTE_MAX: u64 = 80;
 
 /// Runs one seed of a cluster. The same seed always gives the same report.
 pub fn run_cluster(seed: u64) -> Report {
-    let mut run = Run::new(seed);
+    run_cluster_on(Layer::Judges, seed)
+}
+
+/// The same, on either layer.
+pub fn run_cluster_on(layer: Layer, seed: u64) -> Report {
+    let mut run = Run::new(layer, seed);
     let (verdict, panic) = panics::watch(|| {
         run.play()?;
+        if layer == Layer::Control {
+            return Ok(());
+        }
         lists::Operator::new(seed, &mut run.trace).play()?;
         lists::Operator::new(seed, &mut run.trace).grow_in_haste()
     });
@@ -73,8 +84,8 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
-        let (mut rng, mut site) = (StdRng::seed_from_u64(seed), Site::new(seed));
+    fn new(layer: Layer, seed: u64) -> Self {
+        let (mut rng, mut site) = (StdRng::seed_from_u64(seed), Site::on(layer, seed));
         let (count, is_mild) = (pick(&mut rng, &[1, 2, 3, 3, 3, 4, 5, 5, 8, 9, 12]), rng.random_ratio(1, 3));
         site.workers = pick(&mut rng, &[1, 1, 2, 4]);
         site.world.scheduling.misrouted = pick(&mut rng, &[0.0, 0.0, 0.3]);
@@ -117,7 +128,8 @@ impl Run {
         if self.is_mild || self.rng.random() {
             self.settle()?;
         }
-        let all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
+        let mut all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
+        all.extend(OF_RAFT.into_iter().filter(|_| self.site.layer() == Layer::Control && !self.is_mild));
         let (faults, end) = (Weighted::<Fault>::subset(&mut self.rng, 0.6, &all), self.site.world.now() + STORM);
         while self.site.world.now() < end {
             if let Some(fault) = faults.draw(&mut self.rng) {
@@ -129,7 +141,10 @@ impl Run {
         }
         self.heal();
         self.site.run_for(IN_WITHIN)?;
-        if self.has_dropped_a_majority() && self.hosts().iter().all(|&host| self.site.view(host).is_none()) {
+        if self.site.layer() == Layer::Judges
+            && self.has_dropped_a_majority()
+            && self.hosts().iter().all(|&host| self.site.view(host).is_none())
+        {
             self.vouch_for_the_list()?;
         }
         self.check_views()?;
@@ -161,6 +176,7 @@ impl Run {
         let mut wires = self.site.wires.borrow_mut();
         (wires.faults, wires.loss, wires.jitter) = Default::default();
         drop(wires);
+        self.site.mend_raft();
         for host in self.hosts() {
             if !self.site.machine(host).is_alive {
                 self.site.restart(host, |_| {});
@@ -220,6 +236,9 @@ impl Run {
                 demand!(agrees, "cluster events", "{host:?} was told of {:?}, and has {view:?}", diary.others);
                 demand!(!diary.is_waiting(), "cluster events", "{host:?} still waits for a dial or for room");
             }
+            let ends = self.site.machine(host).couriers[0].diary().link_ends();
+            let has_one_each = self.site.layer() == Layer::Judges || ends.is_sorted_by(|one, next| one < next);
+            demand!(has_one_each, "one link", "{host:?} has links to {ends:?}");
             let players = self.site.world[host].count(Metric::Connections);
             demand!(players == 0, "links are no players", "{host:?} counts {players} connections");
         }

@@ -1,9 +1,9 @@
 //! Gateways in a cluster, whose invariant is checked after every event.
 
-use super::{Courier, Wires};
+use super::{Courier, Raft, Wires};
 use crate::check::{Verdict, demand};
 use crate::world::{Credentials, HostId, MS, SECOND, World};
-use moorline_core::cluster::{Cluster, LinkError, Peer, Purpose, View};
+use moorline_core::cluster::{Cluster, ClusterSetup, LinkError, Peer, Purpose, View};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::{Handler, Instant, Metric, Micros, StreamId, Turn};
@@ -20,10 +20,21 @@ const TICK: Micros = 5 * MS;
 
 static CREDENTIALS: LazyLock<Credentials> = LazyLock::new(|| Credentials::generate(0));
 
+/// What says who is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layer {
+    /// The lowest numbers of a list.
+    Judges,
+    /// A simulated [`Raft`] group. Machines join it when they start, and lists mean nothing.
+    Control,
+}
+
 /// A machine that runs one gateway. Its settings last through restarts.
 pub struct Machine {
     /// The gateway's number.
     pub number: u16,
+    /// What its next process tells the control.
+    pub zone: u8,
     /// The thousandths by which its clock runs fast.
     pub haste: u64,
     /// The users in its latest process, of purposes 1 and 2.
@@ -44,6 +55,7 @@ pub struct Site {
     pub wires: Rc<RefCell<Wires>>,
     /// How many workers each new process has.
     pub workers: usize,
+    raft: Option<Raft>,
     watch: Watch,
     processes: u64,
 }
@@ -70,7 +82,7 @@ fn view_of(world: &World, host: HostId) -> Option<Arc<View>> {
 }
 
 impl Watch {
-    fn check(&mut self, world: &World) -> Verdict {
+    fn check(&mut self, world: &World, layer: Layer) -> Verdict {
         let mut has_changed = false;
         for (last, host) in self.views.iter_mut().zip((0..).map(HostId)) {
             let view = view_of(world, host);
@@ -85,7 +97,7 @@ impl Watch {
             demand!(own.is_none_or(|own| !self.ended.contains(&own)), "cluster term", "{own:?} has come back");
             (*last, has_changed) = (view, true);
         }
-        let views = || self.views.iter().flatten().filter(|_| has_changed);
+        let views = || self.views.iter().flatten().filter(|_| has_changed && layer == Layer::Judges);
         for (one, other) in views().flat_map(|one| views().map(move |other| (one, other))) {
             let (own, theirs, now) = (one.own(), other.own(), world.now());
             let are_distinct = own.gateway != theirs.gateway || Arc::ptr_eq(one, other);
@@ -98,12 +110,38 @@ impl Watch {
 }
 
 impl Site {
-    /// A site with no machines.
+    /// A site with no machines, whose gateways have judges.
     pub fn new(seed: u64) -> Self {
+        Self::on(Layer::Judges, seed)
+    }
+
+    /// A site with no machines.
+    pub fn on(layer: Layer, seed: u64) -> Self {
         let (mut world, wires) = (World::new(seed), Rc::new(RefCell::new(Wires::new(seed))));
         world.set_network(wires.clone());
         world.run_for(AGE);
-        Self { world, machines: Vec::new(), wires, workers: 1, watch: Watch::default(), processes: 0 }
+        let raft = (layer == Layer::Control).then(|| Raft::new(seed));
+        Self { world, machines: Vec::new(), wires, workers: 1, raft, watch: Watch::default(), processes: 0 }
+    }
+
+    /// What says who is in.
+    pub fn layer(&self) -> Layer {
+        if self.raft.is_some() { Layer::Control } else { Layer::Judges }
+    }
+
+    /// Its control plane, which only [`Layer::Control`] has.
+    pub fn raft(&self) -> &Raft {
+        self.raft.as_ref().expect("the site has a control")
+    }
+
+    /// The same, to give it faults and an operator's commands.
+    pub fn raft_mut(&mut self) -> &mut Raft {
+        self.raft.as_mut().expect("the site has a control")
+    }
+
+    /// Ends the faults of its control plane, if it has one.
+    pub fn mend_raft(&mut self) {
+        self.raft.iter_mut().for_each(Raft::mend);
     }
 
     /// What the gateways present to players.
@@ -119,7 +157,15 @@ impl Site {
     /// Adds a machine, whose gateway is on no list and has none. It has a process, since every host has.
     pub fn add(&mut self, number: u16) -> HostId {
         let (couriers, keyring) = (self.couriers(), Self::first_keyring());
-        self.machines.push(Machine { number, haste: 0, couriers, is_alive: true, list: HashMap::new(), keyring });
+        self.machines.push(Machine {
+            number,
+            zone: 0,
+            haste: 0,
+            couriers,
+            is_alive: true,
+            list: HashMap::new(),
+            keyring,
+        });
         self.watch.views.push(None);
         let host = self.world.add_host(EndpointSetup::new(1));
         assert_eq!(usize::from(host.0) + 1, self.machines.len(), "machines come before other hosts");
@@ -143,6 +189,10 @@ impl Site {
         setup.cluster.insert(Default::default()).users.extend(couriers.iter().map(|courier| courier.clone() as _));
         setup.config.retired_secret_grace = std::time::Duration::from_secs(3);
         adjust(&mut setup);
+        if let Some((raft, cluster)) = self.raft.as_mut().zip(setup.cluster.as_mut()) {
+            let lease = ClusterSetup::lease_for(setup.config.transport.idle_timeout);
+            cluster.control = Some(raft.start(host, machine, lease.as_secs() as u32));
+        }
         (machine.couriers, machine.is_alive) = (couriers, true);
         self.world.restart_with_clock_lag(host, setup, self.world[host].clock_lag);
         self.world[host].endpoint.set_siblings(machine.list.clone());
@@ -156,6 +206,9 @@ impl Site {
 
     /// Gives a machine a list of these machines.
     pub fn set_list(&mut self, host: HostId, listed: &[HostId]) {
+        if self.raft.is_some() {
+            return;
+        }
         let list = HashMap::from_iter(listed.iter().map(|&it| (self.machine(it).number, it.address())));
         self.world[host].endpoint.set_siblings(list.clone());
         self.machines[usize::from(host.0)].list = list;
@@ -220,12 +273,13 @@ impl Site {
     }
 
     fn tick(&mut self, span: Micros) -> Verdict {
-        let mut verdict = Ok(());
+        let (mut verdict, layer) = (Ok(()), self.layer());
         self.world.run_until(span, |world| {
-            verdict = self.watch.check(world);
+            verdict = self.watch.check(world, layer);
             verdict.is_err()
         });
         verdict?;
+        self.raft.iter_mut().for_each(|raft| raft.step(span, &self.world, &self.machines, &self.wires.borrow()));
         for (machine, host) in self.machines.iter().zip(&mut self.world.hosts) {
             host.clock_lag -= span * machine.haste / 1000;
             machine.couriers.iter().find_map(|courier| courier.diary().violation.clone()).map_or(Ok(()), Err)?;

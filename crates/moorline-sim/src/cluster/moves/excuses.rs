@@ -1,6 +1,7 @@
 //! Which phones a fault has touched. No other may lose its connection.
 
 use super::{IDLE_TIMEOUT, PhoneRecord, Scene};
+use crate::cluster::Layer;
 use crate::world::HostId;
 use moorline_core::Micros;
 
@@ -57,7 +58,8 @@ impl Scene {
             let (is_unsettled, harm) = (phone.is_unsettled(), &mut phone.harm);
             harm.blocked = harm.blocked.map(|it| it + span * Micros::from(is_blocked));
             let visited = std::mem::replace(&mut harm.visited, holder.into_iter().chain(phone.sent_by).collect());
-            let has_gone_out = visited.iter().any(|it| terms_before.get(it) != self.terms_ended.get(it));
+            let has_gone_out = self.site.layer() == Layer::Judges
+                && visited.iter().any(|it| terms_before.get(it) != self.terms_ended.get(it));
             let was_unsettled = std::mem::replace(&mut harm.was_unsettled, is_unsettled);
             harm.is_final = phone.end.is_some() || phone.was_accepted && harm.visited.is_empty();
             harm.excuse = match () {

@@ -16,9 +16,12 @@ pub use scene::{IDLE_TIMEOUT, Scene};
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
+use crate::cluster::Layer;
 use crate::run::panics;
 use crate::world::{HostId, MS, SECOND};
+use moorline_core::cluster::ClusterSetup;
 use moorline_core::{Metric, Micros};
+use moorline_log::State;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -57,6 +60,12 @@ enum Fault {
     /// A gateway is cut off, or its siblings restart, just as it has sent a record.
     MidMove,
     Mend,
+    RaftTrouble,
+    /// An operator removes a machine that is dead.
+    Remove,
+    /// Two gateways are cut off from most voters for about a lease, with phones that move between them. Then one restarts
+    /// among the others, while those phones have no signal.
+    Exile,
 }
 
 const MILD: [(Fault, usize); 8] = [
@@ -85,14 +94,21 @@ const HARSH: [(Fault, usize); 12] = [
     (Fault::Mend, 6),
 ];
 
+const OF_RAFT: [(Fault, usize); 3] = [(Fault::RaftTrouble, 4), (Fault::Remove, 3), (Fault::Exile, 1)];
+
 /// Runs one seed of moves. The same seed always gives the same report.
 pub fn run_moves(seed: u64) -> Report {
+    run_moves_on(Layer::Judges, seed)
+}
+
+/// The same, on either layer.
+pub fn run_moves_on(layer: Layer, seed: u64) -> Report {
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers, is_mild) =
         (pick(&mut rng, &[3, 3, 4, 5]), pick(&mut rng, &[1, 2, 3]), rng.random_ratio(1, 3));
     let trace = format!("seed {seed}: mild {is_mild}, {gateways} gateways, {workers} workers\n");
     let handlers_ask = rng.random_ratio(3, 4);
-    let mut run = Run { scene: Scene::new(seed, gateways, workers), rng, is_mild, handlers_ask, trace };
+    let mut run = Run { scene: Scene::on(layer, seed, gateways, workers), rng, is_mild, handlers_ask, trace };
     run.scene.site.wires.borrow_mut().has_detours = seed.is_multiple_of(2);
     run.draw_limits(&mut StdRng::seed_from_u64(seed.rotate_left(32)));
     let (verdict, panic) = panics::watch(|| run.play());
@@ -138,7 +154,8 @@ impl Run {
         };
         self.serve_on(None);
         self.scene.run_for(3 * SECOND)?;
-        let all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
+        let mut all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
+        all.extend(OF_RAFT.into_iter().filter(|_| self.scene.site.layer() == Layer::Control && !self.is_mild));
         let (faults, end) = (Weighted::<Fault>::subset(&mut self.rng, 0.7, &all), self.scene.site.world.now() + STORM);
         while self.scene.site.world.now() < end {
             self.add_phones()?;
@@ -253,12 +270,55 @@ impl Run {
                 }
             }
             Fault::Mend => self.mend(),
+            Fault::RaftTrouble => self.scene.site.raft_mut().trouble(),
+            Fault::Remove => {
+                let dead = self.scene.site.machines.iter().find(|it| !it.is_alive).map(|it| it.number);
+                if dead.is_some_and(|number| self.scene.site.raft_mut().remove(number)) {
+                    self.scene.record().reach("a removal");
+                }
+            }
+            Fault::Exile => self.exile(hosts)?,
         }
+        Ok(())
+    }
+
+    fn exile(&mut self, mut hosts: Vec<HostId>) -> Verdict {
+        self.mend();
+        self.scene.run_for(2 * SECOND)?;
+        hosts.sort_by_key(|host| self.scene.site.raft().voters().contains(host));
+        let (&[issuer, holder], others) = hosts.split_first_chunk().expect("there are three or more");
+        let wires = self.scene.site.wires.clone();
+        self.scene.balancer.borrow_mut().pool = vec![issuer];
+        self.scene.record().plan.targets = vec![issuer.0.into()];
+        self.scene.run_for(SECOND)?;
+        // So their plan has both of them up for as long as the cut lasts.
+        wires.borrow_mut().cut(&[issuer, holder], others);
+        self.add_phones()?;
+        self.scene.record().plan.is_quiet = true;
+        let lease = ClusterSetup::lease_for(Duration::from_micros(IDLE_TIMEOUT)).as_micros() as Micros;
+        self.scene.run_for(self.rng.random_range(lease / 3..lease + 5 * SECOND))?;
+        let until = self.scene.site.world.now() + 7 * SECOND;
+        let phones = Vec::from_iter(self.scene.record().phones.keys().map(|&phone| (phone, until)));
+        self.scene.balancer.borrow_mut().tunnels.extend(phones);
+        let mut record = self.scene.record();
+        (record.plan.is_quiet, record.plan.targets) = (false, vec![holder.0.into()]);
+        drop(record);
+        self.scene.run_for(SECOND)?;
+        wires.borrow_mut().faults.clear();
+        wires.borrow_mut().cut(&[holder], &hosts);
+        self.scene.restart(issuer, |_| {});
+        self.scene.run_for(3 * SECOND)?;
+        if self.scene.site.raft().plan().members.values().any(|it| it.state == State::Lapsed) {
+            self.scene.record().reach("a lease lapsed");
+        }
+        self.mend();
+        self.serve_on(None);
         Ok(())
     }
 
     fn mend(&mut self) {
         self.scene.site.wires.borrow_mut().faults.clear();
+        self.scene.site.mend_raft();
         for host in self.scene.gateways.clone() {
             self.scene.site.world[host].paused = false;
             if !self.scene.site.machine(host).is_alive {

@@ -4,7 +4,7 @@ use super::app::{Gateway, Phone};
 use super::network::{Balancer, FLEET};
 use super::record::{Journal, Record};
 use crate::check::{Verdict, demand};
-use crate::cluster::Site;
+use crate::cluster::{Layer, Site};
 use crate::world::{Credentials, Datagram, HostId, MS, SECOND};
 use moorline_core::driver::{EndpointSetup, Replay};
 use moorline_core::tls::ClientTls;
@@ -40,7 +40,12 @@ pub struct Scene {
 impl Scene {
     /// The gateways have just started.
     pub fn new(seed: u64, gateways: u16, workers: usize) -> Self {
-        let (mut site, journal) = (Site::new(seed), Journal::new(seed));
+        Self::on(Layer::Judges, seed, gateways, workers)
+    }
+
+    /// The same, on either layer.
+    pub fn on(layer: Layer, seed: u64, gateways: u16, workers: usize) -> Self {
+        let (mut site, journal) = (Site::on(layer, seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Rc::new(RefCell::new(Balancer::new(&site, gateways.clone(), journal.clone())));
