@@ -6,6 +6,9 @@
 
 mod client;
 pub mod phone;
+#[cfg(any(test, feature = "fuzzing"))]
+#[doc(hidden)]
+pub mod properties;
 pub mod wire;
 
 pub use client::{Login, Request, RequestError, Room, Session, SessionBuilder, SessionConfig, Tokens, Undelivered};

@@ -4,7 +4,7 @@ use super::room::Slot;
 use super::shared::Shared;
 use super::{Request, Room, SessionBuilder, Tokens};
 use crate::Start;
-use crate::phone::End;
+use crate::phone::{End, RoomConfig};
 use moorline::{Client, Connection};
 use moorline_core::{ConnectionError, Dial, DialError};
 use std::fmt;
@@ -76,8 +76,13 @@ impl Session {
 
     /// [`Self::join`] for a late joiner, who first hears the room's history, or what came after a snapshot.
     pub fn join_from(&self, room: u64, start: Start) -> Room {
+        self.join_with(room, start, self.shared().config.room)
+    }
+
+    /// [`Self::join_from`] with settings other than the session's.
+    pub fn join_with(&self, room: u64, start: Start, config: RoomConfig) -> Room {
         let shared = self.shared();
-        let slot = Slot::new(room, start, &shared.config.room, shared.clock.clone());
+        let slot = Slot::new(room, start, &config, shared.clock.clone());
         shared.add_room(&slot);
         Room::new(slot, self.0.clone())
     }

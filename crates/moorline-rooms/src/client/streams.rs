@@ -161,6 +161,14 @@ impl Streams {
         let (now, mut deadline, mut at) = (turn.now(), Instant::NEVER, 0);
         while at < self.rooms.len() {
             let (earlier, [room, ..]) = self.rooms.split_at_mut(at) else { break };
+            if self.is_silent
+                && let Some((stream, span)) = room.stream.zip(room.slot.read(Member::resumes_after_silence))
+            {
+                match now - turn.since_heard() + span {
+                    due if due <= now => room.give_up(turn, stream),
+                    due => deadline = deadline.min(due),
+                }
+            }
             let (number, wants_stream, end) = room.slot.read(|it| (it.room(), it.wants_stream(), it.ended().cloned()));
             if let Some(end) = end {
                 room.stream.into_iter().for_each(|stream| release(turn, stream, &end));
@@ -274,12 +282,11 @@ impl Streams {
 
     /// The stream was reset with `code`, or has ended before its last frame.
     pub fn on_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, code: Option<u64>) {
-        abandon(turn, stream, CODE_AGAIN);
         let backoff = if let Some(room) = self.rooms.iter_mut().find(|room| room.stream == Some(stream)) {
-            (room.stream, room.is_paused) = (None, false);
-            room.slot.drive(Member::detach);
+            room.give_up(turn, stream);
             &mut room.backoff
         } else if let Some(request) = self.requests.iter_mut().find(|request| request.stream == Some(stream)) {
+            abandon(turn, stream, CODE_AGAIN);
             request.stream = None;
             &mut request.backoff
         } else {
@@ -302,6 +309,12 @@ impl Streams {
 }
 
 impl RoomStream {
+    fn give_up(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        abandon(turn, stream, CODE_AGAIN);
+        (self.stream, self.is_paused) = (None, false);
+        self.slot.drive(Member::detach);
+    }
+
     /// Returns when it next has something to send.
     fn send(&mut self, turn: &mut Turn<'_>) -> Instant {
         let (now, stream) = (turn.now(), self.stream);

@@ -26,11 +26,20 @@ pub struct RoomConfig {
     /// How long a confirmation may wait for another member's message to share its packet, before the member asks for it.
     /// Zero asks with each message, which costs a quiet room more packets (journal/rooms-confirmations.md). 5 s.
     pub confirm_within: Duration,
+    /// A stream that outlives a tunnel brings all that was sent on it, and only a resume skips stale brief messages. So after a
+    /// silence this long the member resumes on a new stream. With `None`, the default, that is the lifetime of its own last brief
+    /// message, if it has published one. Set it for a member that only hears them.
+    pub resume_after_silence: Option<Duration>,
 }
 
 impl Default for RoomConfig {
     fn default() -> Self {
-        Self { outbox_max: 256 << 10, inbox_max: 1 << 20, confirm_within: Duration::from_secs(5) }
+        Self {
+            outbox_max: 256 << 10,
+            inbox_max: 1 << 20,
+            confirm_within: Duration::from_secs(5),
+            resume_after_silence: None,
+        }
     }
 }
 
@@ -70,6 +79,7 @@ pub struct Member {
     output: Vec<u8>,
     /// Verdicts on earlier tickets are wanted at once.
     urgent_until: Ticket,
+    last_lifetime: Option<Duration>,
     is_leaving: bool,
     is_silent: bool,
     /// The application's last word was [`Event::Away`].
@@ -93,6 +103,7 @@ impl Member {
             input: Assembler::default(),
             output: Vec::new(),
             urgent_until: 0,
+            last_lifetime: None,
             is_leaving: false,
             is_silent: false,
             is_away: false,
@@ -118,6 +129,7 @@ impl Member {
             self.outbox.take_all_expired(now).into_iter().for_each(|held| self.tell_fate(held, Fate::Expired));
         }
         self.check_publish(message.len())?;
+        self.last_lifetime = Some(lifetime);
         Ok(self.outbox.push(message, now + lifetime.min(Duration::from_millis(u32::MAX.into()))))
     }
 
@@ -228,6 +240,11 @@ impl Member {
         if self.is_welcomed() {
             self.set_away(is_silent);
         }
+    }
+
+    /// After how long a silence its driver is to give it a new stream. See [`RoomConfig::resume_after_silence`].
+    pub fn resumes_after_silence(&self) -> Option<Duration> {
+        self.config.resume_after_silence.or(self.last_lifetime).filter(|_| self.stage == Stage::Welcomed)
     }
 
     /// What is to be sent on the stream now. Say how much it took by [`Self::advance`], and ask again.
