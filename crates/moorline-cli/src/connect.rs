@@ -150,9 +150,10 @@ impl Arguments {
     fn tls(&self) -> Result<ClientTls> {
         let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
         let read = |path: &PathBuf| anyhow::Ok(certificates_from_pem(&std::fs::read(path)?)?);
+        let trust = |path: &PathBuf| anyhow::Ok(ClientTls::trusting_pem(&std::fs::read(path)?)?);
         let builder = match (&self.pin, &self.ca) {
             (Some(path), _) => ClientTls::pinned(read(path).with_context(|| unusable(path))?.swap_remove(0)),
-            (_, Some(path)) => ClientTls::trusting(read(path).with_context(|| unusable(path))?),
+            (_, Some(path)) => trust(path).with_context(|| unusable(path))?,
             (None, None) => moorline::platform_trust()?,
         };
         let builder = crate::logging::key_log()?.into_iter().fold(builder, ClientTlsBuilder::key_log);

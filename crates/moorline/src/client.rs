@@ -135,7 +135,7 @@ impl ClientBuilder {
         let (endpoint, partitions) = Endpoint::new(setup)?;
         let workers = partitions.into_iter().map(|it| Worker::new(it, sys::now()).with_auto_rebind(self.auto_rebind));
         #[cfg(feature = "tcp")]
-        let workers = workers.map(self.tcp.equip(&bindings, &signals)?);
+        let workers = workers.map(self.tcp.equip(&self.tls, &bindings, &signals)?);
         let drivers = workers
             .zip(datapaths)
             .zip(&signals)

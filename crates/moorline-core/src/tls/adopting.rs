@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ServerConfig};
 impl ClientTls {
     /// Takes a rustls configuration with its verifier, certificate, protocols, key log and provider. Early data and
     /// resumption are turned off, since that verifier could not be asked about a resumed session. Its hooks may block, so
-    /// its handshakes run on the TLS pool. [`Self::with_verifier`] resumes, and asks.
+    /// its handshakes run on the TLS pool. [`Self::with_verifier`] resumes, and asks. A client with a `tcp_port` refuses these settings.
     ///
     /// # Errors
     /// If it names no application protocol, or cannot serve QUIC.

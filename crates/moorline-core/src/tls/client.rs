@@ -1,8 +1,9 @@
 //! A client's TLS settings.
 
-use super::identity::{Credentials, certificates_from_pem, root_store};
+use super::identity::{Credentials, root_store, roots_from_pem};
 use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
+use super::screened::Screened;
 use super::vetted_tickets::VettedTickets;
 use super::{Protocols, unusable};
 use crate::ConfigError;
@@ -45,7 +46,7 @@ impl ClientTls {
     /// # Errors
     /// If it holds no certificate, or a damaged one.
     pub fn trusting_pem(pem: &[u8]) -> Result<ClientTlsBuilder, ConfigError> {
-        certificates_from_pem(pem).map(Self::trusting)
+        roots_from_pem(pem).map(Self::trusting)
     }
 
     /// Trusts only a server that has the key of exactly this certificate, whatever its names and dates.
@@ -62,7 +63,7 @@ impl ClientTls {
     }
 
     pub(super) fn adopted(config: ClientConfig, protocols: Protocols, resumes: bool) -> Self {
-        let checks = checks(&config, None);
+        let checks = Arc::new(PeerChecks { is_adopted: true, ..checks(&config, None) });
         Self {
             config: Arc::new(config),
             protocols,
@@ -102,10 +103,10 @@ impl fmt::Debug for ClientTls {
     }
 }
 
-fn checks(config: &ClientConfig, roots: Option<Arc<RootCertStore>>) -> Arc<PeerChecks> {
+fn checks(config: &ClientConfig, roots: Option<Arc<RootCertStore>>) -> PeerChecks {
     let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
     let roots = roots.map(|roots| (roots, KeyUsage::server_auth()));
-    Arc::new(PeerChecks { verifier: None, is_servers: false, roots, decompressors, clock })
+    PeerChecks { verifier: None, is_servers: false, is_adopted: false, roots, decompressors, clock }
 }
 
 enum Trust {
@@ -184,7 +185,7 @@ impl ClientTlsBuilder {
         let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(|cause| unusable("cannot set up TLS", cause))?;
-        let (mut vetted_tickets, mut store) = (None, None);
+        let mut store = None;
         let verifier: Arc<dyn ServerCertVerifier> = match self.trust {
             Trust::Roots(roots) => {
                 WebPkiServerVerifier::builder_with_provider(store.insert(root_store(roots)?).clone(), provider.clone())
@@ -195,11 +196,10 @@ impl ClientTlsBuilder {
                 let pin = Pin { certificate, algorithms: provider.signature_verification_algorithms };
                 Arc::new(pin)
             }
-            Trust::Custom(custom) => {
-                vetted_tickets = self.resumption.then(|| VettedTickets::new(custom.clone()));
-                custom
-            }
+            Trust::Custom(custom) => custom,
         };
+        let verifier: Arc<dyn ServerCertVerifier> = Arc::new(Screened(verifier));
+        let vetted_tickets = (has_slow_hooks && self.resumption).then(|| VettedTickets::new(verifier.clone()));
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
         let mut config = match self.certificate {
             Some(own) => builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own?))),
@@ -210,7 +210,7 @@ impl ClientTlsBuilder {
         if !self.resumption {
             config.resumption = Resumption::disabled();
         }
-        let (checks, protocols, resumes) = (checks(&config, store), self.protocols, self.resumption);
+        let (checks, protocols, resumes) = (checks(&config, store).into(), self.protocols, self.resumption);
         Ok(ClientTls {
             config: Arc::new(config),
             protocols,

@@ -1,29 +1,28 @@
 //! The same certificates and trust, for TLS over TCP between a client and a ferry.
 
-use super::path_search::Screened;
 use super::provider::tcp_provider;
 use super::{ClientTls, ServerTls, unusable};
 use crate::ConfigError;
 use rustls::client::Resumption;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
-use std::sync::Arc;
 
 const HTTP_1: &[u8] = b"http/1.1";
+const NOT_SCREENED: &str = "a client with a tcp_port cannot use ClientTls::from_rustls, since a stranger on that port could \
+                            keep its verifier busy; use ClientTls::with_verifier or ClientTls::trusting";
 
 impl ClientTls {
     /// Settings that trust a ferry as they would its gateway.
     #[doc(hidden)]
     pub fn for_tcp(&self) -> Result<ClientConfig, ConfigError> {
-        let mut config = match &self.verifier {
-            Some(verifier) => ClientConfig::builder_with_provider(tcp_provider().into())
-                .with_protocol_versions(&[&TLS13])
-                .map_err(|cause| unusable("cannot set up TLS", cause))?
-                .dangerous()
-                .with_custom_certificate_verifier(Arc::new(Screened(verifier.clone())))
-                .with_no_client_auth(),
-            None => ClientConfig::clone(&self.config),
-        };
+        // Over TCP only the verifier sees the chain, and an adopted configuration does not give its verifier out.
+        let verifier = self.verifier.clone().ok_or(ConfigError(NOT_SCREENED.into()))?;
+        let mut config = ClientConfig::builder_with_provider(tcp_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .map_err(|cause| unusable("cannot set up TLS", cause))?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
+            .with_no_client_auth();
         (config.alpn_protocols, config.resumption) = (vec![HTTP_1.into()], Resumption::disabled());
         Ok(config)
     }

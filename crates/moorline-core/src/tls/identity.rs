@@ -1,5 +1,6 @@
 //! Certificates and private keys: reading them from PEM, and checking that they belong together.
 
+use super::path_search::without_repeats;
 use super::unusable;
 use crate::ConfigError;
 use rustls::pki_types::pem::{self, PemObject};
@@ -16,7 +17,7 @@ pub(super) struct Credentials {
 
 impl Credentials {
     pub(super) fn load(self) -> Result<Arc<CertifiedKey>, ConfigError> {
-        let cause = match CertifiedKey::from_der(self.chain, self.key, &super::crypto_provider()) {
+        let cause = match CertifiedKey::from_der(without_repeats(&self.chain), self.key, &super::crypto_provider()) {
             Ok(loaded) => return Ok(Arc::new(loaded)),
             Err(Error::InconsistentKeys(InconsistentKeys::KeyMismatch)) => {
                 "the private key does not match the certificate (the first one, if there is a chain)"
@@ -47,28 +48,56 @@ pub(super) fn root_store(roots: Vec<CertificateDer<'static>>) -> Result<Arc<Root
 /// Every certificate in the text, in order.
 ///
 /// # Errors
-/// If there is none, or one is damaged.
+/// If there is none, or one is damaged or in a form that would be skipped, such as PKCS7, DER or UTF-16.
 pub fn certificates_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+    read_certificates(text, &[])
+}
+
+/// Systems' bundles have sections with OpenSSL's own trust settings, which may forbid the certificate.
+pub(super) fn roots_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+    read_certificates(text, &["TRUSTED CERTIFICATE"])
+}
+
+fn read_certificates(text: &[u8], may_skip: &[&str]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
     const WHAT: &str = "cannot read the certificate";
     let text = normalized(text);
     let chain = CertificateDer::pem_slice_iter(&text).collect::<Result<Vec<_>, _>>();
     let chain = chain.and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) });
     let chain = chain.map_err(|error| unusable(WHAT, explain(&text, &error)))?;
-    // The parser takes a section whose first line is damaged for a comment.
-    let ends = text.split(|byte| *byte == b'\n').filter(|line| line.starts_with(b"-----END CERTIFICATE-----"));
-    if ends.count() > chain.len() { Err(unusable(WHAT, "a PEM section has no BEGIN line")) } else { Ok(chain) }
+    find_skipped(&text, may_skip).map_or(Ok(chain), |cause| Err(unusable(WHAT, cause)))
 }
 
-/// The parser skips OpenSSL's other forms of a certificate. Roots can do without some, but a chain cannot.
-pub(super) fn chain_from_pem(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
-    for label in ["TRUSTED CERTIFICATE", "X509 CERTIFICATE"] {
-        let begin = format!("-----BEGIN {label}-----");
-        if normalized(text).split(|byte| *byte == b'\n').any(|line| line.starts_with(begin.as_bytes())) {
-            let cause = format!("one is saved as {label}; convert it with `openssl x509`");
-            return Err(unusable("cannot read the certificates", cause));
+/// The parser takes all that it does not know for a comment. This says how a certificate has hidden there.
+fn find_skipped(text: &[u8], may_skip: &[&str]) -> Option<String> {
+    const NOT_CERTIFICATES: [&str; 4] = [" KEY", " PARAMETERS", " REQUEST", " CRL"];
+    // UTF-16 and DER always have zeros. Those at the end are padding, or a C string's.
+    if text.iter().rev().skip_while(|&&byte| byte == 0).any(|&byte| byte == 0) {
+        return Some("part of the file is UTF-16 or DER; save all of it as PEM in UTF-8".into());
+    }
+    let mut label = None;
+    for line in text.split(|byte| b"\r\n".contains(byte)) {
+        if let Some(rest) = line.strip_prefix(b"-----BEGIN ") {
+            label = rest.split(|&byte| byte == b'-').next().map(String::from_utf8_lossy);
+        } else if line.starts_with(b"-----END ") {
+            label = None;
+        } else if !line.starts_with(b"#") && begins_der(line) {
+            match label.as_deref() {
+                None => return Some("a PEM section has no BEGIN line, or that line is quoted or altered".into()),
+                Some("CERTIFICATE") => {}
+                Some(it) if may_skip.contains(&it) || NOT_CERTIFICATES.iter().any(|end| it.ends_with(end)) => {}
+                Some(it) => {
+                    return Some(format!("one is saved as {it:?}; convert it with `openssl x509` or `openssl pkcs7`"));
+                }
+            }
         }
     }
-    certificates_from_pem(text)
+    None
+}
+
+/// In base64, a DER sequence of over 127 bytes begins with "MI", and no word of a comment is that long.
+fn begins_der(line: &[u8]) -> bool {
+    let mut words = line.split(|byte| !byte.is_ascii_alphanumeric() && !b"+/".contains(byte));
+    words.any(|word| word.starts_with(b"MI") && word.len() >= 48)
 }
 
 /// The first private key in the text, in PKCS#8, SEC1 or PKCS#1 form.

@@ -3,16 +3,20 @@
 //! A verifier tries every order of the issuers whose names fit, and checks no signature until it reaches a root. So
 //! nine issuers that share a name take it seconds.
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
-use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
-use std::sync::Arc;
+use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer};
+use std::collections::BTreeSet;
 use webpki::EndEntityCert;
 
 /// An ordinary chain takes one for each issuer, and a few more with cross-signatures.
 const STEPS_MAX: usize = 16;
 
-pub(super) const TOO_LONG: &str = "the certificate chain's issuers can be ordered in too many ways";
+pub(super) const TOO_LONG: &str = "the certificate chain's issuers can be ordered in too many ways, or are repeated";
+
+/// Tools repeat whole bundles, and each repeated issuer doubles the paths.
+pub(super) fn without_repeats<'a>(chain: &[CertificateDer<'a>]) -> Vec<CertificateDer<'a>> {
+    let mut seen = BTreeSet::new();
+    chain.iter().filter(|&certificate| seen.insert(&certificate[..])).cloned().collect()
+}
 
 /// Whether trying every path by the names alone takes too many steps. The leaf is first.
 pub(super) fn is_too_long(chain: &[CertificateDer<'_>]) -> bool {
@@ -45,55 +49,5 @@ impl Search<'_> {
                 self.path.pop();
             }
         }
-    }
-}
-
-/// The same bound for TLS over TCP, where only the verifier is shown the chain.
-#[derive(Debug)]
-pub(super) struct Screened(pub Arc<dyn ServerCertVerifier>);
-
-impl ServerCertVerifier for Screened {
-    fn verify_server_cert(
-        &self,
-        leaf: &CertificateDer<'_>,
-        issuers: &[CertificateDer<'_>],
-        name: &ServerName<'_>,
-        ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        if is_too_long(&[std::slice::from_ref(leaf), issuers].concat()) {
-            return Err(Error::General(TOO_LONG.into()));
-        }
-        self.0.verify_server_cert(leaf, issuers, name, ocsp_response, now)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls12_signature(message, leaf, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls13_signature(message, leaf, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
-    }
-
-    fn requires_raw_public_keys(&self) -> bool {
-        self.0.requires_raw_public_keys()
-    }
-
-    fn root_hint_subjects(&self) -> Option<&[DistinguishedName]> {
-        self.0.root_hint_subjects()
     }
 }

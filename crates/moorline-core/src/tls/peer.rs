@@ -17,6 +17,7 @@ pub(super) struct PeerChecks {
     /// A server's, which judges resumed sessions too.
     pub verifier: Option<Arc<dyn ClientCertVerifier>>,
     pub is_servers: bool,
+    pub is_adopted: bool,
     /// The built-in verifier's. Another does not say which path it took.
     pub roots: Option<(Arc<RootCertStore>, KeyUsage)>,
     pub decompressors: Vec<&'static dyn CertDecompressor>,
@@ -28,8 +29,12 @@ impl PeerChecks {
         self.clock.current_time().unwrap_or_else(UnixTime::now)
     }
 
-    /// Refuses a Certificate message that would keep any verifier busy. A malformed one is for rustls to refuse.
+    /// Refuses a Certificate message that would keep an adopted configuration's verifier busy, since that one cannot be
+    /// [screened](super::screened). A malformed message is for rustls to refuse.
     pub fn screen(&self, message: &[u8]) -> Result<(), TransportError> {
+        if !self.is_adopted {
+            return Ok(());
+        }
         let is_costly = |body: &[u8]| certificates_in(body).is_some_and(|chain| path_search::is_too_long(&chain));
         let is_refused = match (message[0].into(), &message[HEADER_LEN..]) {
             (HandshakeType::Certificate, body) => is_costly(body),
@@ -56,8 +61,6 @@ impl PeerChecks {
                 Err(Error::NoCertificatesPresented)
             }
             None => Ok(()),
-            // Older releases gave tickets for such chains.
-            _ if path_search::is_too_long(chain) => Err(Error::General(path_search::TOO_LONG.into())),
             Some((leaf, rest)) => verifier.verify_client_cert(leaf, rest, self.now()).map(drop),
         };
         verdict.map_err(|cause| {
@@ -83,7 +86,8 @@ impl PeerChecks {
     fn issuers_on_path(&self, chain: &[CertificateDer<'_>]) -> Option<Vec<CertificateDer<'static>>> {
         let ((leaf, rest), (store, usage)) = (chain.split_first().filter(|it| !it.1.is_empty())?, self.roots.as_ref()?);
         let (leaf, algorithms) = (EndEntityCert::try_from(leaf).ok()?, super::provider::ALGORITHMS.all);
-        let path = leaf.verify_for_usage(algorithms, &store.roots, rest, self.now(), *usage, None, None).ok()?;
+        let rest = path_search::without_repeats(rest);
+        let path = leaf.verify_for_usage(algorithms, &store.roots, &rest, self.now(), *usage, None, None).ok()?;
         Some(path.intermediate_certificates().map(|issuer| issuer.der().into_owned()).collect())
     }
 

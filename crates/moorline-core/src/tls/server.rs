@@ -1,10 +1,11 @@
 //! A server's TLS settings.
 
 use super::chain::{self, Dated};
-use super::identity::{Credentials, chain_from_pem, private_key_from_pem, root_store};
+use super::identity::{Credentials, certificates_from_pem, private_key_from_pem, root_store};
 use super::peer::PeerChecks;
 use super::provider::{CIPHER_SUITES, provider};
 use super::rehearsal::{Demand, KnownDemand};
+use super::screened::Screened;
 use super::tickets::{Asking, IssuingOnly, Tickets};
 use super::{Protocols, rehearsal, unusable};
 use crate::ConfigError;
@@ -62,13 +63,13 @@ impl ServerTls {
     /// # Errors
     /// If either cannot be read. The error says which, and why.
     pub fn from_pem(cert_pem: &[u8], key_pem: &[u8]) -> Result<ServerTlsBuilder, ConfigError> {
-        Ok(Self::builder(chain_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
+        Ok(Self::builder(certificates_from_pem(cert_pem)?, private_key_from_pem(key_pem)?))
     }
 
     /// The user's client verifier is opaque, so it is assumed to be slow and to ask for certificates.
     pub(super) fn adopted(config: ServerConfig, protocols: Protocols) -> Self {
         Self {
-            checks: checks(&config, None, None),
+            checks: Arc::new(PeerChecks { is_adopted: true, ..checks(&config, None, None) }),
             config: Arc::new(config),
             protocols,
             accept,
@@ -164,10 +165,10 @@ fn checks(
     config: &ServerConfig,
     verifier: Option<Arc<dyn ClientCertVerifier>>,
     roots: Option<Arc<RootCertStore>>,
-) -> Arc<PeerChecks> {
+) -> PeerChecks {
     let (decompressors, clock) = (config.cert_decompressors.clone(), config.time_provider.clone());
     let roots = roots.map(|roots| (roots, KeyUsage::client_auth()));
-    Arc::new(PeerChecks { verifier, is_servers: true, roots, decompressors, clock })
+    PeerChecks { verifier, is_servers: true, is_adopted: false, roots, decompressors, clock }
 }
 
 /// What tickets are bound to on a server that admits every client.
@@ -315,6 +316,7 @@ impl ServerTlsBuilder {
         let certificates = Certificates::load(self.default, self.named, dated)?;
         let expiry = (!has_resolver).then_some(certificates.expiry);
         let LoadedCheck { verifier, roots, policy } = self.clients.load(&provider)?;
+        let verifier = verifier.map(|verifier| Arc::new(Screened(verifier)) as Arc<dyn ClientCertVerifier>);
         let asks = verifier.as_ref().is_some_and(|verifier| verifier.offer_client_auth());
         let ticket_policy = self.resumption.unwrap_or(!asks).then(|| policy.into());
         let mut config = ServerConfig::builder_with_provider(provider)
@@ -328,7 +330,7 @@ impl ServerTlsBuilder {
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         let tls = ServerTls {
-            checks: checks(&config, verifier.clone(), roots),
+            checks: checks(&config, verifier.clone(), roots).into(),
             config: Arc::new(config),
             protocols: self.protocols,
             accept,

@@ -1,7 +1,7 @@
 //! Certificate chains that would lock every client out.
 
 use crate::pair::{NAME, connect};
-use moorline_core::tls::{ClientTls, ServerTls};
+use moorline_core::tls::{ClientTls, ServerTls, certificates_from_pem};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd};
 
 struct Chain {
@@ -79,6 +79,34 @@ fn a_damaged_intermediate_is_refused() {
     }
     chain.assert_refused(&without_line(3), "certificate 2 of the chain is damaged");
     chain.assert_refused(&stranger.intermediate, "certificate 2 of the chain did not sign the certificate");
+}
+
+#[test]
+fn no_form_of_an_intermediate_is_skipped_in_silence() {
+    let chain = chain(VALID, VALID);
+    let (text, der) = (&chain.intermediate, pem::parse(&chain.intermediate).unwrap().into_contents());
+    let each_line = |change: fn(&str) -> String| text.lines().map(change).collect::<String>().into_bytes();
+    let forms: [(Vec<u8>, &str); 9] = [
+        (text.encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
+        (text.encode_utf16().flat_map(u16::to_be_bytes).collect(), "UTF-16"),
+        (der, "DER"),
+        (text.replace("CERTIFICATE", "PKCS7").into(), "PKCS7"),
+        (text.replace("CERTIFICATE", "X.509 CERTIFICATE").into(), "X.509 CERTIFICATE"),
+        (text.replace("CERTIFICATE", "TRUSTED CERTIFICATE").replace('\n', "\r").into(), "TRUSTED"),
+        (each_line(|line| format!("> {line}\n")), "quoted"),
+        (text.replace("-----", "\u{2014}\u{2013}").into(), "altered"),
+        (each_line(|line| if line.starts_with('-') { String::new() } else { line.into() }), "no BEGIN line"),
+    ];
+    for (form, cause) in forms {
+        let error = certificates_from_pem(&[chain.leaf.as_bytes(), &form].concat()).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error} lacks {cause}");
+    }
+    let request = text.replace("CERTIFICATE", "CERTIFICATE REQUEST").into_bytes();
+    for harmless in [each_line(|line| format!("# {line}\n")), request, chain.key.clone().into(), vec![0]] {
+        assert_eq!(certificates_from_pem(&[chain.leaf.as_bytes(), &harmless].concat()).unwrap().len(), 1);
+    }
+    let bundle = text.replace("CERTIFICATE", "TRUSTED CERTIFICATE") + text;
+    assert!(ClientTls::trusting_pem(bundle.as_bytes()).is_ok());
 }
 
 #[test]

@@ -55,6 +55,34 @@ fn an_untidy_chain_still_passes() {
 }
 
 #[test]
+fn a_chain_that_repeats_a_long_bundle_is_served_once_and_passes_from_a_peer() {
+    let (leaf, issuers) = (Subject::leaf(NAME), ["root", "third", "second", "first"].map(Subject::authority));
+    let root = &issuers[0];
+    let bundle = Vec::from_iter(issuers.windows(2).map(|it| it[1].signed_by(&it[0])).chain([root.self_signed()]));
+    let chain = [vec![leaf.signed_by(&issuers[3])], bundle.clone(), bundle.clone(), bundle].concat();
+    let served = leaf.serving(&chain).build().unwrap();
+    connect(&root.trusted(), &served).unwrap();
+
+    // A resolver's chain is sent as it is, as another stack's would be.
+    let key = CertifiedKey::from_der(chain, leaf.key(), &crypto_provider()).unwrap();
+    let repeated = Arc::new(SingleCertAndKey::from(key));
+    connect(&root.trusted(), &Identity::new(NAME).server().resolver(repeated.clone()).build().unwrap()).unwrap();
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(root.self_signed()).unwrap();
+    let mut config = rustls::ClientConfig::builder_with_provider(crypto_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_client_cert_resolver(repeated);
+    config.alpn_protocols = vec![b"moorline/1".into()];
+    let asking = leaf.serving(&[leaf.signed_by(root)]).require_client_certificates(vec![root.self_signed()]);
+    connect(&ClientTls::from_rustls(config.clone()).unwrap(), &asking.build().unwrap()).unwrap();
+    // This verifier sees every repeat, so it passes only because the server has dropped them.
+    connect(&ClientTls::from_rustls(config).unwrap(), &served).unwrap();
+}
+
+#[test]
 fn an_unfinished_client_hello_is_held_once() {
     let tls = Identity::new(NAME).server().build().unwrap();
     let mut session = Session::server(&tls, Vec::new()).unwrap();

@@ -57,7 +57,7 @@ fn the_wrong_issuer_is_refused_with_every_kind_of_signature() {
 #[test]
 fn a_chain_that_no_client_would_read_is_refused() {
     let leaf = Subject::leaf(NAME);
-    let mut chain = vec![Subject::authority("other").self_signed(); 300];
+    let mut chain = Vec::from_iter((0..300).map(|_| Subject::authority("other").self_signed()));
     chain[0] = leaf.self_signed();
     assert!(leaf.serving(&chain).build().unwrap_err().to_string().contains("64 KiB"));
 }

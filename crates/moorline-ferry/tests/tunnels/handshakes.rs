@@ -173,11 +173,12 @@ fn a_ferrys_tangled_chain_is_refused_before_any_verifier_is_asked() {
 }
 
 #[test]
-#[should_panic(expected = "the chain was searched")]
-fn so_is_it_with_a_rustls_configuration() {
+fn a_rustls_configuration_whose_verifier_cannot_be_screened_is_refused_beside_a_tcp_port() {
     let mut config = own_config();
     config.alpn_protocols = vec![b"moorline/1".into()];
-    assert_refuses_a_tangle(ClientTls::from_rustls(config).unwrap());
+    let builder = moorline::Client::builder(ClientTls::from_rustls(config).unwrap()).tcp_port(Some(443));
+    let error = builder.bind(ANY_PORT).unwrap_err().to_string();
+    assert!(error.contains("use ClientTls::with_verifier"), "{error}");
 }
 
 fn assert_refuses_a_tangle(tls: ClientTls) {
@@ -191,18 +192,6 @@ fn assert_refuses_a_tangle(tls: ClientTls) {
         let phone = phone_with(tls, &running);
         let error = format!("{:?}", phone.connect(gateway.local_addr(), "localhost").await);
         assert!(error.contains("ordered in too many ways"), "the chain was searched: {error}");
-    });
-}
-
-#[test]
-fn a_rustls_configuration_on_our_own_provider_gets_a_tunnel() {
-    block_on(async {
-        let (gateway, mut config) = (gateway(), own_config());
-        config.alpn_protocols = vec![b"moorline/1".into()];
-        let running = Running::start(Config::new(gateway.local_addr()), ANY_PORT).await;
-        let phone = phone_with(ClientTls::from_rustls(config).unwrap(), &running);
-        let (ours, theirs) = connect(&phone, &gateway).await;
-        assert_carries(&ours, &theirs, 10).await;
     });
 }
 

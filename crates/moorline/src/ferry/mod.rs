@@ -4,8 +4,8 @@
 mod thread;
 mod tunnel;
 
-use crate::ClientBuilder;
 use crate::driver::Signals;
+use crate::{ClientBuilder, ClientTls};
 use moorline_core::driver::Worker;
 use moorline_core::ferry::{TunnelEvent, TunnelId, Tunnels};
 use moorline_core::{ConfigError, Dial, Route};
@@ -43,12 +43,14 @@ impl Settings {
     /// Gives each worker in turn its tunnels, if there is a port.
     pub fn equip(
         &self,
+        tls: &ClientTls,
         bindings: &Arc<Bindings>,
         workers: &[Arc<Signals>],
     ) -> Result<impl FnMut(Worker) -> Worker + use<>, ConfigError> {
         if self.port == Some(0) || self.lacks_udp && self.port.is_none() {
             return Err(ConfigError("a client on TCP needs a tcp_port from 1 to 65535".into()));
         }
+        self.port.map(|_| tls.for_tcp()).transpose()?;
         let tunnels =
             workers.iter().filter_map(|it| Some(WebSockets::new(self.port?, bindings.clone(), it.clone().into())));
         let (mut tunnels, has_udp) = (Vec::from_iter(tunnels).into_iter(), !self.lacks_udp);
