@@ -816,7 +816,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [sextons-1: a shutdown of all beside a 0.2.0 gateway leaves the upgraded ones running (open)](sextons-1-shutdown-beside-the-last-release.md)
 - [sextons-2: a member's finish at a second deploy's commit vanished](sextons-2-finish-at-a-second-commit.md)
 - [sextons-3: a gateway that was out while another stopped cleanly later exits with 1 (open)](sextons-3-unseen-departure-holds-an-exit.md)
-- [sextons-4: other forms of an intermediate certificate are still skipped (open)](sextons-4-other-sections-of-a-chain.md)
+- [sextons-4: other forms of an intermediate certificate were skipped](sextons-4-other-sections-of-a-chain.md)
 - [A slow gateway that is short of memory resets a member that reads at once (open)](slow-gateway-resets-a-quick-member.md)
 - [Split seed 90019 lost three messages](split-90019-heavy-loss.md)
 - [A stale list on a 0.2.0 gateway puts the upgraded ones out (open)](stale-list-on-the-last-release.md)

@@ -6,8 +6,8 @@
 
 **Cause.** QUIC's handshake screens the Certificate message. A tunnel used the bare verifier.
 
-**Fix.** The tunnel's verifier applies the same bound first. An adopted configuration does not give its verifier out, so with `from_rustls` the search is still unbounded. It then [holds up nothing else](routes-7-verifier-stops-tunnels.md).
+**Fix.** The tunnel's verifier applies the same bound first. An adopted configuration does not give its verifier out, so a client with a `tcp_port` [now refuses one](../real-hosts.md#chain-files).
 
-**Test.** `a_ferrys_tangled_chain_is_refused_before_any_verifier_is_asked`. It failed without the fix, and the tester's script now passes. `so_is_it_with_a_rustls_configuration` is expected to fail.
+**Test.** `a_ferrys_tangled_chain_is_refused_before_any_verifier_is_asked`. It failed without the fix, and the tester's script now passes. `a_rustls_configuration_whose_verifier_cannot_be_screened_is_refused_beside_a_tcp_port` has the refusal.
 
 **Cost.** One more parse of the chain for each tunnel. Not timed.

@@ -1,4 +1,4 @@
-# sextons-4: other forms of an intermediate certificate are still skipped (open)
+# sextons-4: other forms of an intermediate certificate were skipped
 
 **Found by** a model that tested [the refusal of TRUSTED CERTIFICATE](trusted-certificate-is-skipped.md), with one run of each form.
 
@@ -6,4 +6,6 @@
 
 **Cause.** The PEM parser skips what it does not know, and we refuse only two labels.
 
-**Fix.** None was tried, and it has no test.
+**Fix.** [Any certificate outside a section that we read is an error](../real-hosts.md#chain-files).
+
+**Test.** `no_form_of_an_intermediate_is_skipped_in_silence`.

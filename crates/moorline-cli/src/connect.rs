@@ -156,7 +156,8 @@ impl Arguments {
             (_, Some(path)) => trust(path).with_context(|| unusable(path))?,
             (None, None) => moorline::platform_trust()?,
         };
-        let builder = crate::logging::key_log()?.into_iter().fold(builder, ClientTlsBuilder::key_log);
+        let key_log = crate::logging::key_log(crate::logging::key_log_of_environment().as_deref())?;
+        let builder = key_log.into_iter().fold(builder, ClientTlsBuilder::key_log);
         Ok(builder.alpn([&self.alpn]).build()?)
     }
 

@@ -82,7 +82,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     config.tunnels_max = arguments.max_tunnels;
     config.tunnels_per_address_max = arguments.max_tunnels_per_address;
     config.datagrams_per_s_max = arguments.max_datagrams_per_s;
-    let ferry = Ferry::new(config, &gateway::read_tls(&arguments.cert, &arguments.key)?.0)?;
+    let ferry = Ferry::new(config, &gateway::read_tls(&arguments.cert, &arguments.key, None)?.0)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(arguments.workers.get())
         .on_thread_park(|| std::thread::sleep(PAUSE))
@@ -133,7 +133,7 @@ async fn serve(arguments: &Arguments, ferry: Ferry) -> Result<()> {
 
 fn reload(arguments: &Arguments, ferry: &Ferry) -> Result<()> {
     gateway::refuse_pipes([&arguments.cert, &arguments.key])?;
-    let (tls, chain_fault) = gateway::read_tls(&arguments.cert, &arguments.key)?;
+    let (tls, chain_fault) = gateway::read_tls(&arguments.cert, &arguments.key, None)?;
     chain_fault.map_or_else(|| Ok(ferry.set_tls(&tls)?), Err)
 }
 

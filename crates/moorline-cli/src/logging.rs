@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use moorline::rustls::KeyLog;
 use parking_lot::Mutex;
 use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -72,13 +73,18 @@ pub fn lines_dropped() -> u64 {
     DROPPED.get().map_or(0, |counter| counter.dropped_lines() as u64)
 }
 
-/// The log of TLS secrets that `SSLKEYLOGFILE` asks for. A reload goes on with the one in use, and so with its limits.
-pub fn key_log() -> Result<Option<Arc<dyn KeyLog>>> {
+/// The file in which the environment asks for TLS secrets. A server does not heed it, since it may have been inherited.
+pub fn key_log_of_environment() -> Option<PathBuf> {
+    std::env::var_os("SSLKEYLOGFILE").filter(|path| !path.is_empty()).map(PathBuf::from)
+}
+
+/// The log of TLS secrets at `path`. A reload goes on with the one in use, and so with its limits.
+pub fn key_log(path: Option<&Path>) -> Result<Option<Arc<dyn KeyLog>>> {
     static IN_USE: Mutex<Option<Weak<dyn KeyLog>>> = Mutex::new(None);
-    let Some(path) = std::env::var_os("SSLKEYLOGFILE").filter(|path| !path.is_empty()) else { return Ok(None) };
+    let Some(path) = path else { return Ok(None) };
     let mut in_use = IN_USE.lock();
-    let log = in_use.as_ref().and_then(Weak::upgrade).map_or_else(|| moorline::key_log(&path), Ok);
-    let log = log.with_context(|| format!("cannot write SSLKEYLOGFILE {path:?}"))?;
+    let log = in_use.as_ref().and_then(Weak::upgrade).map_or_else(|| moorline::key_log(path), Ok);
+    let log = log.with_context(|| format!("cannot write TLS secrets to {path:?}"))?;
     *in_use = Some(Arc::downgrade(&log));
     Ok(Some(log))
 }

@@ -29,7 +29,7 @@ pub(crate) trait Backend: Send + Sized + 'static {
     fn receive(&mut self, socket: &Self::Socket, batch: &mut ReceiveBatch) -> io::Result<()>;
     fn send(&mut self, socket: &Self::Socket, is_v6: bool, transmits: &[Transmit<'_>]) -> io::Result<usize>;
     /// Both addresses are of one family.
-    fn knows_next_hop(&mut self, _source: SocketAddr, _destination: SocketAddr) -> bool {
+    fn knows_next_hop(&mut self, _: &Self::Socket, _source: SocketAddr, _destination: SocketAddr) -> bool {
         false
     }
     /// Watches each entry as its `interest` says.

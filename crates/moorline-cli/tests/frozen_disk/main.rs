@@ -174,5 +174,5 @@ fn a_gateway_starts_although_its_qlog_directory_is_frozen() {
 #[test]
 fn a_gateway_starts_although_its_key_log_is_frozen() {
     let has_secrets = |site: &Site| fs::read_to_string(site.path("state/keys")).is_ok_and(|it| it.contains("SECRET"));
-    starts_with_diagnostics(|command| command.env("SSLKEYLOGFILE", "state/keys"), has_secrets);
+    starts_with_diagnostics(|command| command.args(["--key-log", "state/keys"]), has_secrets);
 }

@@ -35,10 +35,10 @@ fn a_failure_is_explained() {
 }
 
 #[test]
-fn traces_and_keys_are_written_when_the_environment_asks() {
+fn traces_and_keys_are_written_when_asked_for_and_an_inherited_key_log_is_ignored() {
     let site = Site::new();
-    let mut command = site.gateway_command("127.0.0.1:0".parse().unwrap(), "");
-    command.env("QLOGDIR", "traces").env("SSLKEYLOGFILE", "keys.log");
+    let mut command = site.gateway_command("127.0.0.1:0".parse().unwrap(), "--key-log keys.log");
+    command.env("QLOGDIR", "traces");
     let mut gateway = Gateway::start(command);
     assert!(site.run(&format!("connect {} --ca cert.pem", gateway.address), b"Ehello").status.success());
     gateway.signal(rustix::process::Signal::TERM);
@@ -46,6 +46,15 @@ fn traces_and_keys_are_written_when_the_environment_asks() {
     assert!(fs::read_to_string(site.path("keys.log")).unwrap().contains("SERVER_TRAFFIC_SECRET_0"));
     assert_eq!(std::os::unix::fs::MetadataExt::mode(&site.path("keys.log").metadata().unwrap()) & 0o777, 0o600);
     assert_eq!(site.path("traces").read_dir().unwrap().count(), 1);
+
+    let mut command = site.gateway_command("127.0.0.1:0".parse().unwrap(), "");
+    command.env("SSLKEYLOGFILE", "inherited.log");
+    let mut gateway = Gateway::spawn(command);
+    gateway.await_log("give --key-log");
+    gateway.await_serving();
+    assert!(site.run(&format!("connect {} --ca cert.pem", gateway.address), b"Ehello").status.success());
+    gateway.signal(rustix::process::Signal::TERM);
+    assert!(gateway.await_exit().success() && !site.path("inherited.log").exists());
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-const OPTIONS: SocketOptions =
+pub const OPTIONS: SocketOptions =
     SocketOptions { portable: false, local_addresses: true, ecn: true, coalesces: false, receive_size_max: 2000 };
 const BY_UDP: &str = "UdpInDatagrams Udp6InDatagrams";
 
@@ -205,13 +205,13 @@ fn start(site: &Site, network: &Network, flags: &str) -> Gateway {
     network.gateway.enter(|| Gateway::start(command(site, "+bpf,+net_admin", flags)))
 }
 
-fn lab() -> Lab {
+pub fn lab() -> Lab {
     let (site, network) = (Site::new(), Network::new(2));
     Lab { gateway: Mutex::new(start(&site, &network, "--datapath xdp-both --workers 2")), site, network }
 }
 
 /// Echoes until a hundred in a row have passed the gateway's UDP stack by.
-async fn await_inbox(lab: &Lab, connection: &Connection) {
+pub async fn await_inbox(lab: &Lab, connection: &Connection) {
     loop {
         let before = lab.network.gateway.count(BY_UDP);
         for _ in 0..100 {

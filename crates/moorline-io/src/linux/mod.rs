@@ -19,6 +19,7 @@ pub(crate) use control::ecn_of;
 pub(crate) use group::open_group;
 pub use late_file::LateFile;
 pub use line::{Line, LineListener, Message};
+pub use neighbours::is_routed_here;
 pub use port::{Port, WorkerSockets};
 pub use tcp::{bind_beside, stop_listening};
 
@@ -89,9 +90,16 @@ impl Backend for Linux {
         self.batch.send(socket, is_v6, transmits)
     }
 
-    fn knows_next_hop(&mut self, source: SocketAddr, destination: SocketAddr) -> bool {
+    fn knows_next_hop(
+        &mut self,
+        Watched { socket, .. }: &Watched,
+        source: SocketAddr,
+        destination: SocketAddr,
+    ) -> bool {
         self.netlink = self.netlink.take().or_else(|| Netlink::open(None).ok());
-        self.netlink.as_mut().is_some_and(|netlink| neighbours::knows_next_hop(netlink, source, destination))
+        self.netlink.as_mut().is_some_and(|netlink| {
+            neighbours::knows_next_hop(netlink, neighbours::Scope::of(socket), source, destination)
+        })
     }
 
     /// Polls afresh each time, because a standing epoll registration makes every send 4% dearer.

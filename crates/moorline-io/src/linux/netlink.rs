@@ -70,6 +70,10 @@ impl<'a> Message<'a> {
         { attributes }.find_map(|(kind, value)| (kind == wanted).then_some(value))
     }
 
+    pub fn nested(&self, kind: u16) -> Option<Self> {
+        Some(Self { fixed: &[], attributes: self.attribute(kind)? })
+    }
+
     pub fn number(&self, kind: u16) -> Option<u32> {
         Some(u32::from_ne_bytes(self.attribute(kind)?.try_into().ok()?))
     }

@@ -37,6 +37,14 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
     required("IPV6_RECVPKTINFO", switch(IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, options.local_addresses))
 }
 
+/// Linux lets an IPv6 socket bind or name a source that is on no interface only with this. A client does without, since the
+/// refusal tells it that an address has gone.
+pub(crate) fn allow_routed_sources(socket: &Socket) {
+    if socket.domain().is_ok_and(|domain| domain == socket2::Domain::IPV6) {
+        optional("IPV6_FREEBIND", "an address that is local by a route cannot answer", socket.set_freebind_v6(true));
+    }
+}
+
 /// Clears what a host may have set that holds datagrams back, or that fills the queue of errors. Nothing reads that, and it
 /// takes its room from the receive buffer.
 pub(crate) fn clear_hindrances(socket: &Socket) {

@@ -71,6 +71,11 @@ pub(crate) fn unbound(address: SocketAddr, options: SocketOptions) -> io::Result
         if result.is_err() && address.ip().is_unspecified() && socket.only_v6().unwrap_or(false) {
             refusal::required("to switch IPV6_V6ONLY off", result)?;
         }
+        // Any other address that the machine lacks must still fail to bind.
+        #[cfg(target_os = "linux")]
+        if crate::is_routed_here(address.ip()) {
+            linux::allow_routed_sources(&socket);
+        }
     }
     prepare(&socket, address, options)?;
     Ok(socket)

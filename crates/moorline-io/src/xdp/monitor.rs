@@ -1,9 +1,11 @@
 //! The thread that follows the kernel's routes, and opens and replaces the rings, so that no worker waits for either.
 
+use super::devices::Device;
 use super::ingress::Attachments;
 use super::remains;
-use super::routes::{Device, Routes};
+use super::routes::Routes;
 use super::socket::{NO_LOCKED_MEMORY, Queue, Refusal, XdpSocket};
+use crate::linux::neighbours::Scope;
 use crate::linux::netlink;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use std::collections::HashMap;
@@ -29,11 +31,11 @@ const INGRESS: u32 = u32::MAX;
 
 type Queues = Arc<[Queue]>;
 
-/// The routes, and the queues of each of their devices.
+/// The routes, and the queues of each port of each of their devices.
 #[derive(Default)]
 pub(super) struct View {
     pub routes: Routes,
-    queues: Vec<Option<Queues>>,
+    queues: Vec<Vec<Option<Queues>>>,
 }
 
 impl View {
@@ -41,11 +43,20 @@ impl View {
         self.queues.len()
     }
 
+    /// Workers take a bond's members in turn, so a connection's packets stay on one link and a batch on one ring.
     #[inline]
     pub fn queue(&self, device: usize, worker: usize) -> Option<&Queue> {
-        self.queues[device]
-            .as_ref()
-            .map(|queues| &queues[if worker < queues.len() { worker } else { worker % queues.len() }])
+        let place = |len: usize| {
+            if len == 1 {
+                0
+            } else if worker < len {
+                worker
+            } else {
+                worker % len
+            }
+        };
+        let ports = &self.queues[device];
+        ports[place(ports.len())].as_ref().map(|queues| &queues[place(queues.len())])
     }
 }
 
@@ -53,6 +64,8 @@ struct Shared {
     view: Mutex<Arc<View>>,
     /// Only compared, so that a worker can see without the lock that its view is current.
     newest: AtomicPtr<View>,
+    /// That of the server's sockets.
+    scope: Mutex<Scope>,
     stop: OwnedFd,
     /// Readable once no predecessor has a claim to the queues.
     released: OwnedFd,
@@ -76,15 +89,16 @@ impl Monitor {
     /// dead process that may still have the queues.
     pub fn start(
         address: SocketAddr,
+        scope: Scope,
         workers: usize,
         is_taking_over: bool,
         mut ingress: Option<Attachments>,
     ) -> io::Result<Self> {
-        let (notifications, routes) = (netlink::subscribe()?, Routes::read(address)?);
-        let device = routes.devices.first().ok_or_else(|| {
+        let (notifications, routes) = (netlink::subscribe()?, Routes::read(address, scope)?);
+        let device = routes.ports().next().ok_or_else(|| {
             io::Error::new(
                 io::ErrorKind::NotFound,
-                "AF_XDP needs an Ethernet device that is up, and has a route from this address",
+                "AF_XDP needs an Ethernet device that is up, has a route from this address, and is not above a bond that hashes",
             )
         })?;
         let is_held = |error: &io::Error| matches!(error.kind(), io::ErrorKind::ResourceBusy | NO_LOCKED_MEMORY);
@@ -96,7 +110,13 @@ impl Monitor {
         ingress.iter_mut().try_for_each(|ingress| ingress.follow(&routes))?;
         let released = eventfd(u32::from(!is_taking_over), EventfdFlags::CLOEXEC)?;
         let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared { view: Mutex::default(), newest: AtomicPtr::default(), stop, released });
+        let shared = Arc::new(Shared {
+            view: Mutex::default(),
+            newest: AtomicPtr::default(),
+            scope: scope.into(),
+            stop,
+            released,
+        });
         let mut follower = Follower {
             shared: shared.clone(),
             address,
@@ -111,7 +131,8 @@ impl Monitor {
         Ok(Self { shared, thread: Some(thread) })
     }
 
-    pub fn take_queues(&self) {
+    pub fn take_queues(&self, scope: Scope) {
+        *self.shared.scope.lock().unwrap_or_else(PoisonError::into_inner) = scope;
         rustix::io::write(&self.shared.released, &1u64.to_ne_bytes()).ok();
     }
 
@@ -153,7 +174,7 @@ impl Follower {
         while self.wait(Some(notifications), next_review.saturating_duration_since(Instant::now())) {
             netlink::discard_notifications(notifications);
             let (began, cpu_before) = (Instant::now(), cpu_time());
-            let routes = Routes::read(self.address).inspect_err(|error| self.complain(ROUTES, error));
+            let routes = self.read_routes().inspect_err(|error| self.complain(ROUTES, error));
             let rest = (cpu_time() - cpu_before) * REST_RATIO;
             self.publish(routes.unwrap_or_default());
             self.follow_with_ingress();
@@ -174,8 +195,14 @@ impl Follower {
         watched[0].revents().is_empty()
     }
 
+    fn read_routes(&self) -> io::Result<Routes> {
+        let scope = *self.shared.scope.lock().unwrap_or_else(PoisonError::into_inner);
+        Routes::read(self.address, scope)
+    }
+
     fn publish(&mut self, routes: Routes) {
-        let queues = routes.devices.iter().map(|device| self.queues.get(&device.index).cloned()).collect();
+        let of_port = |port: &Device| self.queues.get(&port.index).cloned();
+        let queues = routes.devices.iter().map(|device| device.ports().iter().map(of_port).collect()).collect();
         let view = Arc::new(View { routes, queues });
         let mut newest = self.shared.view();
         self.shared.newest.store(Arc::as_ptr(&view).cast_mut(), Relaxed);
@@ -193,13 +220,13 @@ impl Follower {
     /// Closes the rings of devices that are no longer used, replaces stalled ones, and gives new devices theirs.
     fn review(&mut self) {
         let view = self.shared.view().clone();
-        let unused = self.queues.extract_if(|&index, _| view.routes.devices.iter().all(|device| device.index != index));
+        let unused = self.queues.extract_if(|&index, _| view.routes.ports().all(|device| device.index != index));
         unused.for_each(|(_, queues)| queues.iter().for_each(|queue| queue.replace(None)));
         let before = self.queues.len();
         // The first review follows a take-over at once, while the predecessor is still closing its rings.
         let patience = if self.queues.is_empty() && self.reviews == 0 { RELEASE_WAIT } else { Duration::ZERO };
         self.reviews += 1;
-        for device in &view.routes.devices {
+        for device in view.routes.ports() {
             let result = match self.queues.get(&device.index) {
                 // A failure takes long, so the first ends this review, and the next begins at another queue.
                 Some(queues) => (queues.iter().cycle().skip(self.reviews % queues.len()).take(queues.len()))
@@ -214,7 +241,7 @@ impl Follower {
             }
         }
         if self.queues.len() > before {
-            self.publish(Routes::read(self.address).unwrap_or_default());
+            self.publish(self.read_routes().unwrap_or_default());
         }
     }
 

@@ -3,11 +3,12 @@
 //! The kernel's rules, tables and metrics are not imitated. Their prefixes only cut the addresses into ranges that are
 //! each routed alike, and the kernel is asked about one address of each range.
 
-use super::frame::{ETHERNET_LEN, Macs};
-use super::ring::FRAME_SIZE;
-use crate::linux::neighbours::{NEIGHBOUR_LEN, NextHop, ROUTE_LEN, is_known, next_hop};
+use super::devices::{self, Device};
+use super::frame::Macs;
+use super::prefix::{Prefix, key};
+use crate::linux::neighbours::{NEIGHBOUR_LEN, NextHop, ROUTE_LEN, Scope, is_known, route_kind};
 use crate::linux::netlink::{Message, Netlink};
-use libc::{NDA_DST, NDA_LLADDR, NUD_STALE, RTA_DST};
+use libc::{NDA_DST, NDA_LLADDR, NUD_STALE, RTA_DST, RTA_SRC};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -20,10 +21,6 @@ const READINGS_MAX: usize = 8;
 /// Rings go to the devices that reach the most addresses, and not to each container's.
 const DEVICES_MAX: usize = 4;
 
-/// The sizes of `ifinfomsg` and `ifaddrmsg`.
-const LINK_LEN: usize = 16;
-const ADDRESS_LEN: usize = 8;
-
 /// The kernel treats these apart without a route to say so: "this network", multicast, and IPv6's link-local range.
 const SPECIAL: [(IpAddr, u8); 5] = [
     (IpAddr::V4(Ipv4Addr::UNSPECIFIED), 8),
@@ -32,15 +29,6 @@ const SPECIAL: [(IpAddr, u8); 5] = [
     (IpAddr::V6(Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 0)), 10),
     (IpAddr::V6(Ipv6Addr::new(0xff00, 0, 0, 0, 0, 0, 0, 0)), 8),
 ];
-
-/// An Ethernet device whose link is up.
-#[derive(Clone)]
-pub(super) struct Device {
-    pub index: u32,
-    pub name: String,
-    pub mac: [u8; 6],
-    mtu: usize,
-}
 
 /// A neighbour whose link address is known.
 pub(super) struct Hop {
@@ -78,26 +66,17 @@ enum Way {
 pub(super) struct Routes {
     /// The widest-reaching first.
     pub devices: Vec<Device>,
-    /// For each of our addresses in order, every range's last address as a [`key`], in order, and its way.
-    sources: Vec<(IpAddr, Vec<(u128, Way)>)>,
+    /// For each of our prefixes in order, every range's last address as a [`key`], in order, and its way.
+    sources: Vec<(Prefix, Vec<(u128, Way)>)>,
     hops: Vec<Hop>,
     neighbours: HashMap<(u32, IpAddr), usize>,
-}
-
-/// An address as a fraction of its family's space, so that both families have the same arithmetic.
-#[inline]
-fn key(address: IpAddr) -> u128 {
-    match address {
-        IpAddr::V4(v4) => u128::from(v4.to_bits()) << 96,
-        IpAddr::V6(v6) => v6.to_bits(),
-    }
 }
 
 impl Routes {
     #[inline(always)]
     pub fn hop(&self, source: IpAddr, remote: SocketAddr) -> Option<&Hop> {
         let is_scoped = matches!(remote, SocketAddr::V6(v6) if v6.scope_id() != 0);
-        let (_, ranges) = self.sources.iter().find(|(ours, _)| *ours == source)?;
+        let (_, ranges) = self.sources.iter().find(|(ours, _)| ours.has(source))?;
         let destination = key(remote.ip());
         match ranges.get(ranges.partition_point(|&(last, _)| last < destination))?.1 {
             _ if is_scoped || source.is_ipv4() != remote.is_ipv4() => None,
@@ -107,35 +86,43 @@ impl Routes {
         }
     }
 
+    pub fn ports(&self) -> impl Iterator<Item = &Device> {
+        self.devices.iter().flat_map(Device::ports)
+    }
+
     /// The server's own.
-    pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
+    pub fn addresses(&self) -> impl Iterator<Item = Prefix> {
         self.sources.iter().map(|&(address, _)| address)
     }
 
     #[inline]
     pub fn is_ours(&self, address: IpAddr) -> bool {
-        self.sources.binary_search_by_key(&address, |&(ours, _)| ours).is_ok()
+        let before = &self.sources[..self.sources.partition_point(|(ours, _)| ours.first() <= address)];
+        before.last().is_some_and(|(ours, _)| ours.has(address))
     }
 
     /// Reads the kernel's present state, for a server at `address`.
-    pub fn read(address: SocketAddr) -> io::Result<Self> {
+    pub fn read(address: SocketAddr, scope: Scope) -> io::Result<Self> {
         let is_torn = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
-        let mut readings = std::iter::repeat_with(|| Self::read_once(address)).take(READINGS_MAX - 1);
-        readings.find(|reading| !reading.as_ref().is_err_and(is_torn)).unwrap_or_else(|| Self::read_once(address))
+        let mut readings = std::iter::repeat_with(|| Self::read_once(address, scope)).take(READINGS_MAX - 1);
+        readings
+            .find(|reading| !reading.as_ref().is_err_and(is_torn))
+            .unwrap_or_else(|| Self::read_once(address, scope))
     }
 
-    fn read_once(address: SocketAddr) -> io::Result<Self> {
+    fn read_once(address: SocketAddr, scope: Scope) -> io::Result<Self> {
         let netlink = &mut Netlink::open(None)?;
-        let (sources, ends) = (read_sources(netlink, address.ip())?, read_range_ends(netlink)?);
-        let ends_for = |source: IpAddr| &ends[usize::from(source.is_ipv6())];
+        let prefixes = Prefixes::read(netlink)?;
+        let sources = prefixes.sources_of(netlink, scope, address.ip());
+        let ends_for = |source| prefixes.ends_for(source);
         if sources.iter().map(|&source| ends_for(source).len()).sum::<usize>() > QUESTIONS_MAX {
             return Err(io::Error::other("the host has too many routes and addresses for AF_XDP to follow"));
         }
         let mut reach = HashMap::<u32, u128>::new();
-        let ask_all = |source: IpAddr| {
+        let ask_all = |source: Prefix| {
             let mut first = 0;
             let ask_one = |&last: &u128| {
-                let answer = ask(netlink, (source, address.port()).into(), last);
+                let answer = ask(netlink, scope, (source.first(), address.port()).into(), last);
                 if let Some((device, _)) = answer {
                     *reach.entry(device).or_default() += ((last - first) >> 32) + 1;
                 }
@@ -146,7 +133,7 @@ impl Routes {
         };
         let answers = Vec::from_iter(sources.into_iter().map(ask_all));
 
-        let mut routes = Self { devices: read_devices(netlink)?, ..Self::default() };
+        let mut routes = Self { devices: devices::read(netlink)?, ..Self::default() };
         routes.devices.retain(|device| reach.contains_key(&device.index));
         routes.devices.sort_by_key(|device| (std::cmp::Reverse(reach[&device.index]), device.index));
         routes.devices.truncate(DEVICES_MAX);
@@ -181,60 +168,75 @@ impl Routes {
     }
 }
 
-/// The addresses that a socket bound to `bound` sends from.
-fn read_sources(netlink: &mut Netlink, bound: IpAddr) -> io::Result<Vec<IpAddr>> {
-    if !bound.is_unspecified() {
-        return Ok(vec![bound]);
-    }
-    let mut sources = BTreeSet::new();
-    netlink.dump(libc::RTM_GETADDR, ADDRESS_LEN, |message| {
-        let is_global = message.fixed[3] < libc::RT_SCOPE_LINK;
-        let address = message.address(libc::IFA_LOCAL).or(message.address(libc::IFA_ADDRESS));
-        sources.extend(address.filter(|address| is_global && (bound.is_ipv6() || address.is_ipv4())));
-    })?;
-    Ok(sources.into_iter().collect())
+/// What the kernel's routes and rules name.
+#[derive(Default)]
+struct Prefixes {
+    /// For IPv4 and for IPv6, the last [`key`] of each range within which no destination's prefix begins or ends.
+    ends: [BTreeSet<u128>; 2],
+    /// The sources that a rule or a route is for.
+    sources: Vec<Prefix>,
+    /// Those of routes that deliver to this machine. Each of an interface's addresses has one.
+    local: BTreeSet<Prefix>,
 }
 
-/// For IPv4 and for IPv6, the last [`key`] of each range within which no prefix of a route or a rule begins or ends.
-fn read_range_ends(netlink: &mut Netlink) -> io::Result<[BTreeSet<u128>; 2]> {
-    let mut ends = [BTreeSet::from([u128::MAX]), BTreeSet::from([u128::MAX])];
-    let mut cut = |(prefix, len): (IpAddr, u8)| {
-        let (ends, host_bits) =
-            (&mut ends[usize::from(prefix.is_ipv6())], u128::MAX.checked_shr(len.into()).unwrap_or(0));
+impl Prefixes {
+    fn read(netlink: &mut Netlink) -> io::Result<Self> {
+        let mut found = Self { ends: [(); 2].map(|()| BTreeSet::from([u128::MAX])), ..Self::default() };
+        SPECIAL.into_iter().for_each(|(first, len)| found.cut(Prefix::new(first, len)));
+        // The kernel also lists what ICMP has told it of single peers, of which phones can make any number.
+        netlink.dump(libc::RTM_GETROUTE, ROUTE_LEN, |route| {
+            if route.word(8) & libc::RTM_F_CLONED == 0 {
+                let destination = found.add(route);
+                found.local.extend(destination.filter(|_| route_kind(route) == libc::RTN_LOCAL));
+            }
+        })?;
+        // A rule's FRA_DST and FRA_SRC have the numbers of RTA_DST and RTA_SRC.
+        netlink.dump(libc::RTM_GETRULE, ROUTE_LEN, |rule| _ = found.add(rule))?;
+        Ok(found)
+    }
+
+    fn add(&mut self, message: Message<'_>) -> Option<Prefix> {
+        let prefix = |kind, at: usize| Some(Prefix::new(message.address(kind)?, message.fixed[at]));
+        self.sources.extend(prefix(RTA_SRC, 2));
+        prefix(RTA_DST, 1).inspect(|&destination| self.cut(destination))
+    }
+
+    fn cut(&mut self, prefix: Prefix) {
+        let ends = &mut self.ends[usize::from(prefix.first().is_ipv6())];
         if ends.len() <= QUESTIONS_MAX {
-            ends.extend((key(prefix) & !host_bits).checked_sub(1).into_iter().chain([key(prefix) | host_bits]));
+            ends.extend(prefix.keys().start().checked_sub(1).into_iter().chain([*prefix.keys().end()]));
         }
-    };
-    SPECIAL.into_iter().for_each(&mut cut);
-    // A rule's FRA_DST has the number of RTA_DST.
-    let prefix = |it: Message<'_>| Some((it.address(RTA_DST)?, it.fixed[1]));
-    // The kernel also lists what ICMP has told it of single peers, of which phones can make any number.
-    let is_configured = |route: Message<'_>| route.word(8) & libc::RTM_F_CLONED == 0;
-    netlink.dump(libc::RTM_GETROUTE, ROUTE_LEN, |it| {
-        prefix(it).filter(|_| is_configured(it)).into_iter().for_each(&mut cut)
-    })?;
-    netlink.dump(libc::RTM_GETRULE, ROUTE_LEN, |it| prefix(it).into_iter().for_each(&mut cut))?;
-    Ok(ends)
+    }
+
+    fn ends_for(&self, prefix: Prefix) -> &BTreeSet<u128> {
+        &self.ends[usize::from(prefix.first().is_ipv6())]
+    }
+
+    /// Whether all of its addresses are routed alike, both as sources and as destinations.
+    fn is_uniform(&self, prefix: Prefix) -> bool {
+        self.ends_for(prefix).range(prefix.keys()).next() == Some(prefix.keys().end())
+            && !self.sources.iter().any(|source| *source != prefix && prefix.has_all_of(*source))
+    }
+
+    /// The addresses that a socket bound to `bound` sends from, in order. None overlaps another.
+    fn sources_of(&self, netlink: &mut Netlink, scope: Scope, bound: IpAddr) -> Vec<Prefix> {
+        if !bound.is_unspecified() {
+            return vec![Prefix::new(bound, if bound.is_ipv4() { 32 } else { 128 })];
+        }
+        let is_served = |address| match address {
+            IpAddr::V4(v4) => !v4.is_loopback(),
+            IpAddr::V6(v6) => bound.is_ipv6() && !v6.is_loopback() && !v6.is_unicast_link_local(),
+        };
+        // Its table may be one that only other traffic is looked up in, as a transparent proxy's is.
+        let is_ours =
+            |it: &Prefix| is_served(it.first()) && self.is_uniform(*it) && scope.is_local(netlink, it.first());
+        self.local.iter().copied().take(QUESTIONS_MAX).filter(is_ours).collect()
+    }
 }
 
 /// Where it has no next hop, the socket sends.
-fn ask(netlink: &mut Netlink, source: SocketAddr, destination: u128) -> Option<NextHop> {
+fn ask(netlink: &mut Netlink, scope: Scope, source: SocketAddr, destination: u128) -> Option<NextHop> {
     let v4 = Ipv4Addr::from_bits((destination >> 96) as u32);
     let address = if source.is_ipv4() { v4.into() } else { Ipv6Addr::from_bits(destination).into() };
-    next_hop(netlink, source, SocketAddr::new(address, 0))
-}
-
-fn read_devices(netlink: &mut Netlink) -> io::Result<Vec<Device>> {
-    let parse = |link: Message<'_>| {
-        let up = (libc::IFF_UP | libc::IFF_LOWER_UP) as u32;
-        (link.half_word(2) == libc::ARPHRD_ETHER && link.word(8) & up == up).then_some(Device {
-            index: link.word(4),
-            name: String::from_utf8_lossy(link.attribute(libc::IFLA_IFNAME)?).trim_end_matches('\0').into(),
-            mac: link.attribute(libc::IFLA_ADDRESS)?.try_into().ok()?,
-            mtu: (link.number(libc::IFLA_MTU)? as usize).min(FRAME_SIZE - ETHERNET_LEN),
-        })
-    };
-    let mut devices = Vec::new();
-    netlink.dump(libc::RTM_GETLINK, LINK_LEN, |link| devices.extend(parse(link)))?;
-    Ok(devices)
+    scope.next_hop(netlink, source, SocketAddr::new(address, 0))
 }

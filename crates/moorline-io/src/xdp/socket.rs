@@ -1,8 +1,8 @@
 //! An AF_XDP socket on one of a device's queues, and the judgement of whether it still works.
 
+use super::devices::Device;
 use super::frame::ETHERNET_LEN;
 use super::ring::{FRAME_SIZE, FRAMES, Mapping, Ring, SendRing};
-use super::routes::Device;
 use crate::now;
 use crate::socket::SOCKET_BUFFER;
 use moorline_core::{Instant, Micros};

@@ -9,6 +9,10 @@ pub(super) fn check_for(listener: SocketAddr) -> fn(IpAddr) -> bool {
 
 /// The `connect` is for machines that let any address be bound. Other errors, such as a lack of descriptors, say nothing.
 fn is_local(address: IpAddr) -> bool {
+    #[cfg(target_os = "linux")]
+    if crate::sys::is_routed_here(address) {
+        return true;
+    }
     let routed = UdpSocket::bind((address, 0)).and_then(|socket| socket.connect(socket.local_addr()?));
     !routed.is_err_and(|error| matches!(error.kind(), AddrNotAvailable | NetworkUnreachable | InvalidInput))
 }

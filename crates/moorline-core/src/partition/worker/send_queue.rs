@@ -36,11 +36,18 @@ impl Offloads {
     }
 }
 
+fn datagrams_in(transmits: &[Transmit<'_>]) -> u64 {
+    let count =
+        |it: &Transmit<'_>| if it.bytes.len() > it.segment_size { it.bytes.len().div_ceil(it.segment_size) } else { 1 };
+    transmits.iter().map(count).sum::<usize>() as u64
+}
+
 pub(super) struct SendQueue {
     socket: SocketId,
     offloads: Offloads,
     held: Outbox,
     held_bytes: usize,
+    refusals: u64,
     /// The source IDs of Initials whose destination the system refused. Only a client takes them.
     pub refused_initials: Vec<(ConnectionId, Route, io::Error)>,
 }
@@ -52,6 +59,7 @@ impl SendQueue {
             offloads: Offloads { segments: true, ecn: true },
             held: Outbox::default(),
             held_bytes: 0,
+            refusals: 0,
             refused_initials: Vec::new(),
         }
     }
@@ -81,14 +89,21 @@ impl SendQueue {
         while next < queue.len() {
             let offloads = self.offloads;
             match io.send(self.socket, &queue[next..]).or_else(|error| self.recover(io, queue[next], error, metrics)) {
-                Ok(sent) => next += sent,
+                // With an option just given up, only the first piece has gone.
+                Ok(_) if self.offloads != offloads => {
+                    queue = queue[next..].iter().flat_map(|&transmit| self.offloads.apply(transmit)).collect();
+                    metrics.add(Metric::DatagramsSent, datagrams_in(&queue[..1]));
+                    next = 1;
+                }
+                Ok(sent) => {
+                    metrics.add(Metric::DatagramsSent, datagrams_in(&queue[next..next + sent]));
+                    next += sent;
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => (loss, next) = (self.blame(queue[next], error).or(loss), next + 1),
-            }
-            if self.offloads != offloads {
-                // The attempt without GSO or ECN sent the first piece of the transmit that had failed.
-                queue = queue[next - 1..].iter().flat_map(|&transmit| self.offloads.apply(transmit)).collect();
-                next = 1;
+                Err(error) => {
+                    self.note_refusal(queue[next], &error, metrics);
+                    (loss, next) = (self.blame(queue[next], error).or(loss), next + 1);
+                }
             }
         }
         queue[next..].iter().for_each(|&transmit| self.hold(transmit, metrics));
@@ -104,6 +119,16 @@ impl SendQueue {
     pub fn take_held(&mut self) -> Outbox {
         self.held_bytes = 0;
         mem::take(&mut self.held)
+    }
+
+    /// Single refusals are ordinary, as of a probe that is too large, so the log has a line for each tenfold.
+    fn note_refusal(&mut self, transmit: Transmit<'_>, error: &io::Error, metrics: &Metrics) {
+        metrics.add(Metric::DatagramsRefused, datagrams_in(&[transmit]));
+        self.refusals += 1;
+        if self.refusals >= 10 && self.refusals == 10u64.pow(self.refusals.ilog10()) {
+            let Route { remote: to, local: from } = transmit.route;
+            tracing::warn!(%error, ?from, %to, count = self.refusals, "the system keeps refusing to send");
+        }
     }
 
     /// Returns the error unless it is about a dial's or a probe's destination, or a datagram's size, which say nothing against the socket.

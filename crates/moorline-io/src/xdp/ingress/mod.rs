@@ -13,13 +13,13 @@ mod program;
 
 pub(super) use inbox::Inbox;
 
+use super::prefix::Prefix;
 use super::ring::Mapping;
 use super::routes::Routes;
 use moorline_core::keys::Steering;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
-use std::net::IpAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -73,7 +73,7 @@ pub(super) struct Attachments {
     maps: Arc<Maps>,
     port: u16,
     /// With the addresses that it takes.
-    program: Option<(OwnedFd, Vec<IpAddr>)>,
+    program: Option<(OwnedFd, Vec<Prefix>)>,
     /// By their device's index.
     links: HashMap<u32, OwnedFd>,
 }

@@ -6,8 +6,8 @@ use super::bpf::Instruction;
 use super::inbox::{CLOSED, PREFIX_LEN, RECORD_HEADER_LEN};
 use super::{Maps, gate_offset};
 use crate::xdp::frame::{ETHERNET_LEN, IPV4_LEN, IPV6_LEN, UDP_LEN};
-use libc::{BPF_B, BPF_H, BPF_MOD, BPF_MUL, BPF_RSH, BPF_SUB, BPF_W, BPF_XOR};
-use std::net::IpAddr;
+use crate::xdp::prefix::Prefix;
+use libc::{BPF_AND, BPF_B, BPF_H, BPF_MOD, BPF_MUL, BPF_RSH, BPF_SUB, BPF_W, BPF_XOR};
 
 const RESULT: Register = Register(0);
 const ARGUMENT: [Register; 4] = [Register(1), Register(2), Register(3), Register(4)];
@@ -41,7 +41,7 @@ const STEERED_LEN: usize = 9;
 /// The verifier wants a record's size to be a constant. The last ones hold what GSO or GRO has joined.
 const RECORD_SIZES: [usize; 11] = [128, 192, 256, 384, 640, 1024, 1536, 4 << 10, 10 << 10, 24 << 10, 65 << 10];
 
-pub fn write(maps: &Maps, addresses: &[IpAddr], port: u16) -> Vec<Instruction> {
+pub fn write(maps: &Maps, addresses: &[Prefix], port: u16) -> Vec<Instruction> {
     let mut code = Assembler::default();
     let [pass, ours] = [(); 2].map(|()| code.label());
     code.set(PACKET, ARGUMENT[0]);
@@ -51,10 +51,10 @@ pub fn write(maps: &Maps, addresses: &[IpAddr], port: u16) -> Vec<Instruction> {
     }
     code.load_word(LEN, PACKET, FRAME_LEN);
     code.load_address(SHARED, &maps.shared);
-    for is_v4 in [true, false].into_iter().filter(|&is_v4| addresses.iter().any(|it| it.is_ipv4() == is_v4)) {
+    for is_v4 in [true, false].into_iter().filter(|&is_v4| addresses.iter().any(|it| it.first().is_ipv4() == is_v4)) {
         let other = code.label();
         let quic = match_headers(&mut code, is_v4, port, other);
-        match_address(&mut code, addresses.iter().filter(|it| it.is_ipv4() == is_v4), other);
+        match_address(&mut code, addresses.iter().filter(|it| it.first().is_ipv4() == is_v4), other);
         hash_id(&mut code, quic + 1);
         code.jump(ours);
         code.place(other);
@@ -96,16 +96,14 @@ fn match_headers(code: &mut Assembler, is_v4: bool, port: u16, other: Label) -> 
     quic
 }
 
-fn match_address<'a>(code: &mut Assembler, addresses: impl Iterator<Item = &'a IpAddr>, other: Label) {
+fn match_address<'a>(code: &mut Assembler, addresses: impl Iterator<Item = &'a Prefix>, other: Label) {
     let found = code.label();
-    for address in addresses {
-        let (destination, octets) = match address {
-            IpAddr::V4(v4) => (IP + 16, v4.octets().to_vec()),
-            IpAddr::V6(v6) => (IP + 24, v6.octets().to_vec()),
-        };
-        let next = code.label();
-        for (offset, &word) in (destination..).step_by(4).zip(octets.as_chunks().0) {
-            leave_if(code, (BPF_W, offset), Is::Not, u32::from_be_bytes(word), next);
+    for prefix in addresses {
+        let (destination, next) = (IP + if prefix.first().is_ipv4() { 16 } else { 24 }, code.label());
+        for (offset, (word, mask)) in (destination..).step_by(4).zip(prefix.words()) {
+            code.load_from_packet(BPF_W, offset);
+            code.compute(RESULT, BPF_AND, mask);
+            code.jump_if(RESULT, Is::Not, word, next);
         }
         code.jump(found);
         code.place(next);
