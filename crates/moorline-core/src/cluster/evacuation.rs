@@ -84,7 +84,6 @@ impl Endpoint {
             code,
             progress: Mutex::default(),
         });
-        cluster.report_leaving();
         cluster.hand_over_logs();
         self.wake_all();
     }

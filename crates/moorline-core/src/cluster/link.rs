@@ -93,14 +93,18 @@ pub(super) struct Queue {
 impl Outgoing {
     /// A channel's stream has its purpose, and then each message after its length.
     pub fn push(&mut self, purpose: Purpose, message: &[u8]) -> Result<(), LinkError> {
+        self.push_parts(purpose, &[message])
+    }
+
+    fn push_parts(&mut self, purpose: Purpose, parts: &[&[u8]]) -> Result<(), LinkError> {
         let queue =
             self.queues.entry(purpose).or_insert_with(|| Queue { bytes: [purpose.0][..].into(), has_refused: false });
         if queue.bytes.len() >= QUEUED_MAX {
             queue.has_refused = true;
             return Err(LinkError::Full);
         }
-        queue.bytes.put_u32(message.len() as u32);
-        queue.bytes.put_slice(message);
+        queue.bytes.put_u32(parts.iter().map(|part| part.len() as u32).sum());
+        parts.iter().for_each(|part| queue.bytes.put_slice(part));
         Ok(())
     }
 }
@@ -135,18 +139,28 @@ impl Link {
 
     /// Queues a whole message. Those of one channel arrive once and in order, until the link goes down.
     pub fn send(&self, purpose: Purpose, message: &[u8]) -> Result<(), LinkError> {
-        let mut outgoing = lock(&self.0.outgoing);
+        self.send_parts(purpose, &[message])
+    }
+
+    /// The same for a message that is those parts, joined.
+    pub(crate) fn send_parts(&self, purpose: Purpose, parts: &[&[u8]]) -> Result<(), LinkError> {
+        let (mut outgoing, len) = (lock(&self.0.outgoing), parts.iter().map(|part| part.len()).sum::<usize>());
         match () {
             () if outgoing.is_down => return Err(LinkError::Down),
             () if !self.0.served.contains(&purpose) => return Err(LinkError::Unserved),
-            () if message.len() > Self::MESSAGE_LEN_MAX => return Err(LinkError::TooLong),
-            () => outgoing.push(purpose, message)?,
+            () if len > Self::MESSAGE_LEN_MAX => return Err(LinkError::TooLong),
+            () => outgoing.push_parts(purpose, parts)?,
         }
         if !std::mem::replace(&mut outgoing.is_woken, true) {
             drop(outgoing);
             self.ask(Request::Send);
         }
         Ok(())
+    }
+
+    /// Its round trip, when it was last in use.
+    pub(crate) fn rtt(&self) -> Micros {
+        lock(&self.0.outgoing).flight.map_or(0, |(_, rtt)| rtt)
     }
 
     /// How long so many bytes would wait for the congestion window behind all channels' others, if that did not grow.

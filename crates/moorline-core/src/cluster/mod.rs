@@ -45,6 +45,7 @@ pub(crate) use part::Part;
 pub use view::{Peer, Term, View};
 
 use crate::keys::{FleetKeys, Lane};
+use crate::shards::Shards;
 use crate::tls::ClientTls;
 use crate::{Endpoint, Instant, MILLISECOND, Micros};
 use std::collections::HashMap;
@@ -117,6 +118,8 @@ struct Shared {
     groups: groups::Groups,
     link_endpoint: Endpoint,
     link_tls: ClientTls,
+    /// With a control.
+    shards: Option<Shards>,
     moves: Option<moves::Moves>,
     evacuation: std::sync::OnceLock<evacuation::Evacuation>,
 }
@@ -135,6 +138,10 @@ impl Cluster {
     /// has been paused is out before its [`Event::Out`] can say so.
     pub fn view(&self, now: Instant) -> Option<Arc<View>> {
         lock(&self.0.view).as_ref().filter(|(_, until)| now < *until).map(|(view, _)| view.clone())
+    }
+
+    pub(crate) fn shards(&self) -> Option<&Shards> {
+        self.0.shards.as_ref()
     }
 
     fn users(&self) -> impl Iterator<Item = Arc<dyn ClusterUser>> {

@@ -14,6 +14,7 @@ use crate::driver::{Clock, EndpointSetup};
 use crate::endpoint::Mail;
 use crate::keys::{BEAT_PREFIX, DETOUR_OVERHEAD, Identity, Keyring, LINK_OVERHEAD, Lane};
 use crate::partition::MoveSteps;
+use crate::shards::{self, Shards};
 use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
 use crate::{
     Admission, ConfigError, Endpoint, EndpointConfig, Handler, Incoming, Instant, Metric, Micros, Outbox, Partition,
@@ -56,6 +57,9 @@ pub struct ClusterSetup {
     pub shared_port: u16,
     /// Whether this machine can send from a shared address just now. Workers ask it. By default it can.
     pub is_local: fn(IpAddr) -> bool,
+    /// How many rows the control's plans have. Only a simulator has reason to change it.
+    #[doc(hidden)]
+    pub shards: u16,
     /// Only `default` names this function, so a program that is only a client links no cluster and no TLS server.
     start: Start,
 }
@@ -70,6 +74,7 @@ impl Default for ClusterSetup {
             shared_addresses: Vec::new(),
             shared_port: 0,
             is_local: |_| true,
+            shards: moorline_log::SHARDS,
             start: Share::for_all,
         }
     }
@@ -163,13 +168,19 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
 impl Share {
     fn for_all(
         endpoint: &Endpoint,
-        ClusterSetup { control, mut users, shared_addresses, shared_port, is_local, .. }: ClusterSetup,
+        ClusterSetup { control, mut users, shared_addresses, shared_port, is_local, shards, .. }: ClusterSetup,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
         let has_moves = !shared_addresses.is_empty();
         users.extend(has_moves.then(|| Arc::new(Courier(endpoint.clone())) as _));
-        users.extend(control.is_none().then(|| Arc::new(groups::Courier) as _));
+        let start = |id| endpoint.shards_or(|seed| Shards::new(endpoint, Some(id), shards, seed)).clone();
+        let shards = control.as_ref().map(|control| start(control.id()));
+        shards.clone().into_iter().for_each(|shards| endpoint.set_spanning(shards));
+        users.push(match shards.clone() {
+            Some(shards) => Arc::new(shards::Courier(shards)),
+            None => Arc::new(groups::Courier),
+        });
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
         let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
         require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
@@ -203,6 +214,7 @@ impl Share {
             groups: Groups::new(gateway, &link_endpoint, rng.random()),
             link_endpoint,
             link_tls,
+            shards,
         }));
         _ = service.0.set(cluster.clone());
         let part = |links: Partition| Self {

@@ -1,6 +1,7 @@
 //! All that groups and the endpoint ask of a cluster.
 
-use super::Key;
+use super::{Key, Turn};
+use crate::group::Seating;
 use crate::{Full, Group, SendError, StreamId};
 use std::task::{Poll, Waker};
 
@@ -49,4 +50,19 @@ pub(crate) trait Spanning: Send + Sync {
 
     /// Whether all gateways are leaving, and one that may yet publish needs this one.
     fn is_needed(&self) -> bool;
+}
+
+impl Turn<'_> {
+    /// Gives the stream's sending half to a seat, behind the posts that wait.
+    pub(crate) fn hand_to_seat(&mut self, stream: StreamId, group: &Group) -> Result<(), SendError> {
+        self.connection.check_open()?;
+        group.check_belongs_to(self.cx.endpoint())?;
+        if self.connection.apply_posts(self.cx, stream)? {
+            self.connection.put_off(self.cx, Seating::Joined { by_writer: false }.of(stream));
+        } else {
+            self.connection.streams.join_group(stream, false)?;
+        }
+        self.cx.has_joined = true;
+        Ok(())
+    }
 }

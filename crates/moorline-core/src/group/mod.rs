@@ -20,7 +20,7 @@ mod visit;
 
 pub(crate) use last_call::LastCall;
 pub use member::Member;
-pub(crate) use registry::Registry;
+pub(crate) use registry::{Registry, Scope};
 pub(crate) use slow_members::{Inspection, REVIEW_EVERY, SlowMembers};
 pub(crate) use spanning::Seating;
 pub(crate) use subscription::Subscription;
@@ -42,7 +42,7 @@ struct Shared {
     name: u64,
     /// The endpoint's `backlog_max`.
     bound: u32,
-    spans_cluster: bool,
+    scope: Scope,
     companions: std::sync::Mutex<Option<Box<member::Companions>>>,
 }
 
@@ -276,7 +276,7 @@ impl Group {
         self.change(|roster, effects| {
             let limits = self.limits();
             roster.locate_blocked(|connection| self.0.endpoint.directory().owner(connection));
-            let is_blamed = slow_members.review(roster, limits, self.0.spans_cluster, effects);
+            let is_blamed = slow_members.review(roster, limits, self.0.scope != Scope::Local, effects);
             roster.lapse_promises(effects);
             roster.review_earnings(limits, is_blamed);
             roster.wake_replica(limits.log_max, effects);
@@ -314,7 +314,13 @@ impl Endpoint {
         self.seats_of(connection).any(|(group, index)| {
             let roster = lock(&group.0.roster);
             roster.entries.get(index as usize).is_some_and(|entry| entry.connection == connection && entry.is_in_line())
-        }) || self.cluster().is_some_and(|cluster| cluster.holds_up(connection))
+        }) || self.holds_up(connection)
+    }
+
+    /// The same for its seats in rooms, and in groups that span the cluster.
+    fn holds_up(&self, connection: Key) -> bool {
+        self.shards().is_some_and(|shards| shards.holds_up(connection))
+            || self.cluster().is_some_and(|cluster| cluster.holds_up(connection))
     }
 }
 

@@ -12,15 +12,22 @@ use std::sync::{Arc, Mutex, Weak};
 const SHARDS: usize = 256;
 const SEAT_SHARDS: usize = 64;
 
-/// With whether the group spans the cluster.
-type Name = (u64, bool);
-/// Marks the place in a group that does.
-const SPANS_CLUSTER: Index = 1 << (Index::BITS - 1);
+/// Each has its own names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Scope {
+    Local,
+    Cluster,
+    /// It feeds this gateway's streams in a room of players.
+    Players,
+}
+
+type Name = (u64, Scope);
 
 type Shard = Mutex<HashMap<Name, Weak<Shared>>>;
 
-/// A connection's slot, a group's name, and the place in that group.
-type Seats = Mutex<BTreeSet<(u32, u64, Index)>>;
+/// A connection's slot, a group's name and scope, and the place in that group.
+type Seat = (u32, u64, Scope, Index);
+type Seats = Mutex<BTreeSet<Seat>>;
 
 pub(crate) struct Registry {
     groups: Box<[Shard]>,
@@ -49,8 +56,8 @@ impl Registry {
 }
 
 impl Group {
-    fn seat_key(&self, connection: Key, index: Index) -> (u32, u64, Index) {
-        (connection.slot, self.0.name, if self.0.spans_cluster { index | SPANS_CLUSTER } else { index })
+    fn seat_key(&self, connection: Key, index: Index) -> Seat {
+        (connection.slot, self.0.name, self.0.scope, index)
     }
 
     pub(super) fn note_seat(&self, connection: Key, index: Index) {
@@ -66,7 +73,7 @@ impl Group {
 impl Endpoint {
     /// The group with this name, which is made if there is none. It lasts while it has a handle or a member.
     pub fn group(&self, name: u64) -> Group {
-        self.group_named(name, false)
+        self.group_in(Scope::Local, name)
     }
 
     /// The group with this name on all the gateways of the cluster, which is another than [`Self::group`] gives.
@@ -83,18 +90,18 @@ impl Endpoint {
     /// - A publisher with 64 KiB unconfirmed gets [`Full`](crate::Full). A message over 256 MiB panics.
     /// - A member does not keep its connection from [moving to another gateway](crate::Turn::move_to_gateway).
     pub fn cluster_group(&self, name: u64) -> Group {
-        self.group_named(name, self.spanning().is_some())
+        self.group_in(if self.spanning().is_some() { Scope::Cluster } else { Scope::Local }, name)
     }
 
-    fn group_named(&self, name: u64, spans_cluster: bool) -> Group {
+    pub(crate) fn group_in(&self, scope: Scope, name: u64) -> Group {
         let mut shard = lock(self.groups().shard(name));
-        let entry = shard.entry((name, spans_cluster)).or_default();
+        let entry = shard.entry((name, scope)).or_default();
         Group(entry.upgrade().unwrap_or_else(|| {
             let mut roster = Roster::default();
             roster.is_saved = self.late().is_some();
             let (roster, bound) = (crate::sync::Mutex::new(roster), self.config().transport.backlog_max);
             let (endpoint, companions) = (self.clone(), Default::default());
-            let group = Arc::new(Shared { roster, endpoint, name, bound, spans_cluster, companions });
+            let group = Arc::new(Shared { roster, endpoint, name, bound, scope, companions });
             *entry = Arc::downgrade(&group);
             group
         }))
@@ -102,15 +109,13 @@ impl Endpoint {
 
     /// The places of the connection's members. Any of them may have been given up by the time it is used.
     pub(super) fn seats_of(&self, connection: Key) -> impl Iterator<Item = (Group, Index)> {
-        let all = (connection.slot, 0, 0)..=(connection.slot, u64::MAX, Index::MAX);
+        let all = (connection.slot, 0, Scope::Local, 0)..=(connection.slot, u64::MAX, Scope::Players, Index::MAX);
         let seats = Vec::from_iter(lock(self.groups().seats(connection)).range(all).copied());
-        seats
-            .into_iter()
-            .map(|(_, name, index)| (self.group_named(name, index >= SPANS_CLUSTER), index & !SPANS_CLUSTER))
+        seats.into_iter().map(|(_, name, scope, index)| (self.group_in(scope, name), index))
     }
 
     pub(crate) fn local_seats_of(&self, connection: Key) -> impl Iterator<Item = (Group, Index)> {
-        self.seats_of(connection).filter(|(group, _)| !group.spans_cluster())
+        self.seats_of(connection).filter(|(group, _)| group.0.scope == Scope::Local)
     }
 
     /// Tells the stream if its member has finished, which it would otherwise learn only at its next send.
@@ -151,7 +156,7 @@ impl Drop for Shared {
     fn drop(&mut self) {
         // Another group may have taken the name already.
         let mut shard = lock(self.endpoint.groups().shard(self.name));
-        let name = (self.name, self.spans_cluster);
+        let name = (self.name, self.scope);
         if shard.get(&name).is_some_and(|group| group.strong_count() == 0) {
             shard.remove(&name);
         }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here reaches a connection. What must be done once the lock is released is returned as [`Effects`].
 
+mod inserts;
 mod line;
 mod saved;
 mod sweep;
@@ -15,6 +16,7 @@ use super::slow_members::Finding;
 use crate::cpu::prefetch::prefetch;
 use crate::endpoint::Key;
 use crate::{Charge, StreamId};
+use inserts::Inserts;
 use line::Line;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -45,6 +47,7 @@ pub(super) enum Place {
 #[derive(Default)]
 struct Rare {
     own: Own,
+    inserts: Inserts,
     /// Where the stream ends, and whether with a FIN.
     end: Option<(u64, bool)>,
     /// It has left, and the home of its cluster's group has yet to say where.
@@ -61,6 +64,13 @@ struct Rare {
     is_suspected: bool,
     /// Its handle was dropped or reset.
     is_abandoned: bool,
+}
+
+impl Rare {
+    fn is_needless(&self) -> bool {
+        let is_at_plain_run = self.own.len() == 0 && self.inserts.is_empty() && self.end.is_none() && !self.awaits_end;
+        is_at_plain_run && self.finding.is_none() && self.own_lag == 0
+    }
 }
 
 pub(super) struct Entry {
@@ -189,6 +199,8 @@ impl Effects {
 /// What a subscription finds at its cursor.
 pub(super) enum Found {
     Bytes(Range<u64>),
+    /// See [`Roster::insert`].
+    Insert,
     Nothing,
     End {
         fin: bool,
@@ -356,7 +368,7 @@ impl Roster {
         entry.rare.take_if(|rare| {
             to = rare.own.skip(to);
             rare.out_of_credit_at = None;
-            rare.own.len() == 0 && rare.end.is_none() && !rare.awaits_end && rare.finding.is_none() && rare.own_lag == 0
+            rare.is_needless()
         });
         entry.cursor = Some(to);
         self.log.move_cursor(from, to);
@@ -366,7 +378,10 @@ impl Roster {
     #[inline(always)]
     fn next_run(&self, index: Index) -> Option<Range<u64>> {
         let (entry, head) = (&self.entries[index as usize], self.log.head());
-        let end_for = |rare: &Rare| rare.own.next().unwrap_or(u64::MAX).min(rare.end.map_or(head, |(end, _)| end));
+        let end_for = |rare: &Rare| {
+            let breaks = rare.own.next().into_iter().chain(rare.inserts.next());
+            breaks.fold(rare.end.map_or(head, |(end, _)| end), u64::min)
+        };
         Some(entry.cursor?..entry.rare.as_deref().map_or(head, end_for))
     }
 
@@ -375,9 +390,39 @@ impl Roster {
         match (self.next_run(index), self.entries[index as usize].end()) {
             (None, _) => Found::Cut,
             (Some(run), _) if !run.is_empty() => Found::Bytes(run),
+            _ if self.due_insert(index).is_some() => Found::Insert,
             (_, Some((_, fin))) => Found::End { fin },
             (_, None) => Found::Nothing,
         }
+    }
+
+    /// Gives the member alone `bytes`, after all that has been published. They wait for its next send, unless it is
+    /// [flushed](Self::flush).
+    pub fn insert(&mut self, index: Index, bytes: &[u8]) {
+        let (head, entry) = (self.log.head(), &mut self.entries[index as usize]);
+        if entry.cursor.is_some() && entry.end().is_none() && !bytes.is_empty() {
+            entry.rare.get_or_insert_default().inserts.push(head, bytes);
+        }
+    }
+
+    pub fn flush(&mut self, index: Index, effects: &mut Effects) {
+        if self.due_insert(index).is_some() {
+            self.activate(index, effects);
+        }
+    }
+
+    #[inline]
+    pub fn due_insert(&self, index: Index) -> Option<&[u8]> {
+        let entry = &self.entries[index as usize];
+        entry.rare.as_ref()?.inserts.due_at(entry.cursor?)
+    }
+
+    /// The stream has taken so much of [`Self::due_insert`].
+    pub fn advance_insert(&mut self, index: Index, len: usize) {
+        self.entry(index).rare.take_if(|rare| {
+            rare.inserts.advance(len);
+            rare.is_needless() && len > 0
+        });
     }
 
     pub fn block(&mut self, index: Index, partition: u16, has_credit: bool) {
@@ -468,7 +513,7 @@ impl Roster {
         self.plain_run(index).is_none()
             && match self.read(index) {
                 _ if self.awaits_end(index) => true,
-                Found::Bytes(_) => self.entries[index as usize].end().is_some(),
+                Found::Bytes(_) | Found::Insert => self.entries[index as usize].end().is_some(),
                 Found::Nothing => false,
                 Found::End { fin } => fin,
                 Found::Cut => true,

@@ -1,7 +1,7 @@
 //! Groups in a take-over. Only one that owes a member messages, its end or a turn has a record.
 
-use super::Group;
 use super::roster::Backlog;
+use super::{Group, Scope};
 use crate::snapshot::chunks::Exported;
 use crate::snapshot::{self, Loading, Value, Writer, schema};
 use crate::sync::lock;
@@ -14,7 +14,9 @@ impl Group {
     pub(crate) fn save(&self, chunks: &mut Exported, out: &mut Vec<u8>) {
         let mut roster = lock(&self.0.roster);
         roster.is_saved = true;
-        if roster.log.len() > 0 || roster.owes_an_end() || roster.members_in_line().next().is_some() {
+        let owes = roster.log.len() > 0 || roster.owes_an_end() || roster.members_in_line().next().is_some();
+        // Players join again.
+        if owes && self.0.scope != Scope::Players {
             roster.describe(self.0.name, chunks, |group| record::put(out, Kind::Group, 0, |out| group.write(out)));
         }
     }

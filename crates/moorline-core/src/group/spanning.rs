@@ -1,9 +1,9 @@
 //! Where a group that spans the cluster meets its local roster. Applications' calls go to a [`Spanning`], which feeds
 //! the roster in the log's order, through a local [`Member`] that it keeps for each of theirs.
 
-use super::limits::LOG_LEN_MIN;
+use super::limits::{LOG_LEN_MAX, LOG_LEN_MIN};
 use super::roster::{Others, Place, SMALL_GROUP_MAX};
-use super::{Group, LastCall, Member, Subscription};
+use super::{Group, LastCall, Member, Scope, Subscription};
 use crate::connection::{Connection, Context, Event, Key};
 use crate::endpoint::{Operation, Spanning};
 use crate::source::Source;
@@ -72,12 +72,12 @@ pub(crate) struct Standing {
 impl Group {
     /// Whether it is one group with those of its name on the cluster's other gateways.
     pub fn spans_cluster(&self) -> bool {
-        self.0.spans_cluster
+        self.0.scope == Scope::Cluster
     }
 
     #[inline]
     pub(crate) fn cluster(&self) -> Option<&dyn Spanning> {
-        if self.0.spans_cluster { self.0.endpoint.spanning() } else { None }
+        if self.spans_cluster() { self.0.endpoint.spanning() } else { None }
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
@@ -140,6 +140,39 @@ impl Group {
             self.watch_if_backed_up(roster, effects);
         });
     }
+
+    /// The same where nothing slows other gateways' publishers, so a member that keeps too much of the log is reset at once.
+    /// Returns [`Self::is_backed_up`].
+    pub(crate) fn deliver_bounded(&self, sender: Option<&Member>, message: &[u8]) -> bool {
+        self.change(|roster, effects| {
+            if roster.log.len() > self.bound() && roster.is_small() {
+                super::slow_members::suspect_those_without_credit(roster, self.bound(), effects);
+            }
+            let lag_max = (3 * LOG_LEN_MAX).max(self.0.endpoint.config().memory_budget / 4);
+            if roster.log.len() > lag_max {
+                let head = roster.log.head();
+                for index in 0..roster.entries.len() as u32 {
+                    if roster.entry(index).cursor.is_some_and(|cursor| head - cursor > lag_max / 2) {
+                        roster.cut_off(index, effects);
+                    }
+                }
+            }
+            roster.append(sender.map(|it| it.index), message, effects);
+            self.watch_if_backed_up(roster, effects);
+            self.is_too_much(roster.log.len())
+        })
+    }
+
+    /// Whether its members here have yet to take a full log.
+    pub(crate) fn is_backed_up(&self) -> bool {
+        self.change(|roster, effects| {
+            let is_full = self.is_too_much(roster.log.len()) && !roster.takes_unearned();
+            if is_full {
+                roster.watch(effects);
+            }
+            is_full
+        })
+    }
 }
 
 /// For the local member that stands for a member of the cluster's group.
@@ -159,6 +192,21 @@ impl Member {
             roster.set_awaits_end(self.index, false);
             roster.end_at_head(self.index, true, effects);
         });
+    }
+
+    /// Gives this member alone `bytes`, after all that has been delivered. If they `may_wait`, they go with its next send.
+    pub(crate) fn insert(&self, bytes: &[u8], may_wait: bool) {
+        self.group().change(|roster, effects| {
+            roster.insert(self.index, bytes);
+            if !may_wait {
+                roster.flush(self.index, effects);
+            }
+        });
+    }
+
+    /// What has been inserted waits no longer.
+    pub(crate) fn flush(&self) {
+        self.insert(&[], false);
     }
 
     /// It no longer counts as a member.

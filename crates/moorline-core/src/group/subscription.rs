@@ -8,6 +8,7 @@ use super::Group;
 use super::roster::{Entry, Found, Index, Place, Roster};
 use crate::Endpoint;
 use crate::connection::{Connection, Context, Key};
+use crate::source::Source;
 
 /// What a large group's member is given in one visit: about one segmented send, so that a sweep soon comes round.
 pub(super) const VISIT_LEN_MAX: usize = 32 << 10;
@@ -66,7 +67,13 @@ impl Subscription {
                 note_debt(roster, index, connection);
                 roster.entry(index).place = Place::Active;
                 let (may_send, mut is_blocked) = (|total| total < len_max || is_small, false);
-                if may_send(total)
+                if let Some(insert) = roster.due_insert(index) {
+                    let Ok(taken) = connection.streams.send_from_group(stream, &Source::Borrowed(insert), room) else {
+                        return (stream, Next::Fail);
+                    };
+                    is_blocked = taken < insert.len();
+                    roster.advance_insert(index, taken);
+                } else if may_send(total)
                     && let Found::Bytes(run) = roster.read(index)
                 {
                     roster.log.share_tail(run.clone());
@@ -82,7 +89,8 @@ impl Subscription {
                 let next = match roster.read(index) {
                     Found::End { fin } => Next::End { fin },
                     Found::Cut => Next::Overflow,
-                    Found::Bytes(_) if is_blocked => Next::Block,
+                    Found::Bytes(_) | Found::Insert if is_blocked => Next::Block,
+                    Found::Insert => Next::Send,
                     Found::Bytes(_) if may_send(total) => Next::Send,
                     Found::Bytes(_) | Found::Nothing => Next::Park,
                 };

@@ -49,6 +49,7 @@ impl Sorter {
                 }
                 Kind::Datagram | Kind::ScopedDatagram => shares[record.partition].extend_from_slice(record.whole),
                 Kind::Group => self.groups.push(record.body.to_vec()),
+                Kind::Rooms => self.endpoint.restore_rooms(record.body).ok_or(Unfit::Unreadable)?,
                 Kind::Chunk => self.writer.chunks.insert(record.body.try_get_u64()?, record.body),
             }
         }

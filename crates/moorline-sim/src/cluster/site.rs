@@ -191,6 +191,7 @@ impl Site {
         adjust(&mut setup);
         if let Some((raft, cluster)) = self.raft.as_mut().zip(setup.cluster.as_mut()) {
             let lease = ClusterSetup::lease_for(setup.config.transport.idle_timeout);
+            cluster.shards = raft.plan().rows.len() as u16;
             cluster.control = Some(raft.start(host, machine, lease.as_secs() as u32));
         }
         (machine.couriers, machine.is_alive) = (couriers, true);

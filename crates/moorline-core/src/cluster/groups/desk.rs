@@ -45,6 +45,7 @@ impl Cluster {
     /// is when this gateway sends it, when all the keepers of a log here have it, and when it comes or is called a repeat.
     /// An attach shows as an empty one, and what a member that moves here has sent as sent.
     pub fn watch_entries(&self, watcher: Watcher) {
+        self.shards().into_iter().for_each(|shards| shards.watch_entries(&watcher));
         _ = self.groups().trays[0].watcher.set(watcher);
     }
 

@@ -134,6 +134,9 @@ impl Cluster {
 
     /// Whether a member of the connection has published past its limit, and has had no room since.
     pub(crate) fn has_overrun(&self, connection: Key) -> bool {
+        if let Some(shards) = self.shards() {
+            return shards.has_overrun(connection);
+        }
         let mut has = false;
         self.for_seats_of(connection, |it, _, index, _| has |= it.seat(index).has_overrun && !it.has_room(index));
         has
@@ -145,11 +148,17 @@ impl Cluster {
 
     /// Its handler is about to say again what it leaves.
     pub(crate) fn forget_partials(&self, connection: Key) {
+        if let Some(shards) = self.shards() {
+            return shards.forget_partials(connection);
+        }
         self.for_seats_of(connection, |replica, _, index, _| replica.seat(index).partial_len = 0);
     }
 
     /// Whether a member of the connection may publish bytes that are unread, with no more to come.
     pub(crate) fn has_unread_message(&self, connection: &Connection) -> bool {
+        if let Some(shards) = self.shards() {
+            return shards.has_unread_message(connection);
+        }
         let mut has = false;
         self.for_seats_of(connection.key, |replica, _, index, stream| {
             let (seat, unread) = (replica.seat(index), connection.streams.unread(stream).0.len());

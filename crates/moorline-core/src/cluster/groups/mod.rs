@@ -206,6 +206,10 @@ impl Cluster {
 
     /// Has this gateway hand its groups' logs to the others, and be home to none from now on. Its members go on.
     pub fn hand_over_logs(&self) {
+        if let Some(shards) = self.shards() {
+            self.report_leaving();
+            return shards.begin_leaving();
+        }
         lock(&self.groups().siblings).leave();
         self.groups().trays.iter().for_each(|tray| tray.note_news());
     }
@@ -213,6 +217,9 @@ impl Cluster {
     /// Whether [`Self::hand_over_logs`] is done, or no gateway is left to take the logs. A gateway that has been out keeps
     /// them while a sibling that stays may need to hear what became of its messages.
     pub fn has_handed_over_logs(&self) -> bool {
+        if let Some(shards) = self.shards() {
+            return shards.has_handed_over_logs();
+        }
         let (stay, unsettled) = lock(&self.groups().siblings).may_be_in_doubt();
         self.all_shards(|Shard { ring, homes, .. }| {
             let is_needed_in = |view: &Arc<_>| !homes.is_empty() || homes.ended.is_needed_in(view);
@@ -252,6 +259,9 @@ impl Cluster {
     /// and every member that has moved has its place at the home through its new gateway. It stays false once a shutdown
     /// has dropped a message.
     pub fn has_confirmed_all(&self) -> bool {
+        if let Some(shards) = self.shards() {
+            return shards.has_confirmed_all();
+        }
         self.all_shards(|shard| shard.replicas.unconfirmed() == 0 && !shard.replicas.keep_places())
             && !self.groups().has_dropped.load(Relaxed)
     }
@@ -265,6 +275,9 @@ impl Cluster {
     /// The groups of whose logs it has a copy.
     #[cfg(feature = "test-hooks")]
     pub fn logs_kept(&self) -> BTreeSet<u64> {
+        if let Some(shards) = self.shards() {
+            return shards.rooms_held();
+        }
         self.groups().shards.iter().flat_map(|shard| lock(shard).homes.names()).collect()
     }
 

@@ -126,6 +126,9 @@ impl Cluster {
     /// begin there amid them. The same with one whose feed begins or ends behind a neighbour's unconfirmed message, and
     /// with one that is cut off while its stream has yet to hear of it, and with one whose forerunners are unsent.
     pub(crate) fn hold_places(&self, connection: Key, link: &Link) -> Option<HeldPlaces<'_>> {
+        if let Some(shards) = self.shards() {
+            return Some(HeldPlaces { cluster: self, connection, saved: shards.save_places(connection)? });
+        }
         let way = lock(&self.groups().siblings).way_of(link).cloned();
         self.hold_places_by(connection, way)
     }
@@ -171,6 +174,9 @@ impl Cluster {
 
     /// The connection's places have been sent, so another gateway may have them.
     pub(crate) fn leave_places_behind(&self, connection: Key, saved: &[u8]) {
+        if self.has_control() {
+            return;
+        }
         let streams = BTreeSet::from_iter(places_in(saved).map(|place| (place.name, place.stream)));
         self.for_seats_of(connection, |replica, _, index, stream| {
             replica.seat(index).is_left_behind |= streams.contains(&(replica.group.name(), stream.0));
@@ -185,11 +191,17 @@ impl Cluster {
 
     /// The home need not keep the places of a connection that has stayed, or come back.
     pub(crate) fn release_places(&self, saved: &[u8]) {
+        if self.has_control() {
+            return;
+        }
         marks_in(saved).for_each(|(name, ticket, _)| _ = self.with_replica(name, |it, _| it.on_seated(ticket)));
     }
 
     /// The connection that came on that link has been adopted.
     pub(crate) fn take_over_places(&self, link: &Link, saved: &[u8]) {
+        if self.has_control() {
+            return;
+        }
         let Some(way) = lock(&self.groups().siblings).way_of(link).cloned() else { return };
         for (name, ticket, _) in marks_in(saved) {
             self.with_replica(name, |replica, _| replica.take_over_place(ticket, way.clone()))
@@ -205,6 +217,9 @@ impl Cluster {
         saved: &[u8],
         source: Option<&Link>,
     ) -> Option<()> {
+        if let Some(shards) = self.shards() {
+            return shards.restore_places(endpoint, connection, saved);
+        }
         let way = source.and_then(|link| lock(&self.groups().siblings).way_if_upgraded(link));
         let (from, mut forerunners) = (&mut Reader::new(saved), None);
         while !from.is_empty() {
@@ -256,6 +271,9 @@ impl Cluster {
 
     /// A member that the handler has not asked for counts as dropped. With no handler, the source has the members back.
     pub(crate) fn settle_places(&self, connection: &Connection) {
+        if let Some(shards) = self.shards() {
+            return shards.settle_places(connection);
+        }
         self.for_seats_of(connection.key, |replica, cx, index, _| {
             replica.seat(index).is_left_behind |= !connection.has_application();
             if !connection.has_application() {

@@ -18,6 +18,7 @@
 mod answers;
 mod channel;
 mod grants;
+mod held;
 mod inquiry;
 mod leanings;
 mod message;
@@ -31,6 +32,7 @@ pub(crate) use names::{Name, OldName, Place, name_lifetime, remembered_for};
 use super::{Cluster, ClusterUser, Event, Link, Peer, Purpose, Term, View, lock};
 use crate::connection::{Key, Seal};
 use crate::endpoint::Mail;
+use crate::shards::Barrier;
 use crate::{Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros};
 use answers::{Answers, Departures};
 use channel::{Channel, channel_of};
@@ -187,6 +189,7 @@ pub(crate) struct Ledger {
     /// In the order of their gateways.
     channels: Vec<Channel>,
     departures: Departures,
+    held: std::collections::VecDeque<held::Held>,
     /// The arrivals whose names every link has been told.
     announced: BTreeSet<Name>,
     pub leanings: Leanings,
@@ -307,7 +310,9 @@ impl Ledger {
     ) -> Vec<Departure> {
         let view = cluster.view(now);
         let is_hopeless = |&(gateway, number): &(u16, u64), departure: &mut Departure| {
-            if self.channels.iter().any(|it| it.link == departure.link) {
+            if self.channels.iter().any(|it| it.link == departure.link)
+                || self.held.iter().any(|it| it.number == number)
+            {
                 return false;
             }
             let Ok(link) = cluster.link(gateway) else {
@@ -421,15 +426,15 @@ impl Ledger {
         false
     }
 
-    /// The commit. Returns false if the link took nothing.
+    /// The commit. Returns false if the link took nothing. With a `barrier`, the record is held until that is passed.
     pub fn send(
         &mut self,
         link: &Link,
         name: Name,
         record: &Record<'_>,
-        at: Instant,
-        term: Term,
+        (at, term): (Instant, Term),
         reserved: Key,
+        barrier: Option<Barrier>,
     ) -> bool {
         let (gateway, number) = (link.gateway(), self.departures.next_number);
         // Another partition may have taken the room, or heard that the pass is withdrawn.
@@ -437,7 +442,9 @@ impl Ledger {
         let Some(count) = count.filter(|_| self.has_room_at(gateway)) else { return false };
         let target = peer_of(link, count);
         let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
-        if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
+        if let Some(barrier) = barrier {
+            self.held.push_back(held::Held::new(link, number, record, barrier));
+        } else if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
             return false;
         }
         let departure = Departure {
@@ -525,11 +532,14 @@ impl Cluster {
         _ = self.link(name.gateway).and_then(|it| it.send(PURPOSE, &Message::Missing(name).encode()));
     }
 
-    /// Sends a packet after its connection, which got to that gateway with its move of that number.
-    pub(crate) fn relay(&self, gateway: u16, moves: u64, datagram: &Incoming<'_>) -> Metric {
+    /// Sends a packet after its connection, which had that name, and got to that gateway with its move of that number.
+    pub(crate) fn relay(&self, name: Name, gateway: u16, moves: u64, datagram: &Incoming<'_>) -> Metric {
         let Incoming { ref bytes, route, ecn } = *datagram;
-        let sent =
-            self.link(gateway).and_then(|it| it.send(PURPOSE, &Message::Packet { moves, route, ecn, bytes }.encode()));
+        let packet = Message::Packet { moves, route, ecn, bytes }.encode();
+        if let Some(is_kept) = self.moves().and_then(|it| it.ledger().hold_packet(name, &packet)) {
+            return if is_kept { Metric::Forwarded } else { Metric::DroppedQueueFull };
+        }
+        let sent = self.link(gateway).and_then(|it| it.send(PURPOSE, &packet));
         if sent.is_ok() { Metric::Forwarded } else { Metric::DroppedUnroutable }
     }
 }

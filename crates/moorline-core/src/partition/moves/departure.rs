@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, Link};
 use crate::connection::{Connection, Consent, Key, Passage};
 use crate::group::LastCall;
 use crate::snapshot::VERSION;
-use crate::{Code, ConnectionError, Handler, Incoming, Metric, Micros, Partition, StreamId, Turn, micros};
+use crate::{Code, ConnectionError, Handler, Incoming, Instant, Metric, Micros, Partition, StreamId, Turn, micros};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
@@ -16,6 +16,9 @@ use std::sync::Once;
 const RECORD_LEN_MAX: usize = 256 << 10;
 /// Its parts' lengths have 32 bits.
 const LATE_RECORD_LEN_MAX: usize = u32::MAX as usize;
+
+/// Any worker may have brought the answer that a held record waits for.
+const RELEASE_EVERY: Micros = 500;
 
 #[derive(Clone, Copy)]
 pub(super) struct Attempt<'a> {
@@ -69,6 +72,8 @@ impl Partition {
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
         let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
         let term = cluster.view(now).filter(|_| !is_ending && self.connections.holds(key))?.own().term;
+        let barrier = || cluster.shards().map_or(Some(None), |shards| shards.barrier(now).map(Some));
+        barrier()?;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
         let mut consent = Consent::NotYet;
@@ -133,9 +138,12 @@ impl Partition {
             connection,
             places,
         };
+        // Again, since the handler may have published meanwhile.
+        let barrier = barrier()?;
         let reserved = endpoint.directory().register_stand_in(self.cx.rng.next_u64(), self.cx.partition)?;
         let mut ledger = moves.ledger();
-        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, term, reserved)) {
+        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, (now, term), reserved, barrier))
+        {
             drop(ledger);
             endpoint.directory().release(reserved);
             return None;
@@ -147,10 +155,23 @@ impl Partition {
         self.cx.metrics.count(Metric::ClusterMovesSent);
         for mut it in self.connections.give_up(&mut self.cx, position, is_sealed) {
             let datagram = Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn };
-            self.cx.metrics.count(cluster.relay(link.gateway(), record.moves, &datagram));
+            self.cx.metrics.count(cluster.relay(name, link.gateway(), record.moves, &datagram));
         }
         held_places.leave();
+        self.release_records(cluster, moves);
         Some(())
+    }
+
+    /// Sends the held records whose barriers have been passed. One that has waited too long is served here again.
+    pub(super) fn release_records(&mut self, cluster: &Cluster, moves: &Moves) {
+        let Some(shards) = cluster.shards() else { return };
+        let (withdrawn, holds_more) = moves.ledger().release(shards, self.cx.now);
+        self.moving.next_release = if holds_more { self.cx.now + RELEASE_EVERY } else { Instant::NEVER };
+        for held in withdrawn {
+            self.on_answer(cluster, moves, &held.link, held.number, false);
+            held.packets.iter().for_each(|packet| self.on_moves_message(cluster, moves, &held.link, packet, true));
+            self.endpoint.wake_all();
+        }
     }
 
     pub(super) fn on_answer(&mut self, cluster: &Cluster, moves: &Moves, link: &Link, number: u64, is_adopted: bool) {

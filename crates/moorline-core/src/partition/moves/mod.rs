@@ -31,6 +31,7 @@ pub(super) struct Moving {
     /// For those that may go anywhere, since the last review, and not answered.
     places_asked: usize,
     next_review: Instant,
+    next_release: Instant,
     holds_resets_until: Instant,
     inviting: evacuation::Pace,
     /// The invitations that go together, and when.
@@ -115,8 +116,14 @@ impl Partition {
     pub(super) fn moves_deadline(&self) -> Instant {
         let sweep = self.moving.sweep.as_ref().map_or(Instant::NEVER, |sweep| sweep.next_step);
         let invitations = self.moving.invitations.as_ref().map_or(Instant::NEVER, |&(_, due)| due);
-        self.moves()
-            .map_or(sweep, |_| self.moving.next_review.min(sweep).min(invitations).min(self.moving.vetting.deadline()))
+        self.moves().map_or(sweep, |_| {
+            self.moving
+                .next_review
+                .min(self.moving.next_release)
+                .min(sweep)
+                .min(invitations)
+                .min(self.moving.vetting.deadline())
+        })
     }
 
     fn review_soon(&mut self) {
@@ -127,6 +134,10 @@ impl Partition {
         self.continue_vetting();
         self.continue_evacuation();
         self.send_invitations();
+        if self.cx.now >= self.moving.next_release {
+            self.moving.next_release = Instant::NEVER;
+            self.with_moves(Self::release_records);
+        }
         if self.cx.now >= self.moving.next_review {
             self.with_moves(Self::review_moves);
         }
@@ -248,7 +259,7 @@ impl Partition {
             Some((Place::Here(key), _)) => return self.deliver(key, datagram, Some(id)),
             Some(_) if !is_relayed && issuer_knows_better() => {}
             Some((Place::At(gateway), moves)) if moves >= moves_min && gateway != own => {
-                self.cx.metrics.count(cluster.relay(gateway, moves, datagram));
+                self.cx.metrics.count(cluster.relay(name, gateway, moves, datagram));
                 return true;
             }
             None if !is_relayed => {}

@@ -1,0 +1,365 @@
+//! One of a gateway's log nodes, and the seats and local groups of its shards' rooms.
+//!
+//! Seats submit commands here. `feed` applies the answers, `line` makes publishers wait, and `upkeep` has the timers.
+
+mod feed;
+mod line;
+mod upkeep;
+
+use super::STRIPES;
+use super::rooms::{Format, Listener, Loss};
+use super::seat::{Feed, Handle, Kind, OnDone, Raw, Seat, Turn};
+use crate::cluster::Link;
+use crate::endpoint::{Operation, SeatIndex};
+use crate::{Charge, Group, Instant, Micros};
+use moorline_log::ledger::{Command, HistoryLimits, Join, Ledger, Position};
+use moorline_log::{Id, Node, RoomId};
+use slab::Slab;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+
+pub(super) use upkeep::{Figures, TICK};
+
+/// A room that has seats here.
+pub(super) struct LocalRoom {
+    pub group: Group,
+    /// `None` in a raw group.
+    format: Option<&'static dyn Format>,
+    /// After the last entry that the group has had.
+    pub position: Position,
+    seats: BTreeSet<SeatIndex>,
+    /// The seats that hear by their listeners.
+    listeners: Vec<SeatIndex>,
+    /// The seat for messages from no member.
+    own: Option<SeatIndex>,
+    /// The cost of its seats' messages that have had no answer.
+    unconfirmed: usize,
+    /// The seats that wait for the room, and the messages of those that were woken and have yet to come.
+    line: VecDeque<SeatIndex>,
+    promised: usize,
+    /// Its members have yet to take a full log.
+    is_backed_up: bool,
+}
+
+#[derive(Default)]
+struct Shard {
+    rooms: BTreeMap<RoomId, LocalRoom>,
+    /// Ticks since its feed last brought anything. Counting them, a pause of this gateway's ends nothing.
+    quiet: u32,
+    is_probed: bool,
+    is_stranded: bool,
+}
+
+/// A command that has had no answer.
+struct Pending {
+    seat: SeatIndex,
+    kind: Kind,
+}
+
+/// What runs the application's code, and so waits until the stripe is unlocked.
+#[derive(Default)]
+pub(super) struct Deferred {
+    pub wakers: Vec<Waker>,
+    outcomes: Vec<(OnDone, bool)>,
+    listeners: Vec<Box<dyn Listener>>,
+}
+
+impl Deferred {
+    pub fn run(self) {
+        self.wakers.into_iter().for_each(Waker::wake);
+        self.outcomes.into_iter().for_each(|(on_done, is_logged)| on_done(is_logged));
+    }
+}
+
+pub(super) struct Stripe {
+    pub node: Node<Ledger>,
+    pub rooms: Rooms,
+    pub limits: HistoryLimits,
+    /// As its inbox has told them.
+    pub links: BTreeMap<Id, Link>,
+    /// At its last turn.
+    pub now: Instant,
+    pub next_tick: Instant,
+    /// It may lead a shard that has a recruit.
+    pub is_recruiting: bool,
+}
+
+/// All but the node, which lends itself to the callback of its events.
+pub(super) struct Rooms {
+    stripe: usize,
+    shard_count: u16,
+    shards: Vec<Shard>,
+    pub seats: Slab<Seat>,
+    by_connection: Arc<super::Directory>,
+    /// By token. Tokens rise in the order of acceptance.
+    pending: BTreeMap<u64, Pending>,
+    pub next_token: u64,
+    /// How many of them an exit would lose, and the cost of all.
+    pub posts: usize,
+    unconfirmed: usize,
+    /// Turns that have ended for this gateway amid the node's events, and whose ledgers must be told.
+    to_detach: Vec<SeatIndex>,
+    /// Seats that need a look at each tick: those that have finished, and the rooms' own.
+    lingering: Vec<SeatIndex>,
+    /// The rooms that have a line, or are backed up.
+    crowded: BTreeSet<RoomId>,
+    /// Starts at random, so that no two processes are likely to use one number.
+    unique: u64,
+    /// A token, and since when it or an older one has been the oldest.
+    oldest_since: (u64, Instant),
+    /// Peers whose bytes the node could not read.
+    pub bad_links: Vec<Id>,
+    pub deferred: Deferred,
+    pub figures: Figures,
+    /// Kept for its capacity.
+    frame: Vec<u8>,
+    charge: Charge,
+    #[cfg(feature = "test-hooks")]
+    pub watcher: Option<super::hooks::Watcher>,
+}
+
+impl Rooms {
+    fn shard(&mut self, room: RoomId) -> &mut Shard {
+        &mut self.shards[usize::from(room.shard(self.shard_count)) / STRIPES]
+    }
+
+    fn find(&mut self, room: RoomId) -> Option<&mut LocalRoom> {
+        self.shard(room).rooms.get_mut(&room)
+    }
+
+    pub fn seat_and_room(&mut self, index: SeatIndex) -> (&mut Seat, &mut LocalRoom) {
+        let seat = &mut self.seats[index as usize];
+        let shard = &mut self.shards[usize::from(seat.room.shard(self.shard_count)) / STRIPES];
+        let room = shard.rooms.get_mut(&seat.room).expect("a room lasts as long as its seats");
+        (seat, room)
+    }
+
+    pub fn unique(&mut self) -> u64 {
+        self.unique = self.unique.wrapping_add(1);
+        self.unique
+    }
+
+    /// The token of the oldest command that has had no answer, or else the next.
+    pub fn oldest_token(&self) -> u64 {
+        self.pending.first_key_value().map_or(self.next_token, |(&token, _)| token)
+    }
+
+    /// For how long its callers have seen the same command wait.
+    pub fn oldest_wait(&mut self, now: Instant) -> Micros {
+        if self.pending.is_empty() || self.oldest_since.0 != self.oldest_token() {
+            self.oldest_since = (self.pending.first_key_value().map_or(u64::MAX, |it| *it.0), now);
+        }
+        now - self.oldest_since.1
+    }
+
+    pub fn free_if_unused(&mut self, index: SeatIndex) {
+        if !self.seats[index as usize].is_unused() {
+            return;
+        }
+        self.wake(index);
+        self.retire_listener(index);
+        let (seat, room) = self.seat_and_room(index);
+        let (id, stream) = (seat.room, seat.stream);
+        room.seats.remove(&index);
+        room.line.retain(|&it| it != index);
+        if room.seats.is_empty() {
+            self.shard(id).rooms.remove(&id);
+            self.figures.rooms -= 1;
+        }
+        self.seats.remove(index as usize);
+        stream.into_iter().for_each(|(connection, _)| self.by_connection.remove(connection, self.stripe, index));
+    }
+
+    fn retire_listener(&mut self, index: SeatIndex) {
+        let (seat, room) = self.seat_and_room(index);
+        room.listeners.retain(|&it| it != index);
+        let listener = seat.as_player().and_then(|player| player.listener.take());
+        self.deferred.listeners.extend(listener);
+    }
+
+    /// Resets the seat's stream. What it has submitted still waits for its answer, however long that takes.
+    pub fn lose(&mut self, index: SeatIndex, cause: Loss) {
+        let (seat, room) = self.seat_and_room(index);
+        let is_abandoned = seat.handle == Handle::Gone && seat.turn != Turn::Ending { fin: true };
+        let (is_lost, is_open) = (seat.lose(&room.group, cause), seat.turn == Turn::Open);
+        self.figures.members_lost += u64::from(is_lost && !is_abandoned);
+        self.retire_listener(index);
+        self.to_detach.extend(is_open.then_some(index));
+    }
+
+    fn lose_shard(&mut self, shard: usize, cause: Loss, is_hit: impl Fn(RoomId) -> bool) {
+        let rooms = self.shards[shard].rooms.iter().filter(|&(&id, _)| is_hit(id));
+        Vec::from_iter(rooms.flat_map(|(_, room)| room.seats.iter().copied()))
+            .into_iter()
+            .for_each(|index| self.lose(index, cause));
+    }
+}
+
+impl Stripe {
+    pub fn new(node: Node<Ledger>, index: usize, shared: &super::Setup<'_>, unique: u64) -> Self {
+        let rooms = Rooms {
+            stripe: index,
+            shard_count: shared.shard_count,
+            shards: (0..usize::from(shared.shard_count).div_ceil(STRIPES)).map(|_| Shard::default()).collect(),
+            seats: Slab::new(),
+            by_connection: shared.by_connection.clone(),
+            pending: BTreeMap::new(),
+            next_token: 0,
+            posts: 0,
+            unconfirmed: 0,
+            to_detach: Vec::new(),
+            lingering: Vec::new(),
+            crowded: BTreeSet::new(),
+            unique,
+            oldest_since: (u64::MAX, Instant::default()),
+            bad_links: Vec::new(),
+            deferred: Deferred::default(),
+            figures: Figures::default(),
+            frame: Vec::new(),
+            charge: shared.endpoint.charge(0),
+            #[cfg(feature = "test-hooks")]
+            watcher: None,
+        };
+        Self {
+            node,
+            rooms,
+            limits: HistoryLimits::default(),
+            links: BTreeMap::new(),
+            now: Instant::default(),
+            next_tick: Instant::NEVER,
+            is_recruiting: false,
+        }
+    }
+
+    pub fn seat(&mut self, index: SeatIndex) -> &mut Seat {
+        &mut self.rooms.seats[index as usize]
+    }
+
+    /// With a `join`, the seat gets a turn.
+    pub fn add(
+        &mut self,
+        group: &Group,
+        format: Option<&'static dyn Format>,
+        mut seat: Seat,
+        join: Option<Join<'_>>,
+    ) -> SeatIndex {
+        let id = if format.is_some() { RoomId::Players(group.name()) } else { RoomId::Group(group.name()) };
+        let (rooms, stream) = (&mut self.rooms, seat.stream);
+        (seat.room, seat.turn) = (id, if join.is_some() { Turn::Open } else { Turn::None });
+        let (index, shard) = (rooms.seats.insert(seat) as SeatIndex, rooms.shard(id));
+        if shard.rooms.is_empty() {
+            shard.quiet = 0;
+        }
+        let room = shard.rooms.entry(id).or_insert_with(|| LocalRoom {
+            group: group.clone(),
+            format,
+            position: Position::default(),
+            seats: BTreeSet::new(),
+            listeners: Vec::new(),
+            own: None,
+            unconfirmed: 0,
+            line: VecDeque::new(),
+            promised: 0,
+            is_backed_up: false,
+        });
+        room.seats.insert(index);
+        rooms.figures.rooms += u64::from(room.seats.len() == 1);
+        stream.into_iter().for_each(|(connection, _)| rooms.by_connection.insert(connection, rooms.stripe, index));
+        if let Some(join) = join {
+            self.submit(index, Kind::Join, |out| Command::Join(Join { turn: index.into(), ..join }).encode(out));
+        }
+        index
+    }
+
+    /// The seat for the room's messages from no member. It lasts until a tick finds it idle.
+    pub fn own_seat(&mut self, group: &Group, format: Option<&'static dyn Format>) -> SeatIndex {
+        let id = if format.is_some() { RoomId::Players(group.name()) } else { RoomId::Group(group.name()) };
+        self.rooms.find(id).and_then(|room| room.own).unwrap_or_else(|| {
+            let index = self.add(group, format, Seat::raw(None, None, Raw::default()), None);
+            self.rooms.seat_and_room(index).1.own = Some(index);
+            self.rooms.lingering.push(index);
+            index
+        })
+    }
+
+    pub fn submit(&mut self, index: SeatIndex, kind: Kind, write: impl FnOnce(&mut Vec<u8>)) {
+        let (rooms, cost) = (&mut self.rooms, kind.cost());
+        let (seat, room) = rooms.seat_and_room(index);
+        (seat.pending, seat.unconfirmed) = (seat.pending + 1, seat.unconfirmed + cost);
+        room.unconfirmed += cost;
+        let (id, token) = (seat.room, rooms.next_token);
+        (rooms.next_token, rooms.unconfirmed) = (token + 1, rooms.unconfirmed + cost);
+        rooms.posts += usize::from(matches!(kind, Kind::Post(..)));
+        rooms.pending.insert(token, Pending { seat: index, kind });
+        self.node.submit(id, token, write);
+    }
+
+    /// Submits the turn's end, unless it has one.
+    pub fn end_turn(&mut self, index: SeatIndex, command: fn(u64) -> Command<'static>, fin: bool) {
+        if self.seat(index).turn == Turn::Open {
+            self.seat(index).turn = Turn::Ending { fin };
+            self.submit(index, Kind::End, |out| command(index.into()).encode(out));
+        }
+    }
+
+    /// A raw member's stream gets all that has been published here so far. With a `fin`, or if its connection `can_wait`,
+    /// it also gets all that has been confirmed anywhere.
+    pub fn end_member(&mut self, index: SeatIndex, fin: bool, can_wait: bool) {
+        let (seat, room) = self.rooms.seat_and_room(index);
+        if seat.turn != Turn::Open {
+            return;
+        }
+        let awaits_others = room.unconfirmed > seat.unconfirmed;
+        match &seat.feed {
+            Feed::Shared(member) if fin || can_wait || awaits_others => {
+                member.end_later();
+                if !fin && !awaits_others {
+                    member.doubt_debt();
+                }
+            }
+            Feed::Shared(_) => seat.forget_feed(),
+            Feed::Awaited(_) | Feed::Listener | Feed::None => {}
+        }
+        let command = if seat.as_raw().was_saved { Command::Detach } else { Command::Leave };
+        self.end_turn(index, command, fin);
+    }
+
+    pub fn drop_player(&mut self, index: SeatIndex, code: u64) {
+        let (seat, room) = self.rooms.seat_and_room(index);
+        seat.handle = Handle::Gone;
+        if seat.is_fed() && seat.turn != Turn::Finished {
+            seat.tell(&room.group, |stream| Operation::ResetStream(stream, code));
+            seat.forget_feed();
+        }
+        self.rooms.retire_listener(index);
+        self.end_turn(index, Command::Detach, false);
+        self.rooms.free_if_unused(index);
+    }
+
+    fn detach_lost_turns(&mut self) {
+        for index in std::mem::take(&mut self.rooms.to_detach) {
+            // Its index may be another's by now.
+            if self.rooms.seats.get(index as usize).is_some_and(|seat| !seat.is_fed()) {
+                self.end_turn(index, Command::Detach, false);
+            }
+        }
+    }
+
+    /// Nothing will be answered any more. Returns whether that drops a message.
+    pub fn stop(&mut self) -> bool {
+        let (has_dropped, rooms) = (self.rooms.posts > 0, &mut self.rooms);
+        for index in Vec::from_iter(rooms.seats.iter().map(|(index, _)| index as SeatIndex)) {
+            rooms.wake(index);
+            // The streams are not told: their connections have ended, or are another process's.
+            rooms.seats[index as usize].listener().into_iter().for_each(|listener| listener.on_lost(Loss::Stopped));
+            rooms.seats[index as usize].forget_feed();
+        }
+        for pending in std::mem::take(&mut rooms.pending).into_values() {
+            if let Kind::Post(_, Some(on_done)) = pending.kind {
+                rooms.deferred.outcomes.push((on_done, false));
+            }
+        }
+        has_dropped
+    }
+}

@@ -1,0 +1,92 @@
+//! What a stripe does as time passes: it notices shards that have stalled, frees idle seats and counts its memory.
+
+use super::{Rooms, Stripe};
+use crate::memory::budget::Mark;
+use crate::shards::STRIPES;
+use crate::shards::rooms::Loss;
+use crate::shards::seat::{Handle, Turn};
+use crate::{Endpoint, MILLISECOND, Member, Micros};
+use moorline_log::RoomId;
+use moorline_log::ledger::Command;
+
+pub(crate) const TICK: Micros = 100 * MILLISECOND;
+/// The token of a `Mark` that only shows that a shard's feed works.
+pub(super) const PROBE: u64 = u64::MAX;
+/// Silence does not show that a room is quiet: its leader may have been replaced unseen. So a shard with seats here is probed
+/// after so many ticks with no item.
+const PROBE_TICKS: u32 = 20;
+/// Its members get code 3 after so many, which leaves a second of the 7 that are promised.
+const STALL_TICKS: u32 = 60;
+/// The same if no copy of the shard is heard. A gateway that starts is in within that.
+const STRANDED_TICKS: u32 = PROBE_TICKS + 10;
+
+/// For the metrics.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Figures {
+    pub rooms: u64,
+    pub shards_led: u64,
+    pub unconfirmed: u64,
+    pub messages: u64,
+    pub messages_lost: u64,
+    pub members_lost: u64,
+}
+
+impl Stripe {
+    /// `slack` is how much longer than usual an answer may take, since the links are slow.
+    pub fn tick(&mut self, endpoint: &Endpoint, slack: Option<Micros>) {
+        slack.into_iter().for_each(|slack| self.watch_shards((slack / TICK) as u32));
+        self.rooms.oldest_wait(self.now);
+        self.rooms.review_lines();
+        self.rooms.free_idle_seats();
+        // History yields before anything else does.
+        let (held, pressure) = (self.node.bytes_held(), Mark::Pressure.of(endpoint.config().memory_budget));
+        let share = (pressure / 2 / STRIPES as u64) as usize;
+        self.node.set_budget(if endpoint.is_under_pressure() { share / 4 } else { share });
+        self.rooms.charge.resize(held);
+        self.rooms.figures.unconfirmed = self.rooms.unconfirmed as u64;
+    }
+
+    /// Whether it needs no tick.
+    pub fn is_idle(&self) -> bool {
+        self.rooms.seats.is_empty() && self.node.deadline().is_none() && !self.node.has_unsent()
+    }
+
+    fn watch_shards(&mut self, slack: u32) {
+        for index in 0..self.rooms.shards.len() {
+            let shard = &mut self.rooms.shards[index];
+            let Some((&room, _)) = shard.rooms.first_key_value() else { continue };
+            shard.quiet += 1;
+            if shard.quiet >= PROBE_TICKS && !std::mem::replace(&mut shard.is_probed, true) {
+                self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
+            }
+            if shard.quiet >= slack + if shard.is_stranded { STRANDED_TICKS } else { STALL_TICKS } {
+                shard.quiet = PROBE_TICKS;
+                self.rooms.lose_shard(index, Loss::Stalled, |_| true);
+            }
+        }
+    }
+
+    /// Players keep their messages, so they need not wait for this gateway as raw members do.
+    pub fn send_players_away(&mut self) {
+        let is_hit = |room| matches!(room, RoomId::Players(_));
+        (0..self.rooms.shards.len()).for_each(|shard| self.rooms.lose_shard(shard, Loss::CutOff, is_hit));
+    }
+}
+
+impl Rooms {
+    fn free_idle_seats(&mut self) {
+        for index in std::mem::take(&mut self.lingering) {
+            let (seat, room) = self.seat_and_room(index);
+            if room.own == Some(index) && seat.pending == 0 && seat.waiters.is_none() {
+                (room.own, seat.handle) = (None, Handle::Gone);
+            } else if seat.turn == Turn::Finished && seat.member().is_none_or(Member::has_ended) {
+                seat.forget_feed();
+                seat.turn = Turn::None;
+            } else {
+                self.lingering.push(index);
+                continue;
+            }
+            self.free_if_unused(index);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A worker's turn at the stripes. It follows the round's reading, and comes before the links and the phones send. So what a
+//! round has read leaves in that round, with one packet for each link.
+
+use super::stripe::{Figures, TICK};
+use super::{STRIPES, Shards, Stripe};
+use crate::cluster::Cluster;
+use crate::connection::Context;
+use crate::endpoint::lock;
+use crate::{Instant, MILLISECOND, Metric, Micros};
+use moorline_log::Report;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+/// A gateway whose work has waited so long says that it is slow, so that its siblings are not blamed for it.
+const SLOW: Micros = 100 * MILLISECOND;
+
+impl Shards {
+    pub(super) fn take_turn(&self, cx: &Context, now: Instant) {
+        let (mut has_ticked, cluster) = (false, cx.endpoint().cluster());
+        // Each worker begins with another, and leaves the rest marked for those that come meanwhile.
+        for index in (0..STRIPES).map(|step| (cx.partition + step) % STRIPES) {
+            let (slot, bit) = (&self.0.slots[index], 1 << index);
+            let is_marked = self.0.marked.load(SeqCst) & bit != 0 && self.0.marked.fetch_and(!bit, SeqCst) & bit != 0;
+            let is_own = index % cx.partitions == cx.partition;
+            if is_marked || is_own && slot.deadline.load(Relaxed) <= now.0 {
+                has_ticked |= self.with(index, |stripe| self.serve(cx, now, index, stripe, is_own)) == Some(true);
+            }
+        }
+        if !has_ticked {
+            return;
+        }
+        self.publish_figures(cx);
+        self.measure_links();
+        if let Some(cluster) = cluster.filter(|_| cx.partition == 0) {
+            self.tend_links(cluster, now);
+            self.tend_exit(cx.endpoint(), cluster, now);
+        }
+    }
+
+    /// Returns whether it has had a tick.
+    fn serve(&self, cx: &Context, now: Instant, index: usize, stripe: &mut Stripe, is_own: bool) -> bool {
+        // Another worker may have read its clock later, and come first.
+        stripe.now = stripe.now.max(now);
+        let (now, cluster) = (stripe.now, cx.endpoint().cluster());
+        let has_news = self.read_inbox(index, stripe, now);
+        let is_tick = is_own && stripe.next_tick <= now;
+        if is_tick {
+            stripe.tick(cx.endpoint(), cluster.map(|_| self.0.links.slack()));
+            if self.is_cut_off() {
+                stripe.send_players_away();
+            }
+        }
+        stripe.flush(now);
+        if let Some(cluster) = cluster {
+            self.send(cluster, index, stripe);
+            // A shard with one copy left commits nothing until its recruit is reported.
+            stripe.is_recruiting |= has_news;
+            if is_tick || stripe.is_recruiting {
+                self.report(cx, cluster, index, stripe, is_tick);
+            }
+        }
+        if is_tick || stripe.next_tick == Instant::NEVER {
+            // The first stripe's ticks also serve the links and the exit.
+            let rests = is_tick && stripe.is_idle() && !(index == 0 && self.needs_tending(cluster));
+            // All tick together, so what they send shares packets.
+            stripe.next_tick = if rests { Instant::NEVER } else { Instant((now.0 / TICK + 1) * TICK) };
+        }
+        let due = stripe.node.deadline().map_or(Instant::NEVER, Instant);
+        if due <= now {
+            self.mark(index);
+        }
+        let deadline = if due <= now { stripe.next_tick } else { stripe.next_tick.min(due) };
+        if deadline.0 < self.0.slots[index].deadline.swap(deadline.0, Relaxed) && !is_own {
+            self.wake_owner(index);
+        }
+        is_tick
+    }
+
+    fn needs_tending(&self, cluster: Option<&Cluster>) -> bool {
+        cluster.is_some() && (self.0.has_players.load(Relaxed) || self.0.exit.is_leaving())
+    }
+
+    fn report(&self, cx: &Context, cluster: &Cluster, index: usize, stripe: &mut Stripe, is_tick: bool) {
+        let mut report = stripe.node.report(stripe.now.0);
+        let mut reports = lock(&self.0.reports);
+        report.is_slow = if is_tick {
+            cx.was_late.end - cx.was_late.start > SLOW && stripe.now - cx.was_late.end < 10 * SLOW
+        } else {
+            reports[index].is_slow
+        };
+        if is_tick {
+            let rows = (index as u16..self.0.shard_count).step_by(STRIPES).map(|shard| stripe.node.row(shard));
+            let mut led = rows.filter(|row| row.leader() == Some(cluster.id()));
+            stripe.rooms.figures.shards_led = led.clone().count() as u64;
+            stripe.is_recruiting = led.any(|row| row.recruit.is_some());
+        }
+        if std::mem::replace(&mut reports[index], report) != reports[index] {
+            let mut all = Report::default();
+            reports.iter().for_each(|report| all.merge(report));
+            cluster.report(all);
+        }
+    }
+
+    /// Each partition's metrics have those of its own stripes.
+    fn publish_figures(&self, cx: &Context) {
+        let own = (cx.partition..STRIPES).step_by(cx.partitions);
+        let all = Vec::from_iter(own.filter_map(|index| self.with(index, |stripe| stripe.rooms.figures)));
+        let set = |metric, figure: fn(&Figures) -> u64| cx.metrics.set(metric, all.iter().map(figure).sum());
+        set(Metric::ClusterGroups, |it| it.rooms);
+        set(Metric::ClusterLogs, |it| it.shards_led);
+        set(Metric::ClusterUnconfirmedBytes, |it| it.unconfirmed);
+        set(Metric::ClusterMessagesOrdered, |it| it.messages);
+        set(Metric::ClusterMessagesLost, |it| it.messages_lost);
+        set(Metric::ClusterMembersLost, |it| it.members_lost);
+    }
+}

@@ -1,0 +1,3 @@
+//! Rooms and groups on the shards' logs, in scripted scenes.
+
+mod seats;
