@@ -1,0 +1,69 @@
+//! Whether a process is admitted, and with which number.
+
+use crate::message::Claim;
+use crate::sightings::{Sighting, Sightings};
+use crate::state::{Holder, State, Step};
+use moorline_log::{Id, Member, Micros, State::Up};
+
+/// A holder that is still heard after this long has not merely been restarted.
+const IN_USE_AFTER: Micros = 2_000_000;
+
+pub enum Verdict {
+    Admit(Step),
+    /// It is in already, is out for good, or must wait.
+    Nothing,
+    NumberInUse,
+}
+
+pub fn judge(state: &State, sightings: &Sightings, Sighting { process, beat, waited, .. }: &Sighting) -> Verdict {
+    let (roster, plan) = (&state.roster, &state.plan);
+    let listed = roster.holders.iter().find(|(_, it)| it.process.run == process.run);
+    let is_out = || beat.was_admitted || beat.has_ended || roster.ending_of(process.run).is_some();
+    // A listed process is admitted again only when its disk has taken a new ID.
+    if listed.map_or_else(is_out, |(_, it)| it.process == *process) {
+        return Verdict::Nothing;
+    }
+    let own = listed.map(|it| *it.0).or(beat.claim.number()).or_else(|| {
+        let is_free = |number: &u16| roster.holders.get(number).is_none_or(|it| it.process.disk == process.disk);
+        roster.number_of(process.disk).filter(is_free)
+    });
+    let Some(number) = own.or_else(|| roster.unused_number()) else { return Verdict::NumberInUse };
+
+    for (held, Holder { process: old, .. }) in roster.holders.iter().filter(|(_, it)| it.process.run != process.run) {
+        let is_same_disk = old.disk == process.disk;
+        if *held != number && !is_same_disk {
+            continue;
+        }
+        if is_same_disk && old.start >= process.start {
+            return Verdict::Nothing;
+        }
+        if !is_same_disk && ![Claim::Chosen(number), Claim::Given(number, old.disk)].contains(&beat.claim) {
+            return Verdict::NumberInUse;
+        }
+        // The file's lock proves that the disk's last process has ended, unless the disk was copied to another host.
+        let has_ended = is_same_disk && old.address == process.address;
+        if !has_ended && plan.members[held].state == Up {
+            let is_in_use = *waited > IN_USE_AFTER && sightings.get(old.run).is_some_and(|it| it.waited > IN_USE_AFTER);
+            return if is_in_use { Verdict::NumberInUse } else { Verdict::Nothing };
+        }
+    }
+
+    let id = Id { number, process: process.run };
+    let zone = zone_of(state, &beat.zone);
+    Verdict::Admit(Step::Admit {
+        holder: Holder { process: *process, zone: beat.zone.clone() },
+        member: Member { id, since: 0, zone, address: process.address, lease_s: beat.lease_s, state: Up },
+        next_number: if own.is_some() {
+            roster.next_number
+        } else {
+            number.checked_add(1).unwrap_or(roster.first_number)
+        },
+    })
+}
+
+/// The plan numbers its zones. Past 256 of them, the rest count as one.
+fn zone_of(State { plan, roster }: &State, name: &str) -> u8 {
+    let known = roster.holders.iter().find(|(_, it)| it.zone == name).map(|(number, _)| plan.members[number].zone);
+    let unused = || (0..u8::MAX).find(|&zone| plan.members.values().all(|it| it.zone != zone));
+    known.or_else(unused).unwrap_or(u8::MAX)
+}

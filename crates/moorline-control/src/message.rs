@@ -1,0 +1,153 @@
+//! What gateways and operators say, in postcard's form. A new variant goes last, and any other change raises the
+//! transport's version.
+
+use crate::operator::{Refusal, Status};
+use crate::raft;
+use crate::state::{ClusterId, DiskId, News, Process, State};
+use moorline_log::Report;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
+pub enum Request {
+    Gateway {
+        stamp: Stamp,
+        /// Another disk may have come to the address, and must not answer for this one.
+        to: Option<DiskId>,
+        question: Question,
+    },
+    Operator(Order),
+}
+
+/// Who speaks. An answer to a gateway has one too.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stamp {
+    pub cluster: Option<ClusterId>,
+    pub process: Process,
+    pub promises: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    Hello {
+        /// Disks whose addresses the asker wants.
+        wanted: Vec<DiskId>,
+        /// The asker was told that this address is of its cluster.
+        is_to_seed: bool,
+    },
+    Beat(Beat),
+    /// Passed on to the leader, for a gateway that cannot reach it.
+    Relayed(Process, Beat),
+    News(News),
+    Raft(raft::Call),
+    Remove(u16),
+    /// For a recovery.
+    Memory,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Unable,
+    /// The stamp shows which cluster the answerer is of.
+    OtherCluster,
+    /// The asker's disk is an old copy, or one of two.
+    OldDisk,
+    Hello(Hello),
+    Beat(Option<Led>),
+    /// The version that the answerer now has.
+    News(u64),
+    Raft(raft::Reply),
+    Removed(Result<(), Refusal>),
+    Memory {
+        state: State,
+        has_leader: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub voters: Voters,
+    pub processes: Vec<Process>,
+    pub is_founding: bool,
+}
+
+/// Whom to beat to.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Voters {
+    pub version: u64,
+    pub disks: Vec<DiskId>,
+}
+
+/// The number that a process asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Claim {
+    Any,
+    /// The operator chose it.
+    Chosen(u16),
+    /// It was given to this disk, which then had that ID.
+    Given(u16, DiskId),
+}
+
+impl Claim {
+    pub fn number(self) -> Option<u16> {
+        match self {
+            Self::Any => None,
+            Self::Chosen(number) | Self::Given(number, _) => Some(number),
+        }
+    }
+}
+
+/// A sign of life, with all that the leader needs to know of its sender.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Beat {
+    pub sequence: u64,
+    /// Of the plan that it has.
+    pub version: u64,
+    pub claim: Claim,
+    pub zone: String,
+    pub lease_s: u32,
+    pub report: Report,
+    pub was_admitted: bool,
+    pub has_ended: bool,
+    pub can_vote: bool,
+    /// No voter's answers reach it, so it is as good as silent.
+    pub is_deaf: bool,
+    /// The leader has not answered it lately, so the other voters are to stand between them.
+    pub wants_relay: bool,
+    pub wants_read: bool,
+}
+
+/// The answer of a leader that has a majority.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Led {
+    pub leader: DiskId,
+    /// A version that was current after the beat had come.
+    pub read: Option<u64>,
+    pub is_number_in_use: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Status,
+    /// The operator draws the ID, so that a repeat is not taken for a rival.
+    Init {
+        id: u64,
+        first_number: u16,
+    },
+    Remove(u16),
+    Recover {
+        lost: Vec<u16>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Status(Option<Status>),
+    /// The gateway is founding this cluster.
+    Begun {
+        cluster: ClusterId,
+        silent_seeds: Vec<String>,
+    },
+    Done,
+    Refused(Refusal),
+}

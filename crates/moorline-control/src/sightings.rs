@@ -1,0 +1,104 @@
+//! What a voter has heard of each process. Every voter keeps this, so that a new leader already knows who is silent.
+
+use crate::message::Beat;
+use crate::state::{DiskId, Process};
+use moorline_log::{Micros, SILENT_AFTER};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Time is counted in ticks, so that a voter's own pause makes nobody look silent.
+pub const TICK: Duration = Duration::from_millis(20);
+/// Longer than anything here depends on.
+const FORGOTTEN_AFTER: Micros = 120_000_000;
+
+pub struct Sighting {
+    pub process: Process,
+    /// The latest.
+    pub beat: Beat,
+    pub silence: Micros,
+    /// The same, but for beats that were relayed.
+    pub direct_silence: Micros,
+    /// For how long it has been heard, while this voter has led.
+    pub waited: Micros,
+    /// For how long it has said that it has ended.
+    pub ended_for: Micros,
+    pub is_getting_news: bool,
+}
+
+impl Sighting {
+    pub fn is_heard(&self) -> bool {
+        self.silence < SILENT_AFTER
+    }
+}
+
+#[derive(Default)]
+pub struct Sightings {
+    /// By [`Process::run`].
+    of: BTreeMap<u64, Sighting>,
+    pub now: Micros,
+    /// Since when all gateways have been asked to beat here.
+    listened_since: Micros,
+}
+
+impl Sightings {
+    pub fn on_beat(&mut self, process: Process, beat: &Beat, is_direct: bool) {
+        let new = || Sighting {
+            process,
+            beat: beat.clone(),
+            silence: 0,
+            direct_silence: FORGOTTEN_AFTER,
+            waited: 0,
+            ended_for: 0,
+            is_getting_news: false,
+        };
+        let sighting = self.of.entry(process.run).or_insert_with(new);
+        if beat.sequence > sighting.beat.sequence {
+            (sighting.process, sighting.beat) = (process, beat.clone());
+            sighting.silence = if beat.is_deaf { sighting.silence } else { 0 };
+        }
+        if is_direct && !beat.is_deaf {
+            sighting.direct_silence = 0;
+        }
+    }
+
+    pub fn tick(&mut self, is_voter: bool, leads: bool) {
+        let step = TICK.as_micros() as Micros;
+        self.now += step;
+        if !is_voter {
+            self.listened_since = self.now;
+        }
+        self.of.retain(|_, it| {
+            (it.silence, it.direct_silence) = (it.silence + step, it.direct_silence + step);
+            it.waited = if leads && it.is_heard() { it.waited + step } else { 0 };
+            it.ended_for += if it.beat.has_ended { step } else { 0 };
+            it.silence < FORGOTTEN_AFTER
+        });
+    }
+
+    pub fn get(&self, run: u64) -> Option<&Sighting> {
+        self.of.get(&run)
+    }
+
+    pub fn get_mut(&mut self, run: u64) -> Option<&mut Sighting> {
+        self.of.get_mut(&run)
+    }
+
+    /// For how long this voter could have heard the process, and has not.
+    pub fn silence(&self, run: u64) -> Micros {
+        self.get(run).map_or(Micros::MAX, |it| it.silence).min(self.now - self.listened_since)
+    }
+
+    /// The same for any process of that disk.
+    pub fn silence_of_disk(&self, disk: DiskId) -> Micros {
+        let runs = self.of.values().filter(|it| it.process.disk == disk);
+        runs.map(|it| it.silence).fold(self.now - self.listened_since, Micros::min)
+    }
+
+    pub fn heard(&self) -> impl Iterator<Item = &Sighting> {
+        self.of.values().filter(|it| it.is_heard())
+    }
+
+    pub fn heard_mut(&mut self) -> impl Iterator<Item = &mut Sighting> {
+        self.of.values_mut().filter(|it| it.is_heard())
+    }
+}

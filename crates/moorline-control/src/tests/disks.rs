@@ -1,0 +1,112 @@
+use super::world::{World, copy_disk, empty_disk};
+use moorline_core::cluster::Expulsion;
+use moorline_log::State;
+use std::sync::atomic::Ordering::Relaxed;
+
+#[test]
+fn wiped_disks_never_make_a_majority() {
+    let mut world = World::cluster(3);
+    for machine in world.voters()[..2].to_vec() {
+        world.wipe(machine);
+        world.start(machine);
+    }
+    world.run(10_000);
+    assert!(world.all().into_iter().all(|it| world.standing(it).has_cluster && !world.standing(it).has_leader));
+}
+
+#[test]
+fn every_disk_may_be_wiped_in_turn() {
+    let mut world = World::cluster(3);
+    let logs = world.logs();
+    for machine in world.all() {
+        world.wipe(machine);
+        world.start(machine);
+        world.run(500);
+        world.settle(10_000);
+    }
+    assert!(world.logs() == logs);
+}
+
+/// The leader and the restored disk were the majority of some entries, which the third voter lacks.
+#[test]
+fn a_restored_disk_does_not_help_to_elect_a_voter_that_lacks_committed_entries() {
+    let mut world = World::cluster(4);
+    let ([leader, restored, behind], watcher) = (world.voters().try_into().unwrap(), world.others(&world.voters())[0]);
+    let backup = copy_disk(&world.machines[restored].disk, empty_disk());
+    world.cut(&[behind], &[leader]);
+    world.start(watcher);
+    world.run(2000);
+    assert_eq!(world.state_of(world.id(watcher)), Some(State::Up));
+
+    world.kill(leader);
+    world.machines[restored].disk = backup;
+    world.start(restored);
+    world.heal();
+    world.run(5000);
+    assert!(world.running().into_iter().all(|it| !world.standing(it).has_leader));
+
+    let number = world.id(restored).number;
+    world.start(leader);
+    world.settle(10_000);
+    assert_eq!((world.id(restored).number, world.process(restored).expulsion), (number, None));
+}
+
+#[test]
+fn an_old_disk_is_known_after_a_power_cut_too() {
+    let mut world = World::cluster(3);
+    let [leader, restored, behind] = world.voters().try_into().unwrap();
+    let backup = copy_disk(&world.machines[restored].disk, empty_disk());
+    world.cut(&[behind], &[leader]);
+    world.grow(1);
+    world.run(1000);
+    world.all().into_iter().for_each(|it| world.kill(it));
+    world.heal();
+    world.machines[restored].disk = backup;
+    world.start(restored);
+    world.start(behind);
+    world.run(5000);
+    assert!(world.running().into_iter().all(|it| !world.standing(it).has_leader));
+}
+
+#[test]
+fn a_backup_from_when_the_founder_voted_alone_leads_no_cluster_of_its_own() {
+    let mut world = World::cluster(1);
+    let backup = copy_disk(&world.machines[0].disk, empty_disk());
+    world.grow(2);
+    let number = world.id(0).number;
+    world.kill(0);
+    world.machines[0].disk = backup;
+    world.start(0);
+    world.settle(10_000);
+    assert_eq!(world.id(0).number, number);
+}
+
+#[test]
+fn a_copy_of_a_running_gateways_disk_is_refused_its_number_and_gets_another_at_its_next_start() {
+    let mut world = World::cluster(4);
+    for original in [world.voters()[1], world.others(&world.voters())[0]] {
+        let (id, twin) = (world.id(original), world.add());
+        world.machines[twin].disk = copy_disk(&world.machines[original].disk, empty_disk());
+        world.start(twin);
+        world.until(5000, "the twin is refused", |world| world.process(twin).has_ended());
+        assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
+        world.start(twin);
+        world.settle(10_000);
+        assert_eq!(world.state_of(id), Some(State::Up));
+        assert_ne!(world.id(twin).number, id.number);
+        world.kill(twin);
+        world.settle(10_000);
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_freezes_stays_up_and_gives_up_its_vote() {
+    let mut world = World::cluster(6);
+    let (frozen, victim) = (world.leader(), world.voters()[1]);
+    let (id, before, victim_id) = (world.id(frozen), world.plan().version, world.id(victim));
+    world.machines[frozen].sync_ms.store(1_000_000, Relaxed);
+    world.kill(victim);
+    world.until(5000, "the death is repaired", |world| world.state_of(victim_id) == Some(State::Silent));
+    world.until(10_000, "it has no vote", |world| !world.standing(frozen).is_voter);
+    assert!(world.plans.range(before..).all(|it| it.1.member(id).unwrap().state == State::Up));
+}

@@ -1,0 +1,108 @@
+use super::world::World;
+
+/// As an evacuation does: the copies move, and then the process ends.
+fn stop(world: &mut World, machines: &[usize]) {
+    let ids = Vec::from_iter(machines.iter().map(|&it| world.id(it)));
+    machines.iter().for_each(|&it| world.begin_leaving(it));
+    let has_no_copies = |world: &World| world.plan().rows.iter().all(|row| ids.iter().all(|&id| !row.names(id)));
+    world.until(20_000, "their copies have moved", has_no_copies);
+    machines.iter().for_each(|&it| world.leave(it));
+    world.until(1500, "they have left", |world| machines.iter().all(|&it| world.process(it).has_ended()));
+    world.run(20);
+    assert!(ids.iter().all(|&id| world.state_of(id).is_none()));
+    assert!(machines.iter().all(|&it| world.process(it).expulsion.is_none()));
+}
+
+#[test]
+fn leaders_leave_one_by_one_down_to_the_last_gateway() {
+    let mut world = World::cluster(6);
+    let logs = world.logs();
+    for _ in 0..5 {
+        let leader = world.leader();
+        stop(&mut world, &[leader]);
+        world.settle(3000);
+    }
+    assert!(world.logs() == logs);
+    assert_eq!(world.status(world.leader()).voters, 1);
+}
+
+#[test]
+fn most_voters_may_leave_at_once() {
+    for count in [3, 5] {
+        let mut world = World::cluster(6);
+        let (logs, leavers) = (world.logs(), world.voters()[..count].to_vec());
+        stop(&mut world, &leavers);
+        world.settle(3000);
+        assert!(world.logs() == logs);
+    }
+}
+
+#[test]
+fn a_leader_that_ends_with_no_warning_passes_its_vote_on() {
+    let mut world = World::cluster(2);
+    let leader = world.leader();
+    world.leave(leader);
+    world.until(1500, "it has left", |world| world.process(leader).has_ended());
+    world.settle(1000);
+    assert_eq!(world.plan().members.len(), 1);
+}
+
+#[test]
+fn a_voter_that_leaves_beside_a_dead_one_leaves_a_majority_behind() {
+    let mut world = World::cluster(3);
+    let [_, leaver, dead] = world.voters().try_into().unwrap();
+    world.kill(dead);
+    stop(&mut world, &[leaver]);
+    world.run(2000);
+    world.settle(100);
+}
+
+#[test]
+fn a_rolling_restart_changes_no_voter_and_no_log() {
+    let mut world = World::cluster(5);
+    let logs = world.logs();
+    for machine in world.all() {
+        stop(&mut world, &[machine]);
+        assert_eq!(world.status((machine + 1) % 5).voters, 5);
+        world.start(machine);
+        world.settle(20_000);
+    }
+    assert!(world.logs() == logs);
+}
+
+#[test]
+fn a_cluster_that_is_stopped_whole_starts_again_with_any_majority() {
+    let mut world = World::cluster(5);
+    let voters = world.voters();
+    for &machine in &voters {
+        world.begin_leaving(machine);
+        world.leave(machine);
+        world.run(4);
+    }
+    world.until(1500, "all have left", |world| world.running().is_empty());
+    voters[..3].iter().for_each(|&it| world.start(it));
+    world.settle(10_000);
+}
+
+#[test]
+fn the_last_of_a_cluster_that_stops_slowly_still_has_a_leader() {
+    let mut world = World::cluster(5);
+    world.all().into_iter().for_each(|it| world.begin_leaving(it));
+    for machine in world.all() {
+        world.run(1500);
+        assert!(world.standing(machine).has_leader);
+        world.leave(machine);
+        world.until(1500, "it has left", |world| world.process(machine).has_ended());
+    }
+    world.all().into_iter().for_each(|it| world.start(it));
+    world.settle(10_000);
+}
+
+#[test]
+fn a_gateway_without_a_leader_does_not_wait_to_leave() {
+    let mut world = World::cluster(3);
+    world.cut(&[2], &[0, 1]);
+    world.run(1200);
+    world.leave(2);
+    world.until(20, "it has ended", |world| world.process(2).has_ended());
+}

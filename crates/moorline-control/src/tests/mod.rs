@@ -1,0 +1,14 @@
+//! Whole clusters in one process, on a virtual network and virtual clocks. [`world::World`] checks the rules of
+//! `Control` at every step of every test.
+
+mod chaos;
+mod disks;
+mod faults;
+mod founding;
+mod leaving;
+pub mod net;
+mod numbers;
+mod operators;
+mod sockets;
+mod stored;
+mod world;

@@ -1,0 +1,83 @@
+//! What the virtual world leaves out: the thread, the file and the socket.
+
+use super::world::keys;
+use crate::transport::{Network, Udp};
+use crate::{ControlThread, Settings, operator};
+use moorline_core::keys::{CONTROL_PREFIX, Keyring};
+use std::io;
+use std::net::UdpSocket;
+use std::path::Path;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn start(
+    directory: &Path,
+    keyring: &Keyring,
+    adjust: impl FnOnce(&mut Settings),
+) -> io::Result<(ControlThread, Settings)> {
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    let (state_dir, address) = (directory.into(), socket.local_addr()?);
+    let mut settings = Settings { state_dir, seeds: vec![], zone: "".into(), number: None, address, lease_s: 120 };
+    adjust(&mut settings);
+    Ok((ControlThread::start(settings.clone(), socket, keys(keyring))?, settings))
+}
+
+fn refusal(directory: &Path, adjust: impl FnOnce(&mut Settings)) -> String {
+    start(directory, &Keyring::random(), adjust).err().expect("it is refused").to_string()
+}
+
+#[test]
+fn a_gateway_joins_by_name_and_keeps_its_number_through_a_restart() {
+    let (directory, keyring) = (tempfile::tempdir().unwrap(), Keyring::random());
+    let (_founder, Settings { address, .. }) = start(&directory.path().join("a"), &keyring, |_| {}).unwrap();
+    let join = |it: &mut Settings| it.seeds = vec![format!("localhost:{}", address.port())];
+    let (joiner, _) = start(&directory.path().join("b"), &keyring, |it| {
+        join(it);
+        it.address.set_ip([0; 4].into());
+    })
+    .unwrap();
+    assert!(joiner.await_control(Duration::from_millis(50)).unwrap().is_none());
+    operator::init(address, &keyring, 70).unwrap();
+    assert_eq!(joiner.await_control(PATIENCE).unwrap().unwrap().id().number, 71);
+    assert!(operator::status(address, &keyring).unwrap().gateways.iter().all(|it| it.address.ip().is_loopback()));
+
+    drop(joiner);
+    let (joiner, _) = start(&directory.path().join("b"), &keyring, join).unwrap();
+    assert_eq!(joiner.await_control(PATIENCE).unwrap().unwrap().id().number, 71);
+}
+
+#[test]
+fn bad_settings_and_directories_are_refused_with_the_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    assert!(refusal(directory, |it| it.seeds = vec!["gateways".into()]).contains("HOST:PORT"));
+    assert!(refusal(directory, |it| it.zone = "z".repeat(65)).contains("64 bytes"));
+    assert!(refusal(directory, |it| it.address.set_ip([0; 4].into())).contains("needs a seed"));
+
+    let running = start(directory, &Keyring::random(), |_| {}).unwrap();
+    assert!(refusal(directory, |_| {}).contains("another gateway uses it"));
+    drop(running);
+
+    let (file, damage) = (directory.join(crate::disk::FILE), vec![7; 10_000]);
+    std::fs::write(&file, &damage).unwrap();
+    assert!(refusal(directory, |_| {}).contains(&*directory.to_string_lossy()));
+    assert_eq!(std::fs::read(file).unwrap(), damage);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_kernel_drops_what_names_no_secret_of_ours() {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (address, network) = (socket.local_addr().unwrap(), Udp::new(socket).unwrap());
+    network.admit_only(&[*b"tag1", *b"tag2"]);
+    for tag in [b"tag0", b"tag2", b"tag3", b"tag1"] {
+        network.send(address, &[&CONTROL_PREFIX[..], tag].concat());
+    }
+    for tag in [b"tag2", b"tag1"] {
+        let mut space = [0; 20];
+        let mut buffer = tokio::io::ReadBuf::new(&mut space);
+        std::future::poll_fn(|context| network.poll_receive(context, &mut buffer)).await;
+        assert!(buffer.filled().ends_with(tag));
+    }
+}

@@ -1,0 +1,9 @@
+//! Questions and answers of any size over datagrams, each proved by the keyring before it is parsed.
+
+mod datagram;
+mod network;
+mod pieces;
+mod rpc;
+
+pub(crate) use network::{Network, Udp};
+pub(crate) use rpc::{Failure, Rpc};

@@ -1,0 +1,117 @@
+//! All that this crate needs of a network. Tests put a virtual one here.
+
+use super::datagram::Tag;
+use crate::lock;
+use futures_util::future::BoxFuture;
+use socket2::SockRef;
+use std::io::{self, ErrorKind::WouldBlock};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Mutex;
+use std::task::{Context, Poll, Waker};
+use tokio::io::ReadBuf;
+use tokio::net::UdpSocket;
+
+pub trait Network: Send + Sync + 'static {
+    /// The datagram may be lost.
+    fn send(&self, to: SocketAddr, datagram: &[u8]);
+
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<SocketAddr>;
+
+    /// Datagrams with other tags need not be received.
+    fn admit_only(&self, _tags: &[Tag]) {}
+
+    /// The addresses of a `HOST:PORT` that can be reached from here.
+    fn resolve<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>>;
+}
+
+pub struct Udp {
+    socket: UdpSocket,
+    local: SocketAddr,
+    spare: Mutex<Spare>,
+}
+
+/// What waits for a dead neighbour's ARP answer is charged to its socket, so a few dead gateways can fill one. The live
+/// ones are then reached from this one, at another port, which is replaced whenever it is full too.
+#[derive(Default)]
+struct Spare {
+    socket: Option<UdpSocket>,
+    receiver: Option<Waker>,
+}
+
+impl Udp {
+    /// It needs a tokio runtime.
+    pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
+        Ok(Self { local: socket.local_addr()?, socket: adopt(socket)?, spare: Mutex::default() })
+    }
+
+    fn send_by_spare(&self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+        let mut spare = lock(&self.spare);
+        if spare.socket.as_ref().is_some_and(|socket| !is_full_for(socket, to, datagram)) {
+            return Ok(());
+        }
+        let socket = spare.socket.insert(adopt(std::net::UdpSocket::bind((self.local.ip(), 0))?)?);
+        is_full_for(socket, to, datagram);
+        spare.receiver.take().into_iter().for_each(Waker::wake);
+        Ok(())
+    }
+}
+
+fn adopt(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
+    socket.set_nonblocking(true)?;
+    UdpSocket::from_std(socket)
+}
+
+/// Sends. Any other failure is a loss, which the asker sees as silence.
+fn is_full_for(socket: &UdpSocket, to: SocketAddr, datagram: &[u8]) -> bool {
+    SockRef::from(socket).send_to(datagram, &to.into()).is_err_and(|error| error.kind() == WouldBlock)
+}
+
+impl Network for Udp {
+    fn send(&self, mut to: SocketAddr, datagram: &[u8]) {
+        if let (IpAddr::V4(ip), true) = (to.ip(), self.local.is_ipv6()) {
+            to.set_ip(ip.to_ipv6_mapped().into());
+        }
+        if is_full_for(&self.socket, to, datagram) {
+            self.send_by_spare(to, datagram).ok();
+        }
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<SocketAddr> {
+        let mut spare = lock(&self.spare);
+        spare.receiver = Some(context.waker().clone());
+        for socket in spare.socket.iter().chain([&self.socket]) {
+            match socket.poll_recv_from(context, buffer) {
+                Poll::Ready(Ok(from)) => return Poll::Ready(from),
+                // It reports an earlier send's failure, once.
+                Poll::Ready(Err(_)) => context.waker().wake_by_ref(),
+                Poll::Pending => {}
+            }
+        }
+        Poll::Pending
+    }
+
+    /// Anybody can reach the port, and a flood that filled this socket would make the gateway look dead.
+    #[cfg(target_os = "linux")]
+    fn admit_only(&self, tags: &[Tag]) {
+        use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+        const UDP_HEADER_LEN: usize = 8;
+        let instruction = |code: u32, skip: usize, value| socket2::SockFilter::new(code as u16, skip as u8, 0, value);
+        let offset = UDP_HEADER_LEN + moorline_core::keys::CONTROL_PREFIX.len();
+        let mut program = vec![instruction(BPF_LD | BPF_W | BPF_ABS, 0, offset as u32)];
+        for (index, &tag) in tags.iter().enumerate() {
+            program.push(instruction(BPF_JMP | BPF_JEQ, tags.len() - index, u32::from_be_bytes(tag)));
+        }
+        program.extend([instruction(BPF_RET, 0, 0), instruction(BPF_RET, 0, u32::MAX)]);
+        if let Err(error) = SockRef::from(&self.socket).attach_filter(&program) {
+            // An earlier filter would drop what a new secret signs.
+            SockRef::from(&self.socket).detach_filter().ok();
+            tracing::warn!(%error, "the kernel refused a socket filter, so a flood can crowd out the cluster's beats");
+        }
+    }
+
+    fn resolve<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
+        let is_dual = self.local.is_ipv6() && self.local.ip().is_unspecified();
+        let is_reached = move |it: &SocketAddr| is_dual || it.is_ipv4() == self.local.is_ipv4();
+        Box::pin(async move { Ok(tokio::net::lookup_host(name).await?.filter(is_reached).collect()) })
+    }
+}

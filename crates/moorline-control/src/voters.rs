@@ -1,0 +1,101 @@
+//! Which gateways should vote: one, three or five, spread over the zones.
+
+use crate::raft::{Lead, VoterChange};
+use crate::sightings::Sightings;
+use crate::state::{DiskId, Ending, State};
+use moorline_log::{Micros, SILENT_AFTER};
+use std::collections::BTreeSet;
+
+/// A silent voter is replaced after this, which is longer than most restarts.
+const REPLACED_AFTER: Micros = 5_000_000;
+/// For this long one that has no replacement still fills its place, so that a restart changes nothing.
+const AWAITED_FOR: Micros = 60_000_000;
+
+struct Candidate {
+    disk: DiskId,
+    zone: u8,
+    is_voter: bool,
+    is_heard: bool,
+    is_leaving: bool,
+    has_ended: bool,
+}
+
+fn candidates(state: &State, sightings: &Sightings, voters: &BTreeSet<DiskId>) -> Vec<Candidate> {
+    let candidate = |(number, holder): (_, &crate::state::Holder)| {
+        let (disk, sighting) = (holder.process.disk, sightings.get(holder.process.run));
+        let (beat, is_voter) = (sighting.map(|it| &it.beat), voters.contains(&disk));
+        let is_heard = sighting.is_some_and(|it| it.direct_silence < SILENT_AFTER);
+        let is_fit = is_heard || is_voter && sightings.silence(holder.process.run) < REPLACED_AFTER;
+        let has_ended = beat.is_some_and(|it| it.has_ended);
+        let is_leaving = has_ended || beat.is_some_and(|it| it.report.is_leaving);
+        let zone = state.plan.members[number].zone;
+        (is_fit && beat.is_none_or(|it| it.can_vote)).then_some(Candidate {
+            disk,
+            zone,
+            is_voter,
+            is_heard,
+            is_leaving,
+            has_ended,
+        })
+    };
+    state.roster.holders.iter().filter_map(candidate).collect()
+}
+
+/// The voters to aim for, and those of them that could lead, best first. `None` leaves the voters as they are.
+pub fn wanted(
+    state: &State,
+    sightings: &Sightings,
+    lead: &Lead,
+    me: DiskId,
+) -> Option<(BTreeSet<DiskId>, Vec<DiskId>)> {
+    let voters = BTreeSet::from_iter(lead.voters.iter().flatten().copied());
+    let mut fit = candidates(state, sightings, &voters);
+    if fit.iter().any(|it| it.is_leaving && it.is_voter && it.is_heard) {
+        // Those that remain must be a majority without it.
+        fit.retain(|it| it.is_heard);
+    }
+    // When all are leaving, the last of them still need a plan.
+    let are_all_leaving = fit.iter().all(|it| it.is_leaving);
+    fit.retain(|it| !it.has_ended && (are_all_leaving || !it.is_leaving));
+
+    let is_awaited = |disk: &&DiskId| {
+        let is_member = state.roster.holders.values().any(|it| it.process.disk == **disk);
+        let has_left = state.roster.ended.iter().rfind(|it| it.disk == **disk).is_some_and(|it| it.how == Ending::Left);
+        let is_recent = sightings.silence_of_disk(**disk) < AWAITED_FOR;
+        // Of three gateways, any two must be able to come back from a power cut.
+        fit.iter().all(|it| it.disk != **disk) && ((is_member || has_left) && is_recent || is_member && fit.len() == 2)
+    };
+    let awaited = voters.iter().find(is_awaited).filter(|_| [2, 4].contains(&fit.len())).copied();
+    let count = if awaited.is_some() { fit.len() } else { [5, 3, 1].into_iter().find(|&it| it <= fit.len())? };
+
+    let mut chosen: Vec<Candidate> = Vec::new();
+    while chosen.len() < count {
+        let crowding = |zone| chosen.iter().filter(|it| it.zone == zone).count();
+        let rank = |it: &Candidate| (crowding(it.zone), !it.is_voter, it.disk != me, !it.is_heard);
+        let best = (0..fit.len()).min_by_key(|&index| rank(&fit[index]))?;
+        chosen.push(fit.remove(best));
+    }
+    let wanted = BTreeSet::from_iter(chosen.iter().map(|it| it.disk).chain(awaited));
+    chosen.retain(|it| it.is_heard);
+    chosen.sort_by_key(|it| it.disk != me);
+    // A joint configuration whose new half has no living majority could never be left.
+    (chosen.len() > wanted.len() / 2).then(|| (wanted, chosen.iter().map(|it| it.disk).collect()))
+}
+
+/// The next step toward the wanted voters. A learner catches up before it votes.
+pub fn next_change(lead: &Lead, wanted: &BTreeSet<DiskId>, heirs: &[DiskId], me: DiskId) -> Option<VoterChange> {
+    let voters = BTreeSet::from_iter(lead.voters.iter().flatten().copied());
+    let missing = &(wanted - &voters) - &lead.learners;
+    let heir = heirs.iter().find(|it| voters.contains(it) && lead.caught_up.contains(it));
+    if !missing.is_empty() {
+        Some(VoterChange::AddLearners(missing))
+    } else if let Some(&heir) = heir.filter(|_| !heirs.contains(&me)) {
+        Some(VoterChange::PassLead(heir))
+    } else if lead.voters != std::slice::from_ref(wanted) {
+        // This also finishes a change that an earlier leader began. A leader that is to go stays until it has an heir.
+        let next = if wanted.contains(&me) { wanted.clone() } else { wanted | &BTreeSet::from([me]) };
+        (&next - &voters).is_subset(&lead.caught_up).then_some(VoterChange::SetVoters(next))
+    } else {
+        Some(lead.learners.clone()).filter(|it| !it.is_empty()).map(VoterChange::DropLearners)
+    }
+}

@@ -1,0 +1,298 @@
+//! What every gateway does, voter or not: beat to the voters, and pass each plan on to the workers.
+
+use crate::disk::fact;
+use crate::lock;
+use crate::mailbox::Standing;
+use crate::message::{Answer, Beat, Led, Question};
+use crate::node::Node;
+use crate::state::{DiskId, Ending, State};
+use moorline_core::cluster::Expulsion;
+use moorline_log::Id;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+const BEAT_EVERY: Duration = Duration::from_millis(100);
+/// A new report goes at once, but not more often than this.
+const BEAT_GAP_MIN: Duration = Duration::from_millis(5);
+const BEAT_LIMIT: Duration = Duration::from_millis(400);
+/// One beat has then gone unanswered.
+const RELAY_AFTER: Duration = Duration::from_millis(150);
+const LEADER_LOST_AFTER: Duration = Duration::from_millis(350);
+const DEAF_AFTER_BEATS: u32 = 4;
+/// Longer than an election.
+const LATELY: Duration = Duration::from_secs(1);
+/// A recovery is refused until nobody has had a leader for this long.
+pub const LEADERLESS_FOR: Duration = Duration::from_secs(5);
+/// It keeps a beat to a few datagrams. The rest go once these are listed.
+const READY_MAX: usize = 400;
+const SAVE_BOOK_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Watcher {
+    heard: Mutex<Heard>,
+    began: Instant,
+    is_refused: Notify,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// Who last answered as leader, and when.
+    leader: Option<(DiskId, Instant)>,
+    /// The same, or through another voter.
+    led: Option<(DiskId, Instant)>,
+    voters: BTreeMap<DiskId, Instant>,
+    /// A renewal that awaits the plan at that version.
+    read: Option<(u64, moorline_core::Instant)>,
+    /// Of those that were due, since another voter last answered.
+    unanswered_beats: u32,
+    was_admitted: bool,
+    has_lost_raft: bool,
+}
+
+impl Default for Watcher {
+    fn default() -> Self {
+        Self { heard: Mutex::default(), began: Instant::now(), is_refused: Notify::new() }
+    }
+}
+
+impl Watcher {
+    /// The leader, if this gateway hears it directly.
+    pub fn leader(&self) -> Option<DiskId> {
+        lock(&self.heard).leader.filter(|it| it.1.elapsed() < LEADER_LOST_AFTER).map(|it| it.0)
+    }
+
+    fn leaderless_for(&self) -> Duration {
+        lock(&self.heard).led.map_or(self.began, |it| it.1).elapsed()
+    }
+
+    /// The leader, if this gateway has lately heard it in any way.
+    pub fn last_leader(&self) -> Option<DiskId> {
+        lock(&self.heard).led.filter(|it| it.1.elapsed() < LATELY).map(|it| it.0)
+    }
+
+    pub fn had_leader_lately(&self) -> bool {
+        self.leaderless_for() < LEADERLESS_FOR
+    }
+
+    pub fn hears_voter(&self, disk: DiskId) -> bool {
+        lock(&self.heard).voters.get(&disk).is_some_and(|at| at.elapsed() < LATELY)
+    }
+
+    pub fn give_up_vote(&self, cause: &dyn Display) {
+        if !std::mem::replace(&mut lock(&self.heard).has_lost_raft, true) {
+            tracing::error!("Raft has stopped here, so this gateway does not vote until it is restarted: {cause}");
+        }
+    }
+
+    /// Ends once the gateway has left or is expelled.
+    pub async fn run(&self, node: &Arc<Node>) {
+        let expulsion = tokio::select! {
+            expulsion = self.follow(node) => expulsion,
+            () = self.beat(node) => None,
+            () = self.is_refused.notified() => Some(Expulsion::NumberInUse),
+            never = self.save_book(node) => never,
+        };
+        let Some(expulsion) = expulsion else { return };
+        if expulsion == Expulsion::NumberInUse {
+            // The next start asks for another.
+            let write = node.host.change_identity(|it| it.number = None);
+            timeout(LATELY, node.host.disk.write(vec![write])).await.ok();
+        }
+        node.host.mailbox.tell_workers(|mail| {
+            (mail.expulsion, mail.failure) = (Some(expulsion), Some(expulsion.to_string()));
+        });
+    }
+
+    /// Ends only if the process has ended, and there is no leader to tell.
+    async fn beat(&self, node: &Arc<Node>) {
+        let (host, peers) = (&node.host, &node.peers);
+        loop {
+            if let Some(failure) = node.group.get().and_then(|it| it.failure()) {
+                self.give_up_vote(&failure);
+            }
+            let standing = self.standing(node);
+            let (mut report, asked, has_ended, keys) = {
+                let mut mail = host.mailbox.open();
+                self.log_changes(node, std::mem::replace(&mut mail.standing, standing), standing);
+                (mail.report.clone(), mail.asked, mail.has_ended, mail.keys.take())
+            };
+            if let Some(keys) = keys {
+                host.rpc.set_keys(keys());
+                host.mailbox.open().keys.get_or_insert(keys);
+            }
+            if has_ended && (self.leaderless_for() > LATELY || peers.cluster.is_none()) {
+                return;
+            }
+            report.ready.truncate(READY_MAX);
+            let Heard { leader, was_admitted, unanswered_beats, .. } = *lock(&self.heard);
+            let beat = Beat {
+                sequence: host.beats.fetch_add(1, Relaxed),
+                version: node.known.borrow().version(),
+                claim: host.claim(),
+                zone: host.settings.zone.clone(),
+                lease_s: host.settings.lease_s,
+                report,
+                was_admitted,
+                has_ended,
+                can_vote: standing.can_vote,
+                is_deaf: unanswered_beats >= DEAF_AFTER_BEATS && !node.leads(),
+                wants_relay: leader.is_none_or(|it| it.1.elapsed() > RELAY_AFTER),
+                wants_read: asked.is_some(),
+            };
+            let mut voters = node.search.contacts(node);
+            // A leader that has just given up its vote must still hear itself.
+            voters.extend(node.leads().then_some(peers.me.disk));
+            for voter in voters {
+                peers.spawn(Self::beat_to(node.clone(), voter, beat.clone(), asked));
+            }
+            sleep(BEAT_GAP_MIN).await;
+            if timeout(BEAT_EVERY - BEAT_GAP_MIN, host.mailbox.for_thread.notified()).await.is_err() {
+                let mut heard = lock(&self.heard);
+                heard.unanswered_beats = heard.unanswered_beats.saturating_add(1);
+            }
+        }
+    }
+
+    async fn beat_to(node: Arc<Node>, voter: DiskId, beat: Beat, asked: Option<moorline_core::Instant>) {
+        let answer = match voter == node.peers.me.disk {
+            true => Some(Answer::Beat(node.on_beat(node.peers.me, beat).await)),
+            false => node.peers.ask(voter, Question::Beat(beat), BEAT_LIMIT).await,
+        };
+        let Some(Answer::Beat(led)) = answer else { return };
+        node.search.on_answer_from(voter);
+        let (now, mut heard) = (Instant::now(), lock(&node.watcher.heard));
+        heard.voters.retain(|_, at| now - *at < LATELY);
+        heard.voters.insert(voter, now);
+        let is_proof = voter != node.peers.me.disk || led.is_some();
+        if is_proof && std::mem::take(&mut heard.unanswered_beats) >= DEAF_AFTER_BEATS {
+            node.host.mailbox.for_thread.notify_one();
+        }
+        let Some(Led { leader, read, is_number_in_use }) = led else { return };
+        heard.led = Some((leader, now));
+        if leader == voter {
+            heard.leader = Some((leader, now));
+        }
+        if let Some((version, asked)) = read.zip(asked) {
+            heard.read.get_or_insert((version, asked));
+        }
+        drop(heard);
+        node.watcher.deliver_renewal(&node);
+        if is_number_in_use {
+            node.watcher.is_refused.notify_one();
+        }
+    }
+
+    fn deliver_renewal(&self, node: &Node) {
+        let read = lock(&self.heard).read.take_if(|it| it.0 <= node.host.delivered.load(Relaxed));
+        if let Some((_, asked)) = read {
+            node.host.mailbox.tell_workers(|mail| {
+                mail.asked.take_if(|it| *it == asked);
+                mail.renewed = mail.renewed.max(Some(asked));
+            });
+        }
+    }
+
+    /// Ends with the reason once the plan has dropped this process, or with `None` if that was its own wish.
+    async fn follow(&self, node: &Node) -> Option<Expulsion> {
+        let (host, me, mut known) = (&node.host, node.peers.me, node.known.subscribe());
+        let mut roster_version = 0;
+        loop {
+            known.changed().await.expect("the node has the sender");
+            let state = known.borrow_and_update().clone();
+            if std::mem::replace(&mut roster_version, state.roster.version) != state.roster.version {
+                Self::on_roster(node, &state);
+            }
+            let listed = state.roster.holders.iter().find(|(_, it)| it.process.run == me.run);
+            let was_admitted = lock(&self.heard).was_admitted;
+            match (listed, state.roster.ending_of(me.run)) {
+                (Some((&number, holder)), _) => self.on_listed(node, number, holder.process.disk),
+                (None, Some(Ending::Left)) => return None,
+                (None, Some(Ending::Replaced)) => return Some(Expulsion::Replaced),
+                (None, None) if !was_admitted && host.mailbox.open().has_ended => return None,
+                (None, None) if !was_admitted => {}
+                (None, _) => return Some(Expulsion::Removed),
+            }
+            if host.delivered.fetch_max(state.version(), Relaxed) < state.version() {
+                host.mailbox.tell_workers(|mail| mail.plan = Some(state.plan));
+            }
+            self.deliver_renewal(node);
+        }
+    }
+
+    fn on_roster(node: &Node, state: &State) {
+        let mut book = lock(&node.peers.book);
+        book.learn_from_others(state.roster.holders.values().map(|it| it.process));
+        book.prune(&state.roster);
+        node.search.on_roster(&state.roster);
+        let memory = state.without_rows();
+        node.host.disk.write_behind(vec![fact("memory", &memory), fact("book", &*book)], drop);
+        *lock(&node.host.memory) = memory;
+        // New voters should hear of this gateway at once.
+        node.host.mailbox.for_thread.notify_one();
+    }
+
+    fn on_listed(&self, node: &Node, number: u16, disk: DiskId) {
+        let host = &node.host;
+        if !std::mem::replace(&mut lock(&self.heard).was_admitted, true) {
+            tracing::info!("in the cluster as gateway {number}, at {}", node.peers.me.address);
+        }
+        if lock(&host.identity).number != Some((number, disk)) {
+            // If this is lost, the cluster still knows the disk's number.
+            host.disk.write_behind(vec![host.change_identity(|it| it.number = Some((number, disk)))], drop);
+        }
+        if host.mailbox.open().id.is_none() {
+            host.mailbox.tell_workers(|mail| mail.id = Some(Id { number, process: node.peers.me.run }));
+        }
+    }
+
+    /// So that an old disk is recognized after a power cut too.
+    async fn save_book<Never>(&self, node: &Node) -> Never {
+        let mut saved = lock(&node.peers.book).clone();
+        loop {
+            sleep(SAVE_BOOK_EVERY).await;
+            let book = lock(&node.peers.book).clone();
+            if book != saved {
+                node.host.disk.write(vec![fact("book", &book)]).await.ok();
+                saved = book;
+            }
+        }
+    }
+
+    fn standing(&self, node: &Node) -> Standing {
+        let voters = node.search.voters().disks;
+        Standing {
+            has_cluster: node.peers.cluster.is_some(),
+            has_leader: self.last_leader().is_some(),
+            is_leader: node.leads(),
+            is_voter: voters.contains(&node.peers.me.disk),
+            voters: voters.len(),
+            voters_heard: voters.iter().filter(|&&it| self.hears_voter(it)).count(),
+            can_vote: node.host.disk.is_working() && !lock(&self.heard).has_lost_raft,
+        }
+    }
+
+    fn log_changes(&self, node: &Node, before: Standing, now: Standing) {
+        if now.is_leader && !before.is_leader {
+            tracing::info!("this gateway leads the cluster's Raft group");
+        }
+        if now.has_cluster && !self.had_leader_lately() && node.peers.is_time_to_warn("no leader") {
+            let roster = node.latest().roster;
+            let name = |disk| {
+                let number = roster.number_of(disk).map_or("?".into(), |it| it.to_string());
+                node.peers.find(disk).map_or(number.clone(), |it| format!("{number} at {}", it.address))
+            };
+            let silent =
+                Vec::from_iter(node.search.voters().disks.into_iter().filter(|&it| !self.hears_voter(it)).map(name));
+            tracing::warn!(
+                "the cluster has no leader, so no fault is repaired. It needs most of its {} voters, and these do not \
+                 answer: {}. Start them. If their disks are lost, use `moorline cluster recover`",
+                now.voters,
+                silent.join(", ")
+            );
+        }
+    }
+}
