@@ -1,14 +1,9 @@
 //! `moorline connect`: standard input and output through one stream.
 
-use crate::harbor;
+use crate::dialling::Dialling;
 use anyhow::{Context, Result, anyhow};
-use moorline::rustls::AlertDescription as Alert;
-use moorline::tls::certificates_from_pem;
-use moorline::{
-    Client, ClientTls, ClientTlsBuilder, Code, ConnectError, Connection, ConnectionError, Dial, EndpointConfig,
-    Network, Route, Watch,
-};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use moorline::{Client, ConnectError, Connection, ConnectionError, EndpointConfig, Network, Route, Watch};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -20,18 +15,8 @@ pub struct Arguments {
     /// The server
     #[arg(value_name = "HOST:PORT")]
     address: String,
-    /// Trust the authorities in this PEM file [default: those that the system trusts]
-    #[arg(long, value_name = "FILE")]
-    ca: Option<PathBuf>,
-    /// Trust exactly this certificate, whatever its names
-    #[arg(long, value_name = "FILE", conflicts_with = "ca")]
-    pin: Option<PathBuf>,
-    /// The name that the certificate must be valid for [default: HOST]
-    #[arg(long, value_name = "NAME")]
-    server_name: Option<String>,
-    /// The application protocol to ask for
-    #[arg(long, value_name = "NAME", default_value = harbor::ALPN)]
-    alpn: String,
+    #[command(flatten)]
+    dialling: Dialling,
     /// If UDP gets no answer, go through the ferry on this TCP port of HOST
     #[arg(long, value_name = "PORT")]
     tcp_port: Option<u16>,
@@ -55,7 +40,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.client(Ipv6Addr::UNSPECIFIED).or_else(|_| arguments.client(Ipv4Addr::UNSPECIFIED))?;
     client.set_networks(&arguments.networks).context("cannot use --networks")?;
-    let dial = arguments.dial(&client)?;
+    let dial = arguments.dialling.dial(&client, &arguments.address)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let outcome = runtime.block_on(async {
@@ -123,42 +108,12 @@ impl Arguments {
     fn client(&self, ip: impl Into<IpAddr>) -> Result<Client> {
         let mut config = EndpointConfig::default();
         config.transport.handshake_timeout = self.timeout;
-        let mut builder = Client::builder(self.tls()?).config(config).tcp_port(self.tcp_port).udp(!self.no_udp);
+        let mut builder =
+            Client::builder(self.dialling.tls()?).config(config).tcp_port(self.tcp_port).udp(!self.no_udp);
         if let Some(directory) = &self.qlog_dir {
             builder = builder.qlog_dir(directory);
         }
         Ok(builder.bind((ip, 0).into())?)
-    }
-
-    fn dial(&self, client: &Client) -> Result<Dial> {
-        // Only an address can have a scope.
-        if let Ok(address) = self.address.parse::<SocketAddr>() {
-            return Ok(client.dials(&[address], self.server_name()).remove(0));
-        }
-        let parts = self.address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-        let (host, port) = parts.with_context(|| format!("cannot resolve {}: it is not HOST:PORT", self.address))?;
-        let mut dial = client.host_dial(host, port);
-        dial.server_name = self.server_name().into();
-        Ok(dial)
-    }
-
-    fn server_name(&self) -> &str {
-        let host = self.address.rsplit_once(':').map_or(&self.address[..], |(host, _port)| host);
-        self.server_name.as_deref().unwrap_or(host.trim_matches(['[', ']']))
-    }
-
-    fn tls(&self) -> Result<ClientTls> {
-        let unusable = |path: &PathBuf| format!("cannot use {}", path.display());
-        let read = |path: &PathBuf| anyhow::Ok(certificates_from_pem(&std::fs::read(path)?)?);
-        let trust = |path: &PathBuf| anyhow::Ok(ClientTls::trusting_pem(&std::fs::read(path)?)?);
-        let builder = match (&self.pin, &self.ca) {
-            (Some(path), _) => ClientTls::pinned(read(path).with_context(|| unusable(path))?.swap_remove(0)),
-            (_, Some(path)) => trust(path).with_context(|| unusable(path))?,
-            (None, None) => moorline::platform_trust()?,
-        };
-        let key_log = crate::logging::key_log(crate::logging::key_log_of_environment().as_deref())?;
-        let builder = key_log.into_iter().fold(builder, ClientTlsBuilder::key_log);
-        Ok(builder.alpn([&self.alpn]).build()?)
     }
 
     fn explain(&self, error: &ConnectError) -> anyhow::Error {
@@ -174,40 +129,14 @@ impl Arguments {
     }
 
     fn advice(&self, cause: &ConnectionError) -> Option<String> {
-        Some(match cause {
-            ConnectionError::HandshakeTimedOut if self.no_udp => "Check that the ferry runs, and its gateway too.".into(),
+        match cause {
+            ConnectionError::HandshakeTimedOut if self.no_udp => {
+                Some("Check that the ferry runs, and its gateway too.".into())
+            }
             ConnectionError::HandshakeTimedOut if self.tcp_port.is_some() => {
-                "No answer came by UDP or by TCP. --no-udp shows why the ferry fails.".into()
+                Some("No answer came by UDP or by TCP. --no-udp shows why the ferry fails.".into())
             }
-            ConnectionError::HandshakeTimedOut | ConnectionError::TimedOut => {
-                "No answer came. Check that the server runs at this address and port, and that firewalls pass UDP.".into()
-            }
-            ConnectionError::Failed(ours) => match Alert::from(ours.code.tls_alert()?) {
-                _ if self.pin.is_some() => "The server's certificate is not the pinned one.".into(),
-                Alert::UnknownCA | Alert::DecryptError => {
-                    "No trusted authority signed the server's certificate. Name one with --ca, or the certificate itself with --pin.".into()
-                }
-                Alert::CertificateUnknown if ours.reason.contains("CaUsedAsEndEntity") => {
-                    "The server's certificate is marked as an authority, as `openssl req -x509` does by default. Trust it with --pin, or make one with `moorline cert`.".into()
-                }
-                Alert::CertificateExpired => "Check the certificate's dates, and this machine's clock.".into(),
-                Alert::BadCertificate => format!(
-                    "The certificate must be valid for {:?}. --server-name asks for another name.",
-                    self.server_name()
-                ),
-                _ => return None,
-            },
-            ConnectionError::PeerFailed(theirs) if theirs.code == Code::CONNECTION_REFUSED => {
-                "The server takes no new connections: it is draining, full or overloaded.".into()
-            }
-            ConnectionError::PeerFailed(theirs) => match Alert::from(theirs.code.tls_alert()?) {
-                Alert::NoApplicationProtocol => {
-                    format!("The server does not speak {:?}. --alpn asks for another protocol.", self.alpn)
-                }
-                Alert::CertificateRequired => "The server wants a client certificate.".into(),
-                _ => return None,
-            },
-            _ => return None,
-        })
+            _ => self.dialling.advice(&self.address, cause),
+        }
     }
 }
