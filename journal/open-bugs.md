@@ -48,7 +48,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ledgers-3 | The first second of a flood of abandoned handshakes … | `nor_do_they_behind_a_deep_queue` |
 | known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
 | known-37 | No budget counts handshakes once they are admitted, links' … | `they_do_so_when_others_take_memory_after_them`, for the handshakes |
-| guards-4 | With `from_rustls`, a stranger on the ferry's port can … | `so_is_it_with_a_rustls_configuration` |
 | known-34 | A start with an empty state directory holds a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
 | guards-5 | The reliable bytes of streams that are reset ahead … | `the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate` |
 
@@ -120,7 +119,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-59 | Megabytes of parked state that change just before the … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |
 | known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
 | known-29 | A gateway that is killed on a frozen disk … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
-| sextons-4 | An intermediate certificate in PKCS7, DER or an unusual … | **None.** |
 
 ## Clients
 

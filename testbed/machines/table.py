@@ -13,7 +13,7 @@ Machine = dict[str, Any]
 
 def read(folder: Path) -> Machine:
     machine: Machine = json.loads((folder / "record.json").read_text()) | {"name": str(folder)}
-    if (folder / "phones.json").exists():
+    if (folder / "phones.json").exists() and (folder / "phones.json").stat().st_size:
         machine["phones"] = json.loads((folder / "phones.json").read_text())
     if machine["samples"] and (span := machine["samples"][-1]["time"] - machine["samples"][0]["time"]):
         first, last = machine["samples"]
