@@ -12,6 +12,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#define moorline_client_poll(client, event) moorline_client_poll_sized(client, event, sizeof(MoorlineEvent))
+
 // The outcome of a call, or of a connection. A number never changes its meaning, and later releases may add more.
 enum MoorlineStatus
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
@@ -176,8 +178,7 @@ typedef struct {
   MoorlineStream stream;
   // For CLOSED, the peer's or the transport's code. Otherwise as the kind says.
   uint64_t value;
-  // For CONNECTED and PATH_CHANGED, the ID of the route's network, or 0. Only `moorline_client_poll_sized` fills in
-  // the fields from here on.
+  // For CONNECTED and PATH_CHANGED, the ID of the route's network, or 0.
   uint64_t network;
   // For those two, 1 if the route goes by TCP.
   uint64_t is_tcp;
@@ -232,10 +233,7 @@ MoorlineStatus moorline_client_new(const MoorlineConfig *config, MoorlineClient 
 // Gives the next event, or WOULD_BLOCK. With `host_thread` it also sends and receives, so call it until WOULD_BLOCK
 // at the start of each frame, and again after the frame's sends.
 //
-// It fills in the event only as far as `value`.
-MoorlineStatus moorline_client_poll(MoorlineClient client, MoorlineEvent *event);
-
-// The same for the whole event, whose sizeof is `size`.
+// `size` is the event's sizeof. The macro `moorline_client_poll` gives it for you.
 MoorlineStatus moorline_client_poll_sized(MoorlineClient client, MoorlineEvent *event, size_t size);
 
 // Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such

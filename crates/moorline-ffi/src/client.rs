@@ -58,6 +58,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// cbindgen:ignore
+    pub(crate) const SIZE_MIN: usize = size_of::<Self>();
+
     fn failover(&self) -> Result<FailoverConfig> {
         let mut config = FailoverConfig::default();
         config.dial_timeout = edge::span(self.failover_dial_timeout_ms).unwrap_or(config.dial_timeout);
@@ -145,7 +148,7 @@ unsafe fn start(config: &Config) -> Result<(moorline::Client, Vec<Driver>)> {
 pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut Client) -> Status {
     edge::call(|| {
         // SAFETY: the header's rule for pointers, and a `Config` has only integers and pointers.
-        let (handle, config) = unsafe { (edge::out(client)?, edge::read_sized(config)?) };
+        let (handle, config) = unsafe { (edge::out(client)?, edge::read_sized(config, Config::SIZE_MIN)?) };
         let mut stack = SpareStack::new(config.has_collector != 0);
         // SAFETY: the header's rule for pointers.
         let (failover_config, (client, drivers)) = (config.failover()?, stack.run(|| unsafe { start(&config) })?);
@@ -158,14 +161,7 @@ pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut
 /// Gives the next event, or WOULD_BLOCK. With `host_thread` it also sends and receives, so call it until WOULD_BLOCK
 /// at the start of each frame, and again after the frame's sends.
 ///
-/// It fills in the event only as far as `value`.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn moorline_client_poll(client: Client, event: *mut Event) -> Status {
-    // SAFETY: the header's rule for pointers, and no header has had a smaller event.
-    unsafe { moorline_client_poll_sized(client, event, Event::SIZE_MIN) }
-}
-
-/// The same for the whole event, whose sizeof is `size`.
+/// `size` is the event's sizeof. The macro `moorline_client_poll` gives it for you.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_client_poll_sized(client: Client, event: *mut Event, size: usize) -> Status {
     call(|registry| {

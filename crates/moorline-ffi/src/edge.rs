@@ -99,31 +99,32 @@ pub fn span(ms: u32) -> Option<Duration> {
 }
 
 /// A structure that begins with its size, as the host's header had it. Returns how much both ends know.
-unsafe fn shared_size<T>(pointer: *const T) -> Result<usize> {
+/// `size_min` is its size in the last release's header.
+unsafe fn shared_size<T>(pointer: *const T, size_min: usize) -> Result<usize> {
     // SAFETY: the callers' promise covers the size.
     match *unsafe { pointer.cast::<u32>().as_ref() }.ok_or(NULL)? as usize {
-        ..4 => Err(Status::BadArgument.because("set the structure's `size` to its sizeof")),
+        size if size < size_min => Err(Status::BadArgument.because("set the structure's `size` to its sizeof")),
         size => Ok(size.min(size_of::<T>())),
     }
 }
 
 /// # Safety
 /// `pointer` is null, or leads to as many bytes as its first field says. Any bytes, and zeros, are a valid `T`.
-pub unsafe fn read_sized<T>(pointer: *const T) -> Result<T> {
+pub unsafe fn read_sized<T>(pointer: *const T, size_min: usize) -> Result<T> {
     let mut value = MaybeUninit::<T>::zeroed();
     // SAFETY: as the caller promises, and no more is copied than a `T` holds.
     unsafe {
-        ptr::copy_nonoverlapping(pointer.cast::<u8>(), value.as_mut_ptr().cast(), shared_size(pointer)?);
+        ptr::copy_nonoverlapping(pointer.cast::<u8>(), value.as_mut_ptr().cast(), shared_size(pointer, size_min)?);
         Ok(value.assume_init())
     }
 }
 
 /// # Safety
 /// `pointer` is null, or has room for as many bytes as its first field says.
-pub unsafe fn write_sized<T>(pointer: *mut T, value: &T) -> Result {
+pub unsafe fn write_sized<T>(pointer: *mut T, value: &T, size_min: usize) -> Result {
     // SAFETY: as the caller promises, and no more is copied than a `T` holds. The host's size stays.
     unsafe {
-        let rest = shared_size(pointer)? - 4;
+        let rest = shared_size(pointer, size_min)? - 4;
         ptr::copy_nonoverlapping(ptr::from_ref(value).cast::<u8>().add(4), pointer.cast::<u8>().add(4), rest);
     }
     Ok(())

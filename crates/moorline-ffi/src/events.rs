@@ -61,8 +61,7 @@ pub struct Event {
     pub stream: Stream,
     /// For CLOSED, the peer's or the transport's code. Otherwise as the kind says.
     pub value: u64,
-    /// For CONNECTED and PATH_CHANGED, the ID of the route's network, or 0. Only `moorline_client_poll_sized` fills in
-    /// the fields from here on.
+    /// For CONNECTED and PATH_CHANGED, the ID of the route's network, or 0.
     pub network: u64,
     /// For those two, 1 if the route goes by TCP.
     pub is_tcp: u64,
@@ -76,7 +75,7 @@ impl EventKind {
 
 impl Event {
     /// cbindgen:ignore
-    pub const SIZE_MIN: usize = std::mem::offset_of!(Self, network);
+    pub const SIZE_MIN: usize = size_of::<Self>();
 
     pub fn by(self, route: moorline::Route) -> Self {
         Self { network: route.network().unwrap_or_default().id(), is_tcp: route.is_tcp().into(), ..self }

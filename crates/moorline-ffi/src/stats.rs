@@ -34,6 +34,11 @@ pub struct Stats {
     pub is_tcp: u64,
 }
 
+impl Stats {
+    /// cbindgen:ignore
+    pub(crate) const SIZE_MIN: usize = size_of::<Self>();
+}
+
 /// They can be read from the CONNECTED event until the connection is freed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorline_connection_stats(connection: Connection, stats: *mut Stats) -> Status {
@@ -58,6 +63,6 @@ pub unsafe extern "C" fn moorline_connection_stats(connection: Connection, stats
             is_tcp: current.route.is_tcp().into(),
         };
         // SAFETY: the header's rule for pointers.
-        unsafe { edge::write_sized(stats, &values) }
+        unsafe { edge::write_sized(stats, &values, Stats::SIZE_MIN) }
     })
 }

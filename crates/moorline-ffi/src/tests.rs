@@ -303,7 +303,7 @@ fn null_stale_and_mistaken_handles_and_pointers_are_errors() {
             moorline_stream_post(stream, null(), 1),
             moorline_stream_post(stream, [0].as_ptr(), usize::MAX),
             moorline_stream_recv(stream, null_mut(), 1, &mut 0),
-            moorline_client_poll(client, null_mut()),
+            moorline_client_poll_sized(client, null_mut(), size_of::<Event>()),
             moorline_client_new(null(), &mut 0),
             moorline_client_new(&Config { size: 0, ..scene.config() }, &mut 0),
             moorline_client_new(&Config { trust_pem: c"junk".as_ptr(), ..scene.config() }, &mut 0),
@@ -355,15 +355,21 @@ fn a_hundred_reloads_with_connections_open_leave_no_thread_or_socket() {
 }
 
 #[test]
-fn an_older_headers_structures_are_read_and_written_only_to_their_size() {
+fn a_structure_that_is_too_short_is_refused_and_left_as_it_was() {
     let scene = Scene::new();
-    // Both fields at once would be refused.
-    let size = offset_of!(Config, pinned_pem) as u32;
-    let client = new_client(&Config { size, pinned_pem: std::ptr::dangling(), ..scene.config() });
-    let size = offset_of!(Stats, packets_lost) as u32;
-    let mut stats = Stats { size, packets_lost: 99, ..Stats::default() };
-    assert_eq!(unsafe { moorline_connection_stats(scene.connect(client).0, &mut stats) }, Status::Ok);
-    assert!(stats.size == size && stats.congestion_window > 0 && stats.packets_lost == 99);
+    let short = Config { size: offset_of!(Config, pinned_pem) as u32, ..scene.config() };
+    assert_eq!(unsafe { moorline_client_new(&short, &mut 0) }, Status::BadArgument);
+    let mut stats = Stats { size: offset_of!(Stats, packets_lost) as u32, ..Stats::default() };
+    let connection = scene.connect(new_client(&scene.config())).0;
+    assert_eq!(unsafe { moorline_connection_stats(connection, &mut stats) }, Status::BadArgument);
+    assert_eq!(stats.congestion_window, 0);
+}
+
+/// When a field is added, its structure's `SIZE_MIN` becomes that field's offset.
+#[cfg(target_pointer_width = "64")]
+#[test]
+fn the_structures_of_the_last_releases_header_are_long_enough() {
+    assert_eq!([Config::SIZE_MIN, Event::SIZE_MIN, Stats::SIZE_MIN], [104, 48, 104]);
 }
 
 #[cfg(all(target_os = "linux", feature = "platform-trust"))]

@@ -5,7 +5,9 @@
 use crate::players::Players;
 use crate::site::{Gateway, PATIENCE, Site, block_on};
 use crate::take_over::successor;
+use moorline_core::take_over::put_bytes;
 use moorline_io::{Line, LineListener, Message};
+use ring::hmac;
 use rustix::process::Signal;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -13,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
+const HELLO: u8 = 1;
 const TAKEN: u8 = 9;
 const GO: u8 = 11;
 /// Longer than a freeze may last.
@@ -26,6 +29,9 @@ pub fn relay((old, listener): (Line, LineListener), meddle: impl Fn(usize, &mut 
     let count = AtomicUsize::new(0);
     let pass = |from: &Line, to: &Line| {
         while let Ok(mut message) = from.receive(Instant::now() + PATIENCE) {
+            if message.kind == HELLO {
+                prove_again(to, &mut message.body);
+            }
             meddle(count.fetch_add(1, SeqCst), &mut message);
             let descriptors = Vec::from_iter(message.descriptors.iter().map(AsFd::as_fd));
             _ = to.send(message.kind, &[&message.body], &descriptors, Instant::now() + PATIENCE);
@@ -37,6 +43,15 @@ pub fn relay((old, listener): (Line, LineListener), meddle: impl Fn(usize, &mut 
         pass(&old, &new);
     });
     count.into_inner()
+}
+
+/// A hello's proofs hold only on their own line. So the relay makes its own, from the keyring in the old gateway's directory.
+fn prove_again(old: &Line, hello: &mut Vec<u8>) {
+    let keyring = moorline::files::read_keyring(format!("/proc/{}/cwd/keyring", old.peer_pid())).unwrap();
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &[b"moorline take-over proof ", old.name()].concat());
+    // The versions and the workers.
+    hello.truncate(10);
+    put_bytes(hello, |out| keyring.secrets().iter().for_each(|it| out.extend(hmac::sign(&key, &it.bytes).as_ref())));
 }
 
 /// Calls the old process, and then listens under a name that sorts first, so that a successor dials that.

@@ -201,7 +201,7 @@ schema! {
     message Withheld {
         1 packets: Vec<WithheldPacket>,
         2 forgotten_below: u64,
-        /// Streams for whose refused packets 0.1.0 owed a notice. It is ignored, since their repeats draw another.
+        /// It is ignored.
         3 notices: Vec<u64>,
         /// Streams whose discarded data has been acknowledged, while the peer may not know of that.
         4 warned: Vec<u64>,
@@ -779,7 +779,7 @@ schema! {
     }
 }
 
-// The async handles. This is their handler's bytes, and version 2 has no form of it.
+// The async handles. This is their handler's bytes.
 schema! {
     message Handles<'a> {
         /// The application's own.

@@ -1,4 +1,4 @@
-//! The stored samples, which 0.2.0 wrote, and the encoding.
+//! The stored samples, and the encoding.
 
 use super::encoding::{self, schema};
 use super::schema::{Connection, Few, Group, Time};

@@ -24,7 +24,7 @@ fn samples() -> [Samples; 2] {
             identity: Identity::Numbered(7),
             id: "70d30646d8da576b4118746c4a0e6477c0",
             reset_token: "bf1466b3f6c85e7520c89959fbeb8a1f",
-            retry_token: "5203611830d3641a68f94a690dccce8efc9266f15caf01611bd8a83749648c86316529b1ec34f2c666cf875354f8",
+            retry_token: "5203611830d3641a68f94a690dccfb20d8704c924c284b8f7407908ea0463c2ca6d5f705c3cb093fd6f200eb57ee",
             address_token: "410325d1f4b0dac948325ac18f6d66b89357459dcaaaa5d6e8b57d3ce50cc87d7c306f50c297",
             envelopes: [
                 "1c70d30646d8da576b4118746c4a0e6477c07365616c6564206672616d6573411388c6336409c0000201946a724bdf1983fa",
@@ -36,7 +36,7 @@ fn samples() -> [Samples; 2] {
             identity: Identity::Unnumbered(b"host 192.0.2.1:4433".to_vec()),
             id: "7000749606249668fe5149107eb1d5f32b",
             reset_token: "faa9ababfdf6bc321ac9748dc742d570",
-            retry_token: "5203611830d3641a68f94a690dccf5e975876e4ba60422f47d3f314ff3fd93acc08035296480ebb52a03a7737cca",
+            retry_token: "5203611830d3641a68f94a690dccaedf094bc2a5aa01c1ba651fd1cd8daa729412562d50475267d6e2984f36de7d",
             address_token: "410325d1f4b0dac948325ac18f6d997e7850e07bed4fa7468986bd6be56a5bd9df4d28e77291",
             envelopes: ["", ""],
         },

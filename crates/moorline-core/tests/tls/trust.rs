@@ -196,7 +196,7 @@ fn renewing_client(
     (config, certificate, sessions)
 }
 
-/// Tickets that hold a session of any size, as those from before 0.1.0 do, and that no keyring opens.
+/// Tickets that hold a session of any size, and that no keyring opens.
 #[derive(Debug)]
 struct ForeignTickets;
 

@@ -211,6 +211,9 @@ impl ServerBuilder {
     /// meanwhile. For a limit of your own, start it in [`Self::on_replaced`]. Dropping the server gives the last two
     /// steps up to 10 s.
     ///
+    /// A successor is given the secrets. So if this server has a [keyring](Self::keyring), the successor must have one of its
+    /// live secrets already. With none, any process of this user in this PID namespace can take over.
+    ///
     /// It does nothing without Linux, with portable sockets, or on a socket that the host has supplied.
     pub fn hand_over(mut self, on_handed_over: impl FnOnce(HandedOver) + Send + Sync + 'static) -> Self {
         self.hooks.on_handed_over = Some(Box::new(on_handed_over));

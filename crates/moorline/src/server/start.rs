@@ -142,6 +142,8 @@ impl ServerBuilder {
         adjust(&mut setup)?;
         let taps = setup.taps.clone();
         let (endpoint, mut partitions) = Endpoint::new(setup)?;
+        *crate::sync::lock(&self.succession.unshared_secret) =
+            self.keyring.is_none().then(|| endpoint.keyring().minting().clone());
         if let Some(hints) = &hints {
             endpoint.inherit_graces(&hints.graces(&endpoint.keyring(), self.settings.config.retired_secret_grace));
         }

@@ -28,10 +28,37 @@ fn another_container_with_the_same_user_needs_the_keyring() {
     let Some(stranger) = container("--secret-file own") else { return };
     block_on(async {
         let mut players = Players::join(&client, old.address).await;
-        assert!(last_words(stranger).contains("another PID namespace"));
+        assert!(last_words(stranger).contains("does not prove"));
         let _new = Gateway::start(container("").unwrap());
         players.play().await.unwrap();
     });
+}
+
+#[test]
+fn so_does_a_process_beside_the_gateway() {
+    let site = Site::new();
+    site.succeed("keys create own");
+    site.succeed("keys roll own");
+    let (old, client) = (site.gateway(""), site.client());
+    let without_any = site.command(&format!("gateway --listen {} --take-over --workers 2 --no-pin", old.address));
+    block_on(async {
+        let mut players = Players::join(&client, old.address).await;
+        for stranger in [without_any, successor(&site, old.address, "--secret-file own")] {
+            assert!(last_words(stranger).contains("does not prove"));
+            players.play().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_gateway_without_a_keyring_is_not_taken_over_from_another_container() {
+    let site = Site::new();
+    let flags = "gateway --workers 2 --no-pin --metrics 127.0.0.1:0 --take-over --listen";
+    let old = Gateway::start(site.command(&format!("{flags} 127.0.0.1:0")));
+    let successor = || site.command(&format!("{flags} {}", old.address));
+    let Some(stranger) = unshared("--pid --mount-proc", &successor()) else { return };
+    assert!(last_words(stranger).contains("another PID namespace"));
+    let _new = Gateway::start(successor());
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub(super) struct Withheld {
     /// The streams whose discarded data has been acknowledged, while the peer may not know of that.
     pub warned: Vec<StreamId>,
     pub stops: Stops,
-    /// The notices that 0.1.0 owed for packets that it had refused. They are only handed back, and go with version 2.
+    /// Unused. The record keeps its tag.
     notices: Vec<StreamId>,
     pub notices_sent: StopsSent,
 }

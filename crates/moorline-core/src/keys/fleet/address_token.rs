@@ -98,7 +98,7 @@ impl FleetKeys {
         retry_id: &ConnectionId,
     ) -> Vec<u8> {
         let binding = retry_binding(client, retry_id);
-        self.minting_keys().fleet_retry.seal(rng, [RETRY_KIND, self.minting_config], &binding, unix_s, original_id)
+        self.minting_keys().retry.seal(rng, [RETRY_KIND, self.minting_config], &binding, unix_s, original_id)
     }
 
     /// A NEW_TOKEN frame's token: good for a day, at any numbered gateway, from any port of `client`.
@@ -125,10 +125,7 @@ impl FleetKeys {
         let keys = self.keys(config_id);
         match kind {
             RETRY_KIND => keys
-                .and_then(|keys| {
-                    let binding = retry_binding(client, destination);
-                    [&keys.retry, &keys.fleet_retry].into_iter().find_map(|key| key.open(nonce, sealed, &binding))
-                })
+                .and_then(|keys| keys.retry.open(nonce, sealed, &retry_binding(client, destination)))
                 .filter(|(issued_s, _)| issued_s.abs_diff(unix_s) <= RETRY_LIFETIME_S)
                 .map_or(AddressToken::InvalidRetry, |(_, original_id)| AddressToken::Retry { original_id }),
             ADDRESS_KIND => keys

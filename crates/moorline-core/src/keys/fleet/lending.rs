@@ -1,7 +1,7 @@
 //! The mark on IDs that a connection may take to another gateway (Rule 4).
 //!
 //! A later process that has no shared address cannot ask whether such an ID is in use, and may have no disk to tell it
-//! that it should. 0.2.0's epochs and counters are random, so one of its IDs in 2^24 seems to have the mark.
+//! that it should.
 
 use super::IdContents;
 
