@@ -7,7 +7,7 @@
 use super::{Key, Operation};
 use crate::connection::{Connection, Context};
 use crate::cpu::usual::rare;
-use crate::{ConnectionError, SendError, StreamId, own_calls};
+use crate::{ConnectionError, SendError, StreamId};
 use std::cell::Cell;
 use std::collections::VecDeque;
 
@@ -27,7 +27,6 @@ impl Batch {
     #[inline]
     pub fn take(cx: &mut Context, key: Key) -> Self {
         let operations = cx.endpoint().directory().take(key);
-        own_calls::forget();
         let mut after_first_call = operations.iter().skip_while(|operation| !operation.may_call_application()).skip(1);
         if !after_first_call.any(|operation| operation.writes() || operation.holds_writes_back()) {
             return Self::Own(operations.into_iter());
@@ -72,34 +71,6 @@ impl Connection {
             return Err(SendError::Connection(ConnectionError::Closed { delivered: false }));
         }
         Ok(some_wait && self.is_open() && self.streams.is_fed_by_handler(stream))
-    }
-
-    /// Ahead of a turn's post: applies what the stream's writer has queued in this turn, if this call has used it.
-    #[inline(always)]
-    pub(super) fn apply_own_calls(&mut self, cx: &mut Context, stream: StreamId) {
-        if let count @ 1.. = own_calls::take(self.key, stream) {
-            self.apply_last_calls(cx, stream, count);
-        }
-    }
-
-    /// Like the post itself, they pass messages and closures. They do not pass a write of another thread's that is behind one.
-    #[cold]
-    fn apply_last_calls(&mut self, cx: &mut Context, stream: StreamId, count: usize) {
-        let is_write = |it: &Operation| it.sending_half() == Some(stream) && !it.is_handlers_join();
-        // A stream that has only been named takes nothing yet.
-        if !self.streams.is_open(stream) {
-            return;
-        }
-        let queued = Cell::new(0);
-        self.has_queued(cx, |it| (queued.set(queued.get() + usize::from(is_write(it))), false).1);
-        if queued.get() > count {
-            self.apply_early(cx, is_write);
-            return;
-        }
-        // All are this turn's, and another thread may add more meanwhile. The first is asked about twice.
-        let is_own = |it: &Operation| is_write(it) && queued.replace(queued.get().saturating_sub(1)) > 0;
-        queued.set(queued.get() + usize::from(queued.get() > 0));
-        cx.endpoint().directory().take_some(self.key, is_own).into_iter().for_each(|it| self.apply(cx, it));
     }
 
     /// A stream is its group's from the call of `join` on, even if that had to be put off.

@@ -133,10 +133,13 @@ fn a_turns_fin_keeps_one_threads_calls_in_order() {
 }
 
 #[test]
-fn a_new_writer_keeps_one_threads_calls_in_order() {
+fn a_new_writer_never_finishes_a_stream_without_the_post_of_a_closure_that_was_queued() {
     amid_one_threads_calls(
         |turn, stream| turn.writer(stream).and_then(|mut it| it.post("4".into()).and(it.finish())),
-        |_, [client, _], stream, outcome| assert_eq!((client.read(stream), outcome), (whole(b"1234"), Ok(()))),
+        |_, [client, server], stream, _| {
+            let ends = (client.read_end(stream), server.send_end(stream));
+            assert_eq!(ends, (Some(Err(moorline_core::ReadError::Reset(0))), Some(Err(SendError::NotOpen))));
+        },
     );
 }
 
@@ -249,79 +252,23 @@ fn a_join_that_waits_for_a_post_has_taken_its_stream_already() {
 }
 
 #[test]
-fn a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer() {
+fn a_turn_cannot_post_to_a_stream_that_a_writer_has_and_both_ends_hear_of_that() {
     let (mut world, client, server) = World::connected(|_| {});
     let stream = world.open(&server);
-    let (_writer, too_late) = world.turn(&server, move |turn| {
-        let mut writer = turn.writer(stream).unwrap();
-        writer.post("1".into()).and(turn.post(stream, b"2")).and(writer.post("3".into())).and(writer.finish()).unwrap();
-        (writer, turn.post(stream, b"4"))
-    });
-    world.quieten();
-    assert_eq!((client.read(stream), too_late), (whole(b"123"), Err(SendError::NotOpen)), "it has passed them");
-}
-
-#[test]
-fn so_does_it_behind_further_messages_which_may_not_be_passed_by_another_threads_finish() {
-    let (mut world, client, server) = World::connected(|_| {});
-    let stream = world.open(&server);
-    let writer =
-        std::sync::Arc::new(std::sync::Mutex::new(world.turn(&server, move |turn| turn.writer(stream).unwrap())));
-    world.quieten();
-    for (sent, posted) in [("1", ""), ("2", "3"), ("4", "5"), ("", "6")] {
-        let writer = writer.clone();
-        let job = move |turn: &mut Turn<'_>| {
-            match sent {
-                "1" | "2" => assert_eq!(writer.lock().unwrap().try_send(sent.as_bytes()), Ok(1)),
-                _ => writer.lock().unwrap().post(sent.into()).unwrap(),
-            }
-            (!posted.is_empty()).then(|| turn.post(stream, posted.as_bytes()).unwrap());
-        };
-        server.connection.run(job).unwrap();
-    }
-    server.connection.message(Box::new(7u32)).unwrap();
-    world.quieten();
-    server.connection.run(move |turn| turn.post(stream, b"7").unwrap()).unwrap();
-    writer.lock().unwrap().finish().unwrap();
-    world.quieten();
-    assert_eq!(client.read(stream), whole(b"1234567"));
-}
-
-#[test]
-fn a_turns_post_does_not_have_another_threads_finish_pass_that_threads_closure() {
-    let (mut world, client, server) = World::connected(|_| {});
-    let stream = world.open(&server);
-    world.turn(&server, move |turn| {
+    let (mut writer, refusal) = world.turn(&server, move |turn| {
+        turn.post(stream, b"1").unwrap();
         let (mut writer, connection) = (turn.writer(stream).unwrap(), turn.handle());
-        writer.post("a".into()).unwrap();
-        let go_on = move || connection.run(move |turn| _ = turn.post(stream, b"1")).map(|()| writer.finish());
-        std::thread::spawn(go_on).join().unwrap().unwrap().unwrap();
-        turn.post(stream, b"b").unwrap();
-    });
-    world.quieten();
-    assert_eq!(client.read(stream), whole(b"ab1"));
-}
-
-/// A known issue: the writer's call stays behind the other thread's, and the post passes both.
-#[test]
-#[should_panic(expected = "it has passed the same call's write")]
-fn a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure() {
-    let (mut world, client, server) = World::connected(|_| {});
-    let stream = world.open(&server);
-    let _writer = world.turn(&server, move |turn| {
-        let (mut writer, connection) = (turn.writer(stream).unwrap(), turn.handle());
+        // Another thread's write waits behind a closure, so a post could not be put in its order.
         let go_first = move || {
             connection.run(|_| {}).unwrap();
-            writer.post(".".into()).unwrap();
+            writer.post("2".into()).unwrap();
             writer
         };
         let mut writer = std::thread::spawn(go_first).join().unwrap();
-        writer.post("a".into()).and(turn.post(stream, b"b")).unwrap();
-        writer
+        writer.post("3".into()).unwrap();
+        (writer, turn.post(stream, b"4"))
     });
+    assert_eq!((refusal, writer.finish()), (Err(SendError::NotOpen), Err(SendError::NotOpen)));
     world.quieten();
-    let mut data = client.read(stream).data;
-    assert_eq!(data.len(), 3);
-    data.retain(|&byte| byte != b'.');
-    assert_eq!(data, b"ab", "it has passed the same call's write");
+    assert_eq!(client.read_end(stream), Some(Err(moorline_core::ReadError::Reset(0))));
 }

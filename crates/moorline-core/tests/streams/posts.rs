@@ -20,7 +20,7 @@ fn a_writer_keeps_to_the_credit_that_other_callers_posts_have_left() {
     let stream = writer.id();
     for _ in 0..32 {
         server.connection.post(stream, vec![0; 16_000].into()).unwrap();
-        world.turn(&server, move |turn| turn.post(stream, &[0; 16_000])).unwrap();
+        world.turn(&server, move |turn| turn.handle().post(stream, vec![0; 16_000].into())).unwrap();
         world.quieten();
     }
     client.log().paused = true;
