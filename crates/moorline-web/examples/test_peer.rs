@@ -21,6 +21,7 @@ fn note(end: impl std::fmt::Debug) {
 async fn main() -> Result<()> {
     let [cert, key] = [1, 2].map(|index| std::fs::read(std::env::args().nth(index).unwrap_or_default()));
     let web = WebTransport::at(["/peer"])
+        .any_origin()
         .admit(|request| if request.uri().query() == Some("refuse") { Err(StatusCode::FORBIDDEN) } else { Ok(()) });
     let server = Server::builder(ServerTls::from_pem(&cert?, &key?)?.build()?).workers(1).layer(web);
     let listener = server.listen("127.0.0.1:0".parse()?)?;

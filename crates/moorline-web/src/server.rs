@@ -2,7 +2,8 @@
 
 use crate::messages;
 use crate::session::Session;
-use http::{Request, StatusCode};
+use http::header::{HeaderValue, ORIGIN};
+use http::{Request, StatusCode, Uri};
 use moorline_core::{ConfigError, Handler, Layer, Service, TransportConfig, Turn};
 use std::sync::Arc;
 
@@ -11,30 +12,53 @@ const UNIDIRECTIONAL_STREAMS_MIN: u32 = 3;
 
 type Hook = dyn Fn(&Request<()>) -> Result<(), StatusCode> + Send + Sync;
 
-/// Serves browsers with a server's own application. Give it to `ServerBuilder::layer`.
+#[derive(Clone)]
+enum Origins {
+    Unchosen,
+    Any,
+    Only(Arc<[Box<str>]>),
+}
+
+/// Serves browsers with a server's own application. Choose its [`origins`](Self::origins), and give it to
+/// `ServerBuilder::layer`.
 #[derive(Clone)]
 #[must_use]
 pub struct WebTransport {
     /// `None` takes any.
     paths: Option<Arc<[Box<str>]>>,
+    origins: Origins,
     hook: Option<Arc<Hook>>,
 }
 
 impl WebTransport {
     /// Takes sessions whose URL has one of these paths, such as `/game`, with any query. Others get status 404.
     pub fn at(paths: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        Self { paths: Some(paths.into_iter().map(|path| path.as_ref().into()).collect()), hook: None }
+        Self { paths: Some(paths.into_iter().map(|path| path.as_ref().into()).collect()), ..Self::at_any_path() }
     }
 
     /// Leaves the choice of paths to [`Self::admit`].
     pub fn at_any_path() -> Self {
-        Self { paths: None, hook: None }
+        Self { paths: None, origins: Origins::Unchosen, hook: None }
     }
 
-    /// Decides on each request for one of those paths, from its URL and its headers, `origin` among them. An error refuses
+    /// Takes sessions only from pages of these origins, such as `https://game.example` or `http://localhost:8080`. Others
+    /// get status 403. A request that names no origin is no page's, and passes as any native client does.
+    ///
+    /// A server does not start without this or [`Self::any_origin`].
+    pub fn origins(self, origins: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        Self { origins: Origins::Only(origins.into_iter().map(|origin| origin.as_ref().into()).collect()), ..self }
+    }
+
+    /// Lets any site's page connect from its visitors' browsers, and so from inside their networks, unless
+    /// [`Self::admit`] refuses it.
+    pub fn any_origin(self) -> Self {
+        Self { origins: Origins::Any, ..self }
+    }
+
+    /// Decides on each request for one of those paths and origins, from its URL and its headers. An error refuses
     /// it with that status, or with 403 if the status is under 300. It runs on a worker's own thread, so it must be quick.
     ///
-    /// Without it a page of any origin may connect, as any native client may. Browsers send no cookies with a session.
+    /// Browsers send no cookies with a session.
     pub fn admit(self, hook: impl Fn(&Request<()>) -> Result<(), StatusCode> + Send + Sync + 'static) -> Self {
         Self { hook: Some(Arc::new(hook)), ..self }
     }
@@ -43,10 +67,44 @@ impl WebTransport {
         if self.paths.as_ref().is_some_and(|paths| paths.iter().all(|path| **path != *request.uri().path())) {
             return StatusCode::NOT_FOUND;
         }
+        if let Origins::Only(origins) = &self.origins {
+            let is_listed =
+                |named: &HeaderValue| origins.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(named.as_bytes()));
+            if !request.headers().get_all(ORIGIN).iter().all(is_listed) {
+                return StatusCode::FORBIDDEN;
+            }
+        }
         match self.hook.as_ref().map_or(Ok(()), |hook| hook(request)) {
             Ok(()) => StatusCode::OK,
             Err(status) if status.as_u16() < 300 => StatusCode::FORBIDDEN,
             Err(status) => status,
+        }
+    }
+}
+
+/// Whether a browser writes an origin so (RFC 6454 6.2). No other form would ever match.
+fn is_origin(text: &str) -> bool {
+    text.parse::<Uri>().is_ok_and(|uri| match (uri.scheme_str(), uri.host(), uri.port_u16()) {
+        (Some("https"), _, Some(443)) | (Some("http"), _, Some(80)) => false,
+        (Some(scheme), Some(host), port) => {
+            let port = port.map_or(String::new(), |port| format!(":{port}"));
+            !host.contains('*') && text.eq_ignore_ascii_case(&format!("{scheme}://{host}{port}"))
+        }
+        _ => false,
+    })
+}
+
+impl Origins {
+    /// What is needed in their place.
+    fn fault(&self) -> Option<String> {
+        match self {
+            Self::Any => None,
+            Self::Only(origins) if !origins.is_empty() => origins.iter().find(|it| !is_origin(it)).map(|origin| {
+                format!(
+                    "origins like \"https://game.example\", with no path, wildcard or default port, unlike {origin:?}"
+                )
+            }),
+            _ => Some("the origins whose pages may connect: call origins, or any_origin".into()),
         }
     }
 }
@@ -58,12 +116,16 @@ impl Layer for WebTransport {
 
     fn check(&self, config: &TransportConfig) -> Result<(), ConfigError> {
         let mut paths = self.paths.iter().flat_map(|paths| paths.iter());
+        let origins = self.origins.fault();
         let fault = match paths.find(|path| !path.starts_with('/') || path.contains(['?', '#'])) {
             Some(path) => &format!("paths that begin with / and have no query, unlike {path:?}"),
             None if config.unidirectional_streams < UNIDIRECTIONAL_STREAMS_MIN => "unidirectional_streams of 3 or more",
             None if config.bidirectional_streams == 0 => "bidirectional_streams of 1 or more",
             None if !config.accept_datagrams => "accept_datagrams",
-            None => return Ok(()),
+            None => match &origins {
+                Some(fault) => fault,
+                None => return Ok(()),
+            },
         };
         Err(ConfigError(format!("WebTransport needs {fault}").into()))
     }

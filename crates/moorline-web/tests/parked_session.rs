@@ -16,7 +16,11 @@ const STREAM: StreamId = StreamId(4);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 fn start(tls: ServerTls, address: SocketAddr) -> Listener {
-    let builder = Server::builder(tls).workers(2).layer(WebTransport::at(["/game"])).take_over(true).hand_over(|_| {});
+    let builder = Server::builder(tls)
+        .workers(2)
+        .layer(WebTransport::at(["/game"]).any_origin())
+        .take_over(true)
+        .hand_over(|_| {});
     builder.listen_with(address, ListenerOptions::default().carry_over(())).unwrap()
 }
 

@@ -24,7 +24,8 @@ impl Handler for Browser {
 async fn what_had_arrived_is_read_before_the_error() {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let tls = ServerTls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes());
-    let server = Server::builder(tls.unwrap().build().unwrap()).workers(1).layer(WebTransport::at(["/game"]));
+    let server =
+        Server::builder(tls.unwrap().build().unwrap()).workers(1).layer(WebTransport::at(["/game"]).any_origin());
     let listener = server.listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let client_tls = ClientTls::pinned(made.cert.der().clone()).alpn([moorline_web::ALPN]).build().unwrap();
     let client = Client::new(client_tls.clone()).unwrap();

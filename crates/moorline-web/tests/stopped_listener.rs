@@ -17,7 +17,8 @@ async fn until(holds: impl Fn() -> bool) {
 async fn streams_that_came_before_a_stop_are_read_and_confirmed_although_their_request_comes_after_it() {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let tls = ServerTls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes());
-    let server = Server::builder(tls.unwrap().build().unwrap()).workers(1).layer(WebTransport::at(["/game"]));
+    let server =
+        Server::builder(tls.unwrap().build().unwrap()).workers(1).layer(WebTransport::at(["/game"]).any_origin());
     let listener = server.listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let client_tls = ClientTls::pinned(made.cert.der().clone()).alpn([moorline_web::ALPN]).build().unwrap();
     let client = Client::new(client_tls).unwrap();

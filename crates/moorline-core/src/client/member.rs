@@ -437,6 +437,11 @@ impl Application for Member {
         self.note_close(connection);
     }
 
+    fn has_paused(&self, connection: &Connection, cx: &Context, stream: crate::StreamId) -> bool {
+        let Role::InUse { application: Some(application), .. } = &self.role else { return true };
+        application.has_paused(connection, cx, stream)
+    }
+
     fn prefetch_state(&self) {
         if let Role::InUse { application: Some(application), .. } = &self.role {
             application.prefetch_state();

@@ -284,6 +284,11 @@ impl Handler for LinkHandler {
         data.len() - rest.len()
     }
 
+    /// It reserves the window that each message needs.
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_read_failed(&mut self, connection: &mut Turn<'_>, _stream: StreamId, _error: ReadError) {
         connection.abort(0, "a channel has failed");
     }

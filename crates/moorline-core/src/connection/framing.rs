@@ -7,7 +7,7 @@ use super::lifecycle::{CloseFrame, Farewell};
 use super::receive::has_frame;
 use super::recovery::Warning;
 use super::{Connection, Context, Passage};
-use crate::wire::{Frame, Framing, PREFIX_LEN, Reader};
+use crate::wire::{Frame, Framing, PREFIX_LEN, PREFIX_LEN_MAX, Reader};
 use crate::{ConnectionError, Direction, Instant, Side, StreamId, TransportConfig};
 use std::sync::Arc;
 
@@ -96,16 +96,30 @@ impl Connection {
         !self.is_open() && !self.control_streams().contains(&stream)
     }
 
-    /// Whether the ACK of these frames could tell the peer that a stream was delivered, while there is no application to read it.
-    /// Only a FIN counts: a sender's whole window can be first bytes, and without their ACKs it may never repair a lost request.
+    /// Whether no application is there to read the stream.
+    pub(super) fn is_unclaimed(&self, stream: StreamId) -> bool {
+        self.cold.passage() == Some(Passage::AwaitsApplication) && !self.control_streams().contains(&stream)
+    }
+
+    /// Whether these frames may have the first byte or the end of such a stream. Without their ACK, nobody can count any of
+    /// it as delivered. The ACKs of the rest keep the peer's window open for the request.
     #[inline(never)]
-    pub(super) fn ends_unclaimed_stream(&self, frames: &[u8]) -> bool {
-        let is_applications = |stream| !self.control_streams().contains(&stream);
+    pub(super) fn bounds_unclaimed_stream(&self, frames: &[u8]) -> bool {
+        let is_bound = |frame: Frame<'_>| match frame {
+            Frame::Stream { stream, offset, data, fin } => {
+                let may_begin = offset <= PREFIX_LEN_MAX && offset as usize + data.len() > PREFIX_LEN;
+                (fin || may_begin) && self.is_unclaimed(stream)
+            }
+            _ => false,
+        };
+        self.cold.passage() == Some(Passage::AwaitsApplication) && has_frame(frames, is_bound)
+    }
+
+    /// Such a reset is not applied, since nobody could be offered its reliable bytes. Its sender repeats it.
+    #[inline(never)]
+    pub(super) fn resets_unclaimed_stream(&self, frames: &[u8]) -> bool {
         self.cold.passage() == Some(Passage::AwaitsApplication)
-            && has_frame(
-                frames,
-                |frame| matches!(frame, Frame::Stream { stream, fin: true, .. } if is_applications(stream)),
-            )
+            && has_frame(frames, |it| matches!(it, Frame::ResetStreamAt { stream, .. } if self.is_unclaimed(stream)))
     }
 
     /// Such a client opens no stream, since the unacknowledged ends of a few could keep its request out of the window.

@@ -47,8 +47,12 @@ impl Turn<'_> {
         self.connection.set_framing(self.cx, framing);
     }
 
-    /// While it awaits one, no stream is confirmed: a FIN is applied, and its packet counts as lost. A take-over does not carry it.
+    /// While it awaits one, no stream is confirmed: its first byte and its FIN are applied, and their packets count as lost.
+    /// An HTTP/3 client may open only that protocol's own streams meanwhile. A take-over does not carry it.
     pub fn set_awaits_application(&mut self, awaits: bool) {
+        if self.side() == crate::Side::Server && self.connection.agreed_protocol() == Some(crate::wire::SESSION_ALPN) {
+            self.connection.streams.hold_stream_limits(awaits);
+        }
         if awaits || self.connection.cold.passage() == Some(Passage::AwaitsApplication) {
             self.connection.cold.set_passage(awaits.then_some(Passage::AwaitsApplication));
         }

@@ -30,3 +30,17 @@ impl Drop for LastCall {
         OVERRUN.set(0);
     }
 }
+
+impl crate::Endpoint {
+    /// Whether a group has refused a message of the stream's member, and will have the stream's bytes offered again.
+    pub(crate) fn awaits_room(&self, connection: crate::endpoint::Key, stream: crate::StreamId) -> bool {
+        let waits = |(group, index): (super::Group, super::roster::Index)| {
+            group.change(|roster, _| {
+                let entry = roster.entries.get(index as usize);
+                entry
+                    .is_some_and(|entry| (entry.connection, entry.stream) == (connection, stream) && entry.is_in_line())
+            })
+        };
+        self.local_seats_of(connection).any(waits) || self.cluster().is_some_and(|cluster| cluster.holds_up(connection))
+    }
+}

@@ -216,8 +216,9 @@ pub enum ReadError {
     /// The peer reset the stream, with this code.
     #[error("the peer reset the stream, with code {0}")]
     Reset(u64),
-    /// The endpoint was out of memory, and this stream held the most unread data.
-    #[error("the stream was stopped because its unread data passed the memory budget")]
+    /// The endpoint was out of memory, and this stream held the most unread data. Or its handler
+    /// [waited for more](crate::Handler::is_paused) than the window could grow to.
+    #[error("the stream was stopped because its unread data passed the memory budget or the widest window")]
     Overflow,
     /// The connection ended first.
     #[error("the connection has ended: {0}")]

@@ -7,26 +7,39 @@ pub(super) const HEADER_LEN: usize = 4;
 /// rustls refuses a longer body.
 pub(super) const BODY_LEN_MAX: usize = 0xffff;
 
+const ALPN: u16 = 16;
 const PRE_SHARED_KEY: u16 = 41;
 
-/// The length of the first ticket that a ClientHello offers (RFC 8446 4.1.2 and 4.2.11).
-pub(super) fn ticket_len(hello: &[u8]) -> Option<usize> {
-    fn short<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
-        reader.u8().and_then(|len| reader.bytes(len.into()))
-    }
-    fn long<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
-        reader.u16().and_then(|len| reader.bytes(len.into()))
-    }
+fn short<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
+    reader.u8().and_then(|len| reader.bytes(len.into()))
+}
+
+fn long<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
+    reader.u16().and_then(|len| reader.bytes(len.into()))
+}
+
+/// The list with which an extension of a ClientHello begins (RFC 8446 4.1.2).
+fn list_of(hello: &[u8], wanted: u16) -> Option<Reader<'_>> {
     let body = &mut Reader::new(hello.get(HEADER_LEN..)?);
     let (_version_and_random, _session_id, _suites, _compressions) =
         (body.bytes(34)?, short(body)?, long(body)?, short(body)?);
     let extensions = &mut Reader::new(long(body)?);
     loop {
-        if let (PRE_SHARED_KEY, offer) = (extensions.u16()?, long(extensions)?) {
-            let identities = long(&mut Reader::new(offer))?;
-            return long(&mut Reader::new(identities)).map(<[u8]>::len);
+        let (kind, extension) = (extensions.u16()?, long(extensions)?);
+        if kind == wanted {
+            return long(&mut Reader::new(extension)).map(Reader::new);
         }
     }
+}
+
+/// The length of the first ticket that a ClientHello offers (RFC 8446 4.2.11).
+pub(super) fn ticket_len(hello: &[u8]) -> Option<usize> {
+    long(&mut list_of(hello, PRE_SHARED_KEY)?).map(<[u8]>::len)
+}
+
+/// Whether a ClientHello offers an application protocol (RFC 7301 3.1).
+pub(super) fn offers_protocol(hello: &[u8], name: &[u8]) -> bool {
+    list_of(hello, ALPN).is_some_and(|mut names| std::iter::from_fn(|| short(&mut names)).any(|it| it == name))
 }
 
 /// The part of a message that has come so far.

@@ -1,7 +1,7 @@
 //! The part of a handshake that rustls conducts.
 
 use super::finished::{AwaitingFinished, finished};
-use super::messages::{Messages, ticket_len};
+use super::messages::{Messages, offers_protocol, ticket_len};
 use super::peer::PeerChecks;
 use super::provider::packet_suite;
 use super::secrets::Collector;
@@ -10,7 +10,7 @@ use super::tickets::TICKET_LEN_MAX;
 use super::vetted_tickets::SessionStore;
 use super::{ClientTls, Output, PeerInfo, Protocols, ServerTls};
 use crate::keys::{OneRttKeys, Suite};
-use crate::wire::Level;
+use crate::wire::{Level, SESSION_ALPN, STREAMS_AHEAD_OF_SESSION, TransportParameters};
 use crate::{Code, Side, TransportError};
 use rustls::client::Resumption;
 use rustls::pki_types::{ServerName, UnixTime};
@@ -42,6 +42,8 @@ pub(super) struct Negotiation {
     parameters: Vec<u8>,
     /// A server that verifies clients can begin again from these, until it has answered: its settings, and the ClientHellos.
     restart: Option<Box<(ServerTls, Vec<Vec<u8>>)>>,
+    /// A server's settings until its first ClientHello, if that may ask for HTTP/3.
+    for_session: Option<Box<ServerTls>>,
     /// The chain of the ticket has passed the verifier.
     is_vetted: bool,
     messages: Messages,
@@ -85,7 +87,8 @@ impl Negotiation {
         let asks_nothing = tls.checks.verifier.is_none() && !tls.has_slow_verifier;
         let transcript = asks_nothing.then(|| Vec::with_capacity(TRANSCRIPT_LEN_USUAL));
         let restart = tls.checks.verifier.is_some().then(|| Box::new((tls.clone(), Vec::new())));
-        Ok(Box::new(Self { slow_hooks, transcript, parameters, restart, ..session }))
+        let for_session = tls.protocols.find(SESSION_ALPN).map(|_| Box::new(tls.clone()));
+        Ok(Box::new(Self { slow_hooks, transcript, parameters, restart, for_session, ..session }))
     }
 
     fn new(tls: Connection, protocols: &Protocols, secrets: Arc<Collector>, checks: &Arc<PeerChecks>) -> Self {
@@ -101,6 +104,7 @@ impl Negotiation {
             transcript: None,
             parameters: Vec::new(),
             restart: None,
+            for_session: None,
             is_vetted: false,
             messages: Messages::default(),
             bytes_read: 0,
@@ -137,6 +141,7 @@ impl Negotiation {
             // rustls keeps a ticket only in its transcript. If that does not resume, the client's whole chain is yet to come.
             (Level::Initial, Side::Server, HandshakeType::ClientHello) => {
                 self.bytes_read -= ticket_len(message).unwrap_or(0).min(TICKET_LEN_MAX);
+                self.limit_streams_for_session(message)?;
             }
             (Level::Handshake, ..) => self.checks.screen(message)?,
             (Level::OneRtt, Side::Client, HandshakeType::NewSessionTicket) => {
@@ -149,6 +154,31 @@ impl Negotiation {
         self.read(message)?;
         self.record(message);
         self.vet_ticket(message)
+    }
+
+    /// rustls takes our transport parameters before it has chosen a protocol. So if it is about to choose a session's, the
+    /// server begins again with the lower limits.
+    fn limit_streams_for_session(&mut self, hello: &[u8]) -> Result<(), TransportError> {
+        let Some(tls) = self.for_session.take() else { return Ok(()) };
+        if tls
+            .config
+            .alpn_protocols
+            .iter()
+            .find(|name| offers_protocol(hello, name))
+            .is_none_or(|it| it != SESSION_ALPN)
+        {
+            return Ok(());
+        }
+        let mut ours = TransportParameters::decode(Side::Server, &self.parameters)?;
+        // Only a server with a layer offers that.
+        if ours.reset_stream_at {
+            let [bidi, uni] = STREAMS_AHEAD_OF_SESSION.map(u64::from);
+            ours.initial_max_streams_bidi = ours.initial_max_streams_bidi.min(bidi);
+            ours.initial_max_streams_uni = ours.initial_max_streams_uni.min(uni);
+            let fresh = Self::server(&tls, ours.encode())?;
+            (self.tls, self.secrets, self.parameters) = (fresh.tls, fresh.secrets, fresh.parameters);
+        }
+        Ok(())
     }
 
     /// rustls shows a ticket's chain only once it has resumed. If that chain no longer passes, the client may well have a

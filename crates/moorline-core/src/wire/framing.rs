@@ -7,6 +7,11 @@ pub(crate) const PREFIX_LEN: usize = 3;
 /// A peer may write each of a prefix's two integers in 8 bytes.
 pub(crate) const PREFIX_LEN_MAX: u64 = 16;
 
+/// HTTP/3. A server with a layer gives such a client only [`STREAMS_AHEAD_OF_SESSION`] in its handshake.
+pub(crate) const SESSION_ALPN: &[u8] = b"h3";
+/// By direction: the request, and the control stream and QPACK's two (RFC 9114 6.2).
+pub(crate) const STREAMS_AHEAD_OF_SESSION: [u8; 2] = [1, 3];
+
 /// How a [`Layer`](crate::Layer) wraps what the application sends.
 #[derive(Debug)]
 pub struct Framing {

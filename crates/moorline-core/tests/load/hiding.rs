@@ -23,6 +23,10 @@ impl Handler for Phone {
         turn.set_timer(Some(turn.now() + 100 * MS));
     }
 
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_data(&mut self, _: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
         if stream != ROOM {
             return data.len();

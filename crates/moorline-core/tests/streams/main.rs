@@ -27,3 +27,4 @@ mod room;
 mod shares;
 mod snapshots;
 mod troubled_line;
+mod whole_messages;

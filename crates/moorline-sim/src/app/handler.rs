@@ -21,6 +21,10 @@ impl State {
 }
 
 impl Handler for AppHandler {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_established(&mut self, turn: &mut Turn<'_>) {
         let mut state = self.0.state();
         state.handle = Some(turn.handle());

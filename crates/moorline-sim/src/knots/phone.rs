@@ -20,6 +20,10 @@ impl Phone {
 }
 
 impl Handler for Phone {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         self.streams.push(stream);
         self.awaited.insert(stream);

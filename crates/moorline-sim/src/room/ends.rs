@@ -97,6 +97,10 @@ impl Phone {
 }
 
 impl Handler for Phone {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_established(&mut self, turn: &mut Turn<'_>) {
         turn.open_stream(Direction::Bidirectional);
         self.on_writable(turn, STREAM);

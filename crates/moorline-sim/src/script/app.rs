@@ -24,6 +24,8 @@ pub struct Reading {
 pub struct Log {
     /// While this is set, `on_data` takes nothing.
     pub paused: bool,
+    /// The same for one stream.
+    pub paused_stream: Option<StreamId>,
     /// If this is set, `on_data` takes only whole messages of this length.
     pub message_len: usize,
     pub established: bool,
@@ -47,6 +49,10 @@ pub struct Log {
 }
 
 impl Log {
+    fn is_paused(&self, stream: StreamId) -> bool {
+        self.paused || self.paused_stream == Some(stream)
+    }
+
     pub(super) fn push(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
         let Some((mut data, fin)) = self.unsent.remove(&stream) else { return };
         if turn.send_bytes(stream, &mut data).is_ok() && !data.is_empty() {
@@ -125,7 +131,7 @@ impl Handler for Recorder {
 
     fn on_data(&mut self, _: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         let mut log = self.log();
-        if log.paused {
+        if log.is_paused(stream) {
             return 0;
         }
         let whole = data.len() - data.len() % log.message_len.max(1);
@@ -135,6 +141,10 @@ impl Handler for Recorder {
         reading.data.extend_from_slice(data);
         reading.end = fin.then_some(Ok(()));
         data.len()
+    }
+
+    fn is_paused(&self, stream: StreamId) -> bool {
+        self.log().is_paused(stream)
     }
 
     fn on_read_failed(&mut self, _: &mut Turn<'_>, stream: StreamId, error: ReadError) {

@@ -89,6 +89,10 @@ struct Phone {
 }
 
 impl Handler for Phone {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_data(&mut self, turn: &mut Turn<'_>, _: StreamId, data: &[u8], fin: bool) -> usize {
         let mut ends = self.player.ends();
         ends.phone.get_or_insert_with(|| turn.handle());

@@ -1,18 +1,14 @@
 //! The streams that the peer opens, until they are the application's alone.
 
 use super::ending::Ending;
-use super::opening::TOO_EARLY;
 use super::{Session, Stage, fail};
 use crate::codes::{self, HTTP3_CODE, Violation};
 use crate::control::SETTINGS_LEN_MAX;
 use crate::framing::FRAMING;
 use crate::prefix::{Prefix, Purpose};
 use crate::records::HEAD_LEN_MAX;
-use moorline_core::{Direction, ReadError, Side, StreamId, Turn};
+use moorline_core::{Direction, ReadError, StreamId, Turn};
 use smallvec::SmallVec;
-
-/// A server keeps the bytes of this many streams that come ahead of their session, each within its first window.
-const EARLY_STREAMS_MAX: usize = 16;
 
 /// A page's first, which most of its lasting streams come with.
 const FIRST_STREAM: StreamId = StreamId(4);
@@ -201,10 +197,6 @@ impl Session {
                 return Err(Violation(codes::STREAM_CREATION_ERROR, "a session's stream ahead of the control stream"));
             }
             Stage::Open(_) => _ = self.roles.remove(stream),
-            // To stop it would not do: one that has arrived whole would count as delivered (P1).
-            _ if turn.side() == Side::Server && self.roles.count(Role::Early) == EARLY_STREAMS_MAX => {
-                return Err(TOO_EARLY);
-            }
             Stage::Opening(_) => self.roles.set(stream, Role::Early),
         }
         if stream.direction() == Direction::Unidirectional {

@@ -122,6 +122,16 @@ impl Handler for Session {
         }
     }
 
+    /// HTTP/3's own streams reserve what they need, and the wait for a session has a timer.
+    fn is_paused(&self, stream: StreamId) -> bool {
+        match &self.stage {
+            Stage::Open(application) if stream != REQUEST && self.roles.of(stream).is_none() => {
+                application.is_paused(stream)
+            }
+            _ => true,
+        }
+    }
+
     fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
         match (stream, error) {
             (REQUEST, ReadError::Reset(code)) => on_peer_closed(turn, code, String::new()),

@@ -18,8 +18,7 @@ use std::sync::Arc;
 /// Several for each stream that the default limits allow.
 const HELD_CALLS_MAX: usize = 1024;
 
-pub(super) const TOO_EARLY: Violation =
-    Violation(codes::EXCESSIVE_LOAD, "too many streams came ahead of their session");
+const TOO_EARLY: Violation = Violation(codes::EXCESSIVE_LOAD, "too many streams came ahead of their session");
 
 type Call = Box<dyn FnOnce(&mut dyn Handler, &mut Turn<'_>) + Send>;
 

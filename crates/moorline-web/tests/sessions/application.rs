@@ -247,7 +247,7 @@ fn a_handler_that_greets_an_openers_stream_does_so_behind_the_prefix() {
         }
 
         fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
-            turn.post(stream, b"hello").unwrap();
+            turn.handle().post(stream, "hello".into()).unwrap();
         }
 
         fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
@@ -263,4 +263,22 @@ fn a_handler_that_greets_an_openers_stream_does_so_behind_the_prefix() {
     world[raw].send(&[Frame::Datagram(b"\0open")]);
     world.quieten();
     assert_eq!(received(&world[raw], 7), b"\x40\x54\0hello");
+}
+
+#[test]
+fn a_session_grows_its_window_for_a_whole_message_but_not_for_a_pause_and_fails_past_the_widest() {
+    let (mut world, browser, server) = connected();
+    server.log().paused = true;
+    let stream = world.upload(&browser, 100_000);
+    world.run_for(60 * SECOND);
+    assert!(world.turn(&server, move |turn| turn.unread(stream).0.len()) <= 32 << 10);
+    server.log().message_len = 100_000;
+    world.resume(&server, stream);
+    world.expect_whole(SECOND, &server, stream, 100_000);
+
+    server.log().message_len = 9 << 20;
+    let stream = world.upload(&browser, 9 << 20);
+    world.expect(50 * SECOND, |_| browser.send_end(stream).is_some());
+    let ends = (browser.send_end(stream), server.read_end(stream));
+    assert_eq!(ends, (Some(Err(SendError::Stopped(1))), Some(Err(ReadError::Overflow))));
 }

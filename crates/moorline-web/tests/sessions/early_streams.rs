@@ -73,136 +73,114 @@ fn a_stream_that_ends_without_a_prefix_keeps_its_slot_while_the_application_keep
             world.run_for(2 * RTT);
             assert_eq!(heard(stream.0)[0], "opened");
         }
-        assert!(!world[raw].has_received(|frame| matches!(frame, Frame::MaxStreams { .. })), "stream {first}");
+        let is_raised = |frame: Frame<'_>| matches!(frame, Frame::MaxStreams { limit: 129.., .. });
+        assert!(!world[raw].has_received(is_raised), "stream {first}");
     }
+}
+
+/// The start of a stream that takes the place of one of QPACK's, which are all that can come ahead of a request.
+const EARLY: &[u8] = b"\x40\x54\0ahoy";
+
+fn is_of(wanted: u64) -> impl Fn(Frame<'_>) -> bool {
+    move |frame| matches!(frame, Frame::Stream { stream, .. } if stream.0 == wanted)
 }
 
 #[test]
 fn reliable_bytes_are_offered_however_closely_the_request_follows_their_reset() {
-    for (stream, data, is_together) in [(4, b"\x40\x41\0ahoy", true), (6, b"\x40\x54\0ahoy", false)] {
+    for is_together in [true, false] {
         let (mut world, raw) = scene();
         send(&mut world, raw, 2, 0, GREETING, false);
-        send(&mut world, raw, stream, 0, data, false);
-        let frames = [reset_at(stream), Frame::Stream { stream: StreamId(0), offset: 0, data: CONNECT, fin: false }];
+        send(&mut world, raw, 6, 0, EARLY, false);
+        let frames = [reset_at(6), Frame::Stream { stream: StreamId(0), offset: 0, data: CONNECT, fin: false }];
         for packet in frames.chunks(1 + usize::from(is_together)) {
             world[raw].send(packet);
             world.run_for(2 * RTT);
         }
-        assert_eq!(heard(stream), ["opened", "ahoy", "Reset(7), reliable"], "stream {stream}");
+        repeat_if_unacknowledged(&mut world, raw, reset_at(6));
+        assert_eq!(heard(6), ["opened", "ahoy", "Reset(7), reliable"], "together: {is_together}");
     }
 }
 
 #[test]
-fn and_if_new_streams_open_in_the_packet_of_that_reset() {
-    for has_request in [false, true] {
-        let (mut world, raw) = scene();
-        send(&mut world, raw, 2, 0, GREETING, false);
-        send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", false);
-        let frame = |stream, data| Frame::Stream { stream: StreamId(stream), offset: 0, data, fin: false };
-        world[raw].send(&[reset_at(4), frame(40, b"\x40\x41\0"), frame(0, CONNECT)][..2 + usize::from(has_request)]);
-        send(&mut world, raw, 0, 0, CONNECT, false);
-        assert_eq!(heard(4), ["opened", "ahoy", "Reset(7), reliable"]);
-    }
-}
-
-#[test]
-fn streams_that_came_ahead_of_the_request_pass_a_deploy() {
+fn streams_that_came_ahead_of_the_request_pass_a_deploy_which_keeps_their_limit() {
     let (mut world, raw) = scene();
     send(&mut world, raw, 2, 0, GREETING, false);
-    send(&mut world, raw, 4, 0, b"\x40\x41\0whole", true);
     send(&mut world, raw, 6, 0, b"\x40\x54\0", true);
-    send(&mut world, raw, 10, 0, b"\x40\x54\0ahoy", false);
-    send(&mut world, raw, 12, 0, b"\x40\x41\0later", true);
-    world[raw].send(&[reset_at(10), Frame::StopSending { stream: StreamId(4), code: FIRST_CODE + 5 }]);
+    send(&mut world, raw, 10, 0, EARLY, false);
+    world[raw].send(&[reset_at(10)]);
     world.run_for(2 * RTT);
     deploy(&mut world, SERVER, keeping);
+    world.quieten();
+    let is_raised = |frame: Frame<'_>| matches!(frame, Frame::MaxStreams { limit: 128.., .. });
+    assert!(!world[raw].has_received(is_raised));
     send(&mut world, raw, 0, 0, CONNECT, false);
-    assert_eq!(heard(4), ["opened", "Err(Stopped(5))", "whole."]);
+    repeat_if_unacknowledged(&mut world, raw, reset_at(10));
     assert_eq!(heard(6), ["opened", "."]);
-    assert_eq!(heard(8), ["opened"]);
     assert_eq!(heard(10), ["opened", "ahoy", "Reset(7), reliable"]);
-    assert_eq!(heard(12), ["opened", "later."]);
+    assert!(world[raw].has_received(is_raised));
+}
+
+fn is_read_if_acknowledged_ahead_of_a_refused_request(fin: bool) -> bool {
+    let (mut world, raw) = scene();
+    send(&mut world, raw, 6, 0, EARLY, fin);
+    send(&mut world, raw, 2, 0, GREETING, false);
+    let to_another_path = Vec::from_iter(CONNECT.iter().map(|&byte| if byte == b'g' { b'n' } else { byte }));
+    send(&mut world, raw, 0, 0, &to_another_path, false);
+    world.run_for(SECOND);
+    assert!(is_acknowledged(&world, raw, is_of(2)));
+    !is_acknowledged(&world, raw, is_of(6)) || heard(6).iter().any(|it| it.starts_with("ahoy"))
 }
 
 #[test]
 fn a_stream_that_is_confirmed_ahead_of_a_refused_request_is_read() {
-    let mut world = world_with(keeping);
-    let raw = add_raw(&mut world, SERVER, |_| {});
-    send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", true);
-    let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
-    let number = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_early)).unwrap().number;
-    world.quieten();
-    let is_confirmed = world[raw]
-        .received
-        .last()
-        .unwrap()
-        .has(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))));
-    send(&mut world, raw, 2, 0, GREETING, false);
-    let to_another_path = Vec::from_iter(CONNECT.iter().map(|&byte| if byte == b'g' { b'n' } else { byte }));
-    send(&mut world, raw, 0, 0, &to_another_path, false);
-    world.run_for(SECOND);
-    assert!(!is_confirmed || heard(4).contains(&"ahoy.".into()), "nobody has read it");
+    assert!(is_read_if_acknowledged_ahead_of_a_refused_request(true), "nobody has read it");
 }
 
-/// A known issue: only a packet with a FIN waits for the session.
 #[test]
-#[should_panic(expected = "nobody has read it")]
 fn an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read() {
-    let (mut world, raw) = scene();
-    send(&mut world, raw, 4, 0, b"\x40\x41\0ahoy", false);
-    let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
-    let number = world.wire.iter().flat_map(|it| &it.packets).find(|it| it.frames().any(is_early)).unwrap().number;
-    send(&mut world, raw, 2, 0, GREETING, false);
-    let is_acknowledged =
-        world[raw].has_received(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))));
-    let to_another_path = Vec::from_iter(CONNECT.iter().map(|&byte| if byte == b'g' { b'n' } else { byte }));
-    send(&mut world, raw, 0, 0, &to_another_path, false);
-    world.run_for(SECOND);
-    assert!(!is_acknowledged || heard(4).contains(&"ahoy".into()), "nobody has read it");
+    assert!(is_read_if_acknowledged_ahead_of_a_refused_request(false), "nobody has read it");
 }
 
 #[test]
 fn a_fin_that_came_ahead_of_the_request_is_confirmed_by_its_repeat_in_the_session_and_after_a_deploy_no_sooner() {
     let (mut world, raw) = scene();
     let is_confirmed = |world: &mut World| {
-        send(world, raw, 4, 0, b"\x40\x41\0ahoy", true);
-        let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(4), .. });
-        let number = world.wire.iter().flat_map(|it| &it.packets).rfind(|it| it.frames().any(is_early)).unwrap().number;
+        send(world, raw, 6, 0, EARLY, true);
         world[raw].send(&[Frame::Ping]);
         world.run_for(4 * RTT);
-        world[raw].has_received(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))))
+        is_acknowledged(world, raw, is_of(6))
     };
     assert!(!is_confirmed(&mut world));
     deploy(&mut world, SERVER, keeping);
     assert!(!is_confirmed(&mut world));
     open_raw(&mut world, raw);
     assert!(is_confirmed(&mut world));
-    assert_eq!(heard(4), ["opened", "ahoy."]);
+    assert_eq!(heard(6), ["opened", "ahoy."]);
 }
 
-/// A sender that serves its streams by turns fills its first window with their first bytes. Unless those are acknowledged,
-/// its window shrinks, and the request's repair waits behind theirs.
+/// Unless most of a flight is acknowledged, its sender's window shrinks, and the request's repair waits behind the others.
 #[test]
-fn a_flight_of_unfinished_streams_behind_a_lost_request_is_acknowledged_and_read_after_its_repair() {
+fn of_a_flight_behind_a_lost_request_only_each_streams_first_packet_waits() {
     let (mut world, raw) = scene();
     send(&mut world, raw, 2, 0, GREETING, false);
-    let (from, streams) = (world.wire.len(), Vec::from_iter((0..16).map(|index| StreamId(6 + 4 * index))));
-    let is_request = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(0), .. });
-    world.treat(1, Fate::Lose, move |datagram| datagram.frames().any(is_request));
+    world.treat(1, Fate::Lose, move |datagram| datagram.frames().any(is_of(0)));
     world[raw].send(&[Frame::Stream { stream: StreamId(0), offset: 0, data: CONNECT, fin: false }]);
-    for &stream in &streams {
-        world[raw].send(&[Frame::Stream { stream, offset: 0, data: b"\x40\x54\0ahoy", fin: false }]);
-    }
-    world.run_for(2 * RTT);
-    let is_early = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream, .. } if streams.contains(&stream));
-    let packets = world.wire[from..].iter().flat_map(|it| &it.packets).filter(|it| it.frames().any(is_early));
-    let is_acknowledged = |number| {
-        world[raw].has_received(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&number))))
-    };
-    assert_eq!(packets.filter(|it| is_acknowledged(it.number)).count(), streams.len());
-    assert!(streams.iter().all(|stream| heard(stream.0).is_empty()), "the request was not lost");
+    let data = [EARLY, &[b'y'; 793]].concat();
+    let flight = Vec::from_iter((0..8).flat_map(|at| {
+        [6, 10].map(|id| Frame::Stream {
+            stream: StreamId(id),
+            offset: 100 * at as u64,
+            data: &data[100 * at..][..100],
+            fin: false,
+        })
+    }));
+    flight.iter().for_each(|&frame| _ = world[raw].send(&[frame]));
+    world.run_for(4 * RTT);
+    let waiting = flight.iter().filter(|&&frame| !is_acknowledged(&world, raw, |it| it == frame));
+    assert!(waiting.eq(&flight[..2]));
+    assert!(heard(6).is_empty(), "the request was not lost");
     send(&mut world, raw, 0, 0, CONNECT, false);
-    streams.iter().for_each(|stream| assert_eq!(heard(stream.0), ["opened", "ahoy"]));
+    assert_eq!([6, 10].map(|stream| heard(stream)[1].len()), [797; 2]);
 }
 
 /// A client of ours that has finished its handshake, and has yet to hear the server's settings.
@@ -288,6 +266,7 @@ fn a_stream_that_is_stopped_as_it_is_announced_is_not_heard_of_again_although_it
     world[raw].send(&[reset_at(10)]);
     world.run_for(2 * RTT);
     open_raw(&mut world, raw);
+    repeat_if_unacknowledged(&mut world, raw, reset_at(10));
     world[raw].send(&[Frame::ResetStream { stream: StreamId(14), code: FIRST_CODE, final_size: 0 }]);
     world.run_for(2 * RTT);
     assert_eq!([6, 10, 14].map(heard), [["opened"]; 3]);

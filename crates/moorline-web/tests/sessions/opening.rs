@@ -6,7 +6,8 @@ use moorline_core::{Endpoint, Metric};
 #[test]
 fn with_any_path_the_application_alone_decides() {
     let is_match = |request: &Request<()>| request.uri().path().starts_with("/match/");
-    let layer = WebTransport::at_any_path().admit(move |it| is_match(it).then_some(()).ok_or(StatusCode::GONE));
+    let layer =
+        WebTransport::at_any_path().any_origin().admit(move |it| is_match(it).then_some(()).ok_or(StatusCode::GONE));
     let mut world = world_with(|setup| setup.layers.push(Arc::new(layer)));
     let [taken, refused] = ["https://example.com/match/7", URL]
         .map(|url| dial_with(&mut world, SERVER, Request::get(url).body(()).unwrap()));
@@ -17,7 +18,7 @@ fn with_any_path_the_application_alone_decides() {
 
 #[test]
 fn the_application_sees_the_request_and_can_refuse_it() {
-    let layer = WebTransport::at(["/game"]).admit(|request| match request.headers().get("origin") {
+    let layer = WebTransport::at(["/game"]).any_origin().admit(|request| match request.headers().get("origin") {
         Some(origin) if origin == "https://ours.example" => Ok(()),
         Some(_) => Err(StatusCode::UNAUTHORIZED),
         None => Err(StatusCode::OK),
@@ -65,7 +66,7 @@ fn a_server_takes_sessions_only_with_the_layer_and_keeps_it_when_its_certificate
 fn settings_that_no_browser_could_use_are_refused_by_name() {
     let error_of = |path: &str, configure: fn(&mut EndpointSetup)| {
         let mut setup = EndpointSetup::new(1);
-        setup.layers.push(Arc::new(WebTransport::at([path])));
+        setup.layers.push(Arc::new(WebTransport::at([path]).any_origin()));
         configure(&mut setup);
         Endpoint::new(setup).err().unwrap().to_string()
     };
@@ -78,21 +79,16 @@ fn settings_that_no_browser_could_use_are_refused_by_name() {
 
 #[test]
 fn the_first_flight_may_come_in_any_order() {
-    let flight: [(u64, &[u8], bool); 5] = [
-        (2, GREETING, false),
-        (0, CONNECT, false),
-        (4, b"\x40\x41\0both", true),
-        (6, b"\x40\x54\0one", true),
-        (10, b"\x40\x54\0", true),
-    ];
+    let flight: [(u64, &[u8], bool); 4] =
+        [(2, GREETING, false), (0, CONNECT, false), (6, b"\x40\x54\0one", true), (10, b"\x40\x54\0", true)];
     let mut world = world_with(with_layer);
     for (count, order) in permutations(&flight).into_iter().enumerate() {
         let raw = add_raw(&mut world, SERVER, |_| {});
         order.into_iter().for_each(|(stream, data, fin)| send(&mut world, raw, stream, 0, data, fin));
         let server = world[SERVER].accepted()[count].clone();
-        let read = [&b"both"[..], b"one", b""].map(|data| Reading { data: data.into(), end: Some(Ok(())) });
-        assert_eq!([4, 6, 10].map(|stream| server.read(StreamId(stream))), read);
-        assert_eq!(server.log().opened.len(), 3);
+        let read = [&b"one"[..], b""].map(|data| Reading { data: data.into(), end: Some(Ok(())) });
+        assert_eq!([6, 10].map(|stream| server.read(StreamId(stream))), read);
+        assert_eq!(server.log().opened.len(), 2);
     }
 }
 
@@ -115,14 +111,86 @@ fn a_connection_that_asks_for_no_session_ends_at_the_handshakes_deadline() {
 }
 
 #[test]
-fn only_sixteen_streams_may_come_ahead_of_their_session() {
-    let mut world = world_with(with_layer);
-    let raw = add_raw(&mut world, SERVER, |_| {});
-    for index in 1..=17 {
-        assert_eq!(close_code(&world[raw]), None);
-        send(&mut world, raw, 4 * index, 0, b"\x40\x41\0early", true);
+fn only_http3s_own_streams_may_come_ahead_of_their_session() {
+    for (stream, is_allowed) in [(0, true), (4, false), (10, true), (14, false)] {
+        let mut world = world_with(with_layer);
+        let raw = add_raw(&mut world, SERVER, |_| {});
+        world[raw].send(&[Frame::StreamsBlocked { direction: Bidirectional, limit: 1 }]);
+        send(&mut world, raw, stream, 0, b"\x40", false);
+        let is_refusal =
+            |it: Frame<'_>| matches!(it, Frame::TransportClose { code, .. } if code == Code::STREAM_LIMIT_ERROR.0);
+        assert_eq!(world[raw].has_received(is_refusal), !is_allowed);
+        assert!(!world[raw].has_received(|it| matches!(it, Frame::MaxStreams { .. })));
     }
-    assert_eq!(close_code(&world[raw]), Some(0x107));
+}
+
+/// Chromium fails a call that finds no stream left, so a page must never be ready before it has the limits.
+#[test]
+fn every_copy_of_the_answer_follows_the_stream_limits_in_its_packet() {
+    for losses in 0..5 {
+        let mut world = world_with(with_layer);
+        let (from, browser) = (world[SERVER].address, dial(&mut world, URL));
+        let is_answer = |frame: Frame<'_>| matches!(frame, Frame::Stream { stream: StreamId(0), offset: 0, .. });
+        world.treat(losses, Fate::Lose, move |datagram| datagram.from == from && datagram.frames().any(is_answer));
+        world.run_for(RTT + RTT / 4);
+        assert_eq!(world.turn(&browser, |turn| turn.stream_limits()), [1, 3]);
+        world.expect(5 * SECOND, |_| browser.log().established);
+        assert_eq!(world.turn(&browser, |turn| turn.stream_limits()), [128, 128]);
+        let packets = world.wire.iter().filter(|it| it.from == from).flat_map(|it| &it.packets);
+        let is_limit = |it: &Frame<'_>| matches!(it, Frame::MaxStreams { .. });
+        let limits = packets.filter(|it| it.frames().any(is_answer));
+        let limits =
+            Vec::from_iter(limits.map(|it| it.frames().take_while(|it| !is_answer(*it)).filter(is_limit).count()));
+        assert!(limits.len() > losses && limits.iter().all(|&count| count == 2), "{limits:?}");
+    }
+}
+
+#[test]
+fn a_native_client_of_the_same_server_has_all_its_streams_from_the_handshake() {
+    let mut world = world_with(with_layer);
+    let (client, _) = world.connect();
+    assert_eq!(world.turn(&client, |turn| turn.stream_limits()), [128, 128]);
+    assert!(!world.wire.iter().any(|it| it.frames().any(|frame| matches!(frame, Frame::MaxStreams { .. }))));
+}
+
+#[test]
+fn only_pages_of_the_listed_origins_may_connect() {
+    let layer = WebTransport::at(["/game"]).origins(["https://ours.example", "http://localhost:8080"]);
+    let mut world = world_with(|setup| setup.layers.push(Arc::new(layer)));
+    let cases: [(&[&str], bool); 8] = [
+        (&["https://ours.example"], true),
+        (&["http://localhost:8080"], true),
+        (&[], true),
+        (&["http://ours.example"], false),
+        (&["https://ours.example.theirs.example"], false),
+        (&["http://localhost:8081"], false),
+        (&["null"], false),
+        (&["https://ours.example", "https://theirs.example"], false),
+    ];
+    for (origins, is_taken) in cases {
+        let request = origins.iter().fold(Request::get(URL), |request, &origin| request.header("origin", origin));
+        let browser = dial_with(&mut world, SERVER, request.body(()).unwrap());
+        world.quieten();
+        assert_eq!(browser.log().established, is_taken, "{origins:?}");
+        assert!(is_taken || browser.error().unwrap().to_string().contains("403"));
+    }
+}
+
+#[test]
+fn a_server_does_not_start_without_origins_that_a_page_could_have() {
+    let error_of = |layer: WebTransport| {
+        let mut setup = EndpointSetup::new(1);
+        setup.layers.push(Arc::new(layer));
+        Endpoint::new(setup).err().map(|error| error.to_string())
+    };
+    let layer = || WebTransport::at(["/game"]);
+    for unchosen in [layer(), layer().admit(|_| Ok(())), layer().origins([""; 0])] {
+        assert!(error_of(unchosen).unwrap().contains("any_origin"));
+    }
+    for origin in ["*", "a.example", "https://a.example/", "https://a.example:443", "https://*.example", "http://u@a"] {
+        assert!(error_of(layer().origins([origin])).unwrap().contains(&format!("{origin:?}")));
+    }
+    assert_eq!(error_of(layer().origins(["https://A.example:4433", "http://[::1]:8080"])), None);
 }
 
 #[test]

@@ -89,13 +89,16 @@ fn send_ahead_of_the_request(is_reset: bool) {
         setup.server.as_mut().unwrap().1 = Arc::new(limiter.clone());
     });
     let raw = add_raw(&mut world, SERVER, |_| {});
-    send(&mut world, raw, 4, 0, &[PREFIX, &pattern(1000)].concat(), false);
+    send(&mut world, raw, 6, 0, &[b"\x40\x54\0", &pattern(1000)[..]].concat(), false);
+    let reset = Frame::ResetStreamAt { stream: StreamId(6), code: FIRST_CODE, final_size: 1003, reliable_size: 1003 };
     if is_reset {
-        let (stream, code) = (StreamId(4), FIRST_CODE);
-        world[raw].send(&[Frame::ResetStreamAt { stream, code, final_size: 1003, reliable_size: 1003 }]);
+        world[raw].send(&[reset]);
         world.quieten();
     }
     open_raw(&mut world, raw);
+    if is_reset {
+        repeat_if_unacknowledged(&mut world, raw, reset);
+    }
     assert!(limiter.0.load(Relaxed) <= 300, "{:?} bytes passed", limiter.0);
     world.expect(5 * SECOND, |_| limiter.0.load(Relaxed) == 1000);
 }
@@ -105,9 +108,7 @@ fn a_stream_that_came_ahead_of_the_request_keeps_to_the_rate() {
     send_ahead_of_the_request(false);
 }
 
-/// They are told from the layer's own copy.
 #[test]
-#[should_panic(expected = "bytes passed")]
 fn the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate() {
     send_ahead_of_the_request(true);
 }

@@ -118,10 +118,11 @@ fn our_reset_keeps_the_prefix_where_there_is_one_and_the_peer_wants_it() {
 fn reliable_bytes_that_come_ahead_of_their_session_are_offered() {
     let mut world = world_with(with_layer);
     let raw = add_raw(&mut world, SERVER, |_| {});
-    send(&mut world, raw, 4, 0, &[PREFIX, b"ahoy"].concat(), false);
-    world[raw].send(&[reset_at(STREAM, 9, 7)]);
+    send(&mut world, raw, 6, 0, b"\x40\x54\0ahoy", false);
+    world[raw].send(&[reset_at(StreamId(6), 9, 7)]);
     open_raw(&mut world, raw);
-    let read = world[SERVER].accepted().pop().unwrap().read(STREAM);
+    repeat_if_unacknowledged(&mut world, raw, reset_at(StreamId(6), 9, 7));
+    let read = world[SERVER].accepted().pop().unwrap().read(StreamId(6));
     assert_eq!(read.end, Some(Err(ReadError::Reset(7))));
     assert_eq!(read.data, b"ahoy", "reliable bytes were lost");
 }

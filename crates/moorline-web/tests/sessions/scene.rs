@@ -17,7 +17,7 @@ pub const GREETING: &[u8] = &[0x00, 0x04, 2, 0x33, 1];
 pub const CONNECT: &[u8] = b"\x01\x26\0\0\xcf\xd7\x50\x01a\x51\x05/game\x27\x02:protocol\x0cwebtransport";
 
 pub fn with_layer(setup: &mut EndpointSetup) {
-    setup.layers.push(Arc::new(WebTransport::at(["/game"])));
+    setup.layers.push(Arc::new(WebTransport::at(["/game"]).any_origin()));
 }
 
 pub fn world_with(configure: impl FnOnce(&mut EndpointSetup)) -> World {
@@ -66,6 +66,24 @@ pub fn send(world: &mut World, raw: RawId, stream: u64, offset: usize, data: &[u
 pub fn open_raw(world: &mut World, raw: RawId) {
     send(world, raw, 2, 0, GREETING, false);
     send(world, raw, 0, 0, CONNECT, false);
+}
+
+/// Whether the raw peer has the ACK of any packet with such a frame.
+pub fn is_acknowledged(world: &World, raw: RawId, is_meant: impl Fn(Frame<'_>) -> bool) -> bool {
+    let sent = world.wire.iter().filter(|it| it.from == world[raw].address).flat_map(|it| &it.packets);
+    sent.filter(|packet| packet.frames().any(&is_meant)).any(|packet| {
+        world[raw]
+            .has_received(|it| matches!(it, Frame::Ack(ack) if ack.ranges().any(|it| it.contains(&packet.number))))
+    })
+}
+
+/// As any stack does, and a raw peer does not by itself.
+pub fn repeat_if_unacknowledged(world: &mut World, raw: RawId, frame: Frame<'_>) {
+    world.quieten();
+    if !is_acknowledged(world, raw, |it| it == frame) {
+        world[raw].send(&[frame]);
+        world.run_for(RTT);
+    }
 }
 
 /// One session from a raw peer, and its server's end.

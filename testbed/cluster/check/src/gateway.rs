@@ -81,7 +81,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let builder = Server::builder(tls.build()?)
         .config(config)
         .workers(flags.workers)
-        .layer(moorline_web::WebTransport::at(["/harbor"]))
+        .layer(moorline_web::WebTransport::at(["/harbor"]).any_origin())
         .keyring(read_keyring(&flags.secret_file)?)
         .gateway_id(flags.id)
         .state_dir(flags.state_dir)

@@ -39,6 +39,10 @@ impl Link for Turn<'_> {
 }
 
 impl Handler for Phone {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_established(&mut self, connection: &mut Turn<'_>) {
         self.establish();
         // Each stands for a device of its own, so a busy worker must not slow it for the others' sake.

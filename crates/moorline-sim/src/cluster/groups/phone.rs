@@ -57,6 +57,10 @@ impl Phone {
 }
 
 impl Handler for Phone {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_established(&mut self, turn: &mut Turn<'_>) {
         self.on_timer(turn);
     }

@@ -182,6 +182,10 @@ impl Served {
 }
 
 impl Handler for Served {
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
         let read = &mut self.read[index_of(stream)];
         if !is_stream_content(sender(self.phone), stream, *read, data) {

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let tls = ServerTls::from_pem(&std::fs::read("cert.pem")?, &std::fs::read("key.pem")?)?.build()?;
-    let builder = Server::builder(tls).workers(1).restart_hints(false).layer(WebTransport::at_any_path());
+    let builder = Server::builder(tls).workers(1).restart_hints(false).layer(WebTransport::at_any_path().any_origin());
     let listener = builder.listen("127.0.0.1:4433".parse()?)?;
     println!("listening");
     while let Ok(connection) = listener.accept().await {

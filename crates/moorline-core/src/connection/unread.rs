@@ -1,0 +1,64 @@
+//! What follows when a handler takes nothing, and its peer has no credit left (journal/whole-messages.md).
+//!
+//! Either somebody will have the bytes offered again, or the handler waits for more of them. Only more credit ends that wait.
+
+use super::{Connection, Context};
+use crate::{MILLISECOND, Metric, Micros, StreamId, micros};
+
+impl Connection {
+    /// Follows an offer of which the handler took nothing.
+    #[cold]
+    pub(super) fn on_nothing_taken(&mut self, cx: &mut Context, stream: StreamId) {
+        let Some(full) = self.streams.full_window(stream).filter(|_| self.is_open()) else { return };
+        if self.is_paused(cx, stream) {
+            return self.streams.note_pause(stream);
+        }
+        if (full.is_own && self.streams.widen(stream)) || full.for_ms < self.stall_timeout_ms() {
+            return;
+        }
+        // The connection's credit returns when any of its paused readers goes on.
+        if full.is_own || !self.streams.holding_credit().into_iter().any(|other| self.is_paused(cx, other)) {
+            cx.metrics.count(Metric::StreamOverflows);
+            let (remote, unread) = (self.cold.path.route.remote, self.streams.unread(stream).0.len());
+            tracing::debug!(%remote, stream = stream.0, unread, "stopping a stream whose handler takes nothing");
+            self.streams.stop_for_overflow(stream, self.config.overflow_code);
+        }
+    }
+
+    /// Housekeeping's visit, once in each `period`. A full window's bytes are offered again, and judged by that offer.
+    pub fn review_unread(&mut self, cx: &mut Context, period: Micros) {
+        if !self.is_open() {
+            return;
+        }
+        for stream in self.streams.full_windows() {
+            match self.is_paused(cx, stream) {
+                true => self.streams.note_pause(stream),
+                false => self.streams.resume(stream),
+            }
+        }
+        // Either end may yet read on, so this ends nothing. It is reported in one visit only.
+        let from_ms = self.stall_timeout_ms();
+        if let Some(stream) =
+            self.streams.blocked_both_ways(from_ms..from_ms.saturating_add((period / MILLISECOND) as u32))
+        {
+            cx.metrics.count(Metric::BlockedBothWays);
+            tracing::warn!(
+                remote = %self.cold.path.route.remote,
+                stream = stream.0,
+                "both ends of a stream wait to send, and neither reads; read while you send"
+            );
+        }
+    }
+
+    fn stall_timeout_ms(&self) -> u32 {
+        (micros(self.config.idle_timeout) / MILLISECOND).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Whether the stream will be read on without more bytes from the peer.
+    fn is_paused(&mut self, cx: &mut Context, stream: StreamId) -> bool {
+        self.streams.will_resume(stream)
+            || self
+                .call_handler(cx, |handler, connection, cx| handler.has_paused(connection, cx, stream))
+                .unwrap_or(true)
+    }
+}
