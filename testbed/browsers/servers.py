@@ -72,7 +72,7 @@ class Servers:
 
     def start_gateway(self) -> int:
         """Keys are updated and connections are moved all the time."""
-        flags = f"--webtransport --listen {HOST}:{self.port} --workers 2 --no-pin --take-over --detach"
+        flags = f"--webtransport --any-origin --listen {HOST}:{self.port} --workers 2 --no-pin --take-over --detach"
         churn = "--update-keys-every-packets 5000 --shuffle-per-s 10"
         with open(self.folder / "gateway.log", "ab") as log:
             command = [str(self.moorline), "gateway", *flags.split(), *churn.split()]

@@ -49,7 +49,7 @@ def parse_flags() -> argparse.Namespace:
 
 def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
     moorline, check = (flags.programs.resolve() / program for program in ("moorline", "cluster-check"))
-    handlers = [str(moorline), *f"gateway --webtransport --no-pin {CHURN}".split()]
+    handlers = [str(moorline), *f"gateway --webtransport --any-origin --no-pin {CHURN}".split()]
     handles = [str(check), *f"gateway --store store.json --store-ms {flags.store_ms} {CHURN}".split()]
     numbers = numbers[:1] if name in scenarios.ALONE else numbers
     directory = flags.out.resolve() / (name + "-handles" * flags.handles)

@@ -58,7 +58,7 @@ fn browsers_and_phones_share_rooms_through_churn_and_a_deploy() {
         do = "take_over""#,
     );
     let phones = "phones workload.toml --threads 1 --workers 2 --webtransport-share 0.5 -- moorline gateway";
-    let run = folder.run(&format!("{phones} --webtransport"));
+    let run = folder.run(&format!("{phones} --webtransport --any-origin"));
     run.assert_kept();
     run.assert_some(&["/activity/sessions_dialled"]);
 }

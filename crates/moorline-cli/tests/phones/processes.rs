@@ -166,7 +166,7 @@ rebinds_per_s = 5
 #[test]
 fn a_gateway_leaves_a_cluster_and_no_stream_or_session_ends() {
     let flags = "--gateways 3 --workers 2 --cluster --leaves 1 --duration 14 --webtransport-share 0.3";
-    let run = Folder::new(ROUGH).run(&format!("fleet workload.toml {flags} -- {CHANGES} --webtransport"));
+    let run = Folder::new(ROUGH).run(&format!("fleet workload.toml {flags} -- {CHANGES} --webtransport --any-origin"));
     run.assert_kept();
     run.assert_some(&["/leaves_s/0", "/gateway_counters/cluster_moves_adopted_total", "/delay_ms/room/count"]);
 }

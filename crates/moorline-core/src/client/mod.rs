@@ -42,7 +42,8 @@ pub struct FailoverConfig {
     /// [`ConnectionError::TimedOut`].
     pub replaced_code: u64,
     /// Whether to dial again after the connection has ended so. By default yes, unless this end's application closed
-    /// it, or the server's did with a code other than 0.
+    /// it, or the server's did with a code other than 0. A [drain](ConnectionError::is_drain) is followed by a dial whatever
+    /// its code.
     pub redials_after: fn(&ConnectionError) -> bool,
 }
 
@@ -54,7 +55,8 @@ impl Default for FailoverConfig {
             backoff_max: Duration::from_secs(8),
             replaced_code: 0,
             redials_after: |error| {
-                !matches!(error, ConnectionError::Closed { .. } | ConnectionError::PeerClosed { code: 1.., .. })
+                error.is_drain()
+                    || !matches!(error, ConnectionError::Closed { .. } | ConnectionError::PeerClosed { code: 1.., .. })
             },
         }
     }

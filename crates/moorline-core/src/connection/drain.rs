@@ -2,6 +2,7 @@
 
 use super::lifecycle::{CloseFrame, Manner, WindDown};
 use super::{Connection, Context, Event};
+use crate::wire::Ack;
 use crate::{Code, Instant, MILLISECOND, Micros, Side, TransportError, micros};
 
 impl Connection {
@@ -60,13 +61,34 @@ impl Connection {
         servers.map(|&until| until.max(now) - now).into_iter().chain(own).min()
     }
 
+    pub(super) fn note_sent_for_drain(&mut self, number: u64, now: Instant) {
+        if let Some(latest) = self.client_state_mut().map(|client| &mut client.latest_sent) {
+            latest[number as usize % latest.len()] = Some((number, now));
+        }
+    }
+
+    /// How long ago the server sent this ACK, at most: it had the packet that it names, and held the ACK for the time that it
+    /// gives. That counts every wait on the way, also one that this end slept through.
+    fn age_of(&self, ack: &Ack<'_>, now: Instant) -> Option<Micros> {
+        let &(_, sent) = self.client_state()?.latest_sent.iter().flatten().find(|it| it.0 == ack.largest)?;
+        let held = ack.delay.saturating_mul(1 << self.recovery.peer_ack_delay_exponent);
+        Some((now - sent).saturating_sub(held).saturating_sub(self.recovery.rtt.min() / 2))
+    }
+
+    /// `ack` came ahead of it in its packet.
     #[cold]
-    pub(super) fn on_drain_notice(&mut self, cx: &mut Context, time_left_ms: u64) -> Result<(), TransportError> {
+    pub(super) fn on_drain_notice(
+        &mut self,
+        cx: &mut Context,
+        time_left_ms: u64,
+        ack: Option<Ack<'_>>,
+    ) -> Result<(), TransportError> {
         if !self.peer_knows_drains {
             return Err(Code::FRAME_ENCODING_ERROR.because("DRAINING was not negotiated"));
         }
         let before = self.drain_time_left(cx.now);
-        let (latest, wait) = (cx.now + time_left_ms.saturating_mul(MILLISECOND), longest_wait(cx));
+        let latest = cx.now + time_left_ms.saturating_mul(MILLISECOND);
+        let wait = ack.and_then(|ack| self.age_of(&ack, cx.now)).unwrap_or_else(|| longest_wait(cx));
         // A later copy can only shorten the time. One that has merely waited less says nothing new.
         if let Some(client) = self.client_state_mut()
             && client.server_drains_until.as_deref().is_none_or(|&until| latest < until)
@@ -123,7 +145,7 @@ impl Connection {
     /// The application did not choose the moment of a drain's close, and neither a group's `publish` nor a member's
     /// `finish` can refuse. So a member that has not left spoils the verdict now, whatever is called later.
     fn fix_members_verdict(&mut self, cx: &Context) {
-        self.streams.has_discarded |= cx.host.has_member(self.key);
+        self.streams.has_cut_member |= cx.host.has_member(self.key);
     }
 }
 

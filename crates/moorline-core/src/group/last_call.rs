@@ -41,6 +41,6 @@ impl crate::Endpoint {
                     .is_some_and(|entry| (entry.connection, entry.stream) == (connection, stream) && entry.is_in_line())
             })
         };
-        self.local_seats_of(connection).any(waits) || self.cluster().is_some_and(|cluster| cluster.holds_up(connection))
+        self.local_seats_of(connection).any(waits) || self.holds_up(connection)
     }
 }

@@ -90,8 +90,8 @@ pub enum ConnectionError {
         /// Whether the peer had acknowledged every accepted byte and FIN, but for streams that this end's application
         /// had reset beforehand. A stream that the peer stopped needs no FIN.
         ///
-        /// It is false if a drain closed the connection while a group's member had not left, since that member misses
-        /// whatever is published afterwards. It is false too if a browser's page may have had something left to read.
+        /// False does not say that anything was lost. [`Turn::close_delivery`](crate::Turn::close_delivery) tells bytes
+        /// that were not acknowledged from [what cannot be known](CloseDelivery::Unknown).
         delivered: bool,
     },
     /// The peer's application closed it.
@@ -138,7 +138,27 @@ pub enum ConnectionError {
     MoveUnanswered,
 }
 
+/// What this end's close, abort or drain knows of the bytes that its streams had accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseDelivery {
+    /// The peer's transport has all of them.
+    Confirmed,
+    /// It has acknowledged all of them, but that proves too little. A browser discards what its page has not read, and
+    /// never says how much that was. And a member that a drain has cut off misses whatever is published afterwards.
+    Unknown,
+    /// Some were given up, or were never acknowledged.
+    Incomplete,
+}
+
+/// The reason phrase of a drain's close.
+pub(crate) const DRAIN_REASON: &str = "the server is draining";
+
 impl ConnectionError {
+    /// Whether the peer's drain closed the connection, with whatever code. Another server may then take it.
+    pub fn is_drain(&self) -> bool {
+        matches!(self, Self::PeerClosed { reason, .. } if reason == DRAIN_REASON)
+    }
+
     /// Why the server refused the handshake, if it did.
     pub fn refused(&self) -> Option<Refused> {
         let Self::PeerFailed(TransportError { code: Code::CONNECTION_REFUSED, reason }) = self else { return None };

@@ -101,6 +101,7 @@ metrics! {
     PathChanges "path_changes_total" "Changes of a connection's network path.",
     PartitionMoves "partition_moves_total" "Connections moved to another partition.",
     StreamOverflows "stream_overflows_total" "Streams ended for holding too much.",
+    ReadersDropped "readers_dropped_unread_total" "Receiving handles that were dropped with acknowledged bytes unread, and neither stopped nor discarded.",
     BlockedBothWays "blocked_both_ways_total" "Times that both ends of a stream had waited to send for the idle timeout, and neither read.",
     Forwarded "datagrams_forwarded_total" "Datagrams forwarded to the gateway that owns them.",
     FerriedProved "ferried_datagrams_total{address=\"proved\"}" "Datagrams whose player's address a ferry has proved.",

@@ -364,9 +364,8 @@ fn a_phone_learns_the_time_of_a_second_drain_whenever_that_comes_and_although_a_
     }
 }
 
-/// A worker that was asleep with no timer due cannot know that it was away.
+/// A worker that was asleep with no timer due learns that it was away only from the notice's ACK.
 #[test]
-#[should_panic(expected = "it was promised more")]
 fn a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did() {
     for idle_s in 0..20 {
         let (mut world, client, server) = World::connected(|_| {});

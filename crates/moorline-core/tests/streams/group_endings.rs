@@ -160,3 +160,34 @@ fn messages_that_wait_long_for_room_are_not_evicted_as_half_messages() {
     world.expect(5 * SECOND, |_| listener.read_len() == 125_000);
     assert_eq!(speaker.send_end(stream), None);
 }
+
+#[test]
+fn a_queued_close_cuts_members_off_at_its_call_unless_an_earlier_closure_may_still_publish() {
+    for has_closure in [false, true] {
+        let (mut world, group, phones) = room(1, |_| {});
+        let Phone { client, server, stream, .. } = &phones[0];
+        // One that has finished holds nothing back.
+        world.turn(server, |_| {});
+        let in_closure = group.clone();
+        match has_closure {
+            true => server.connection.run(move |_| in_closure.publish(b"result").unwrap()).unwrap(),
+            false => group.publish(b"result").unwrap(),
+        }
+        server.connection.close(0, "").unwrap();
+        (!has_closure).then(|| group.publish(b"secret").unwrap());
+        world.quieten();
+        assert_eq!(client.read(*stream).data, b"result");
+    }
+}
+
+#[test]
+fn so_does_a_close_that_is_called_while_the_worker_runs_such_a_closure() {
+    let (mut world, group, phones) = room(1, |_| {});
+    let Phone { client, server, stream, .. } = &phones[0];
+    world.turn(server, move |turn| {
+        turn.handle().close(0, "").unwrap();
+        group.publish(b"result").unwrap();
+    });
+    world.quieten();
+    assert_eq!(client.read(*stream).data, b"result");
+}

@@ -127,6 +127,10 @@ impl Handler for Carrier {
         taken
     }
 
+    fn is_paused(&self, stream: StreamId) -> bool {
+        self.streams.has(stream) || self.beside.handler.is_paused(stream)
+    }
+
     fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
         if !self.streams.has(stream) {
             return self.pass_on(turn, |handler, turn| handler.on_read_failed(turn, stream, error));

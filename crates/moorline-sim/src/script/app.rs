@@ -43,6 +43,7 @@ pub struct Log {
     /// When it was told of a drain, and the time that was left.
     pub drain_notices: Vec<(Instant, Duration)>,
     pub drain_corrections: Vec<(Instant, Duration)>,
+    pub close_delivery: Option<moorline_core::CloseDelivery>,
     pub closed: Option<(Instant, ConnectionError)>,
     /// What is left to send on each stream, and whether a FIN follows.
     pub unsent: BTreeMap<StreamId, (Bytes, bool)>,
@@ -190,6 +191,7 @@ impl Handler for Recorder {
     }
 
     fn on_closed(&mut self, turn: &mut Turn<'_>, error: &ConnectionError) {
+        self.log().close_delivery = turn.close_delivery();
         self.log().closed = Some((turn.now(), error.clone()));
     }
 }

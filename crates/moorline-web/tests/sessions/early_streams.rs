@@ -174,7 +174,7 @@ fn of_a_flight_behind_a_lost_request_only_each_streams_first_packet_waits() {
             fin: false,
         })
     }));
-    flight.iter().for_each(|&frame| _ = world[raw].send(&[frame]));
+    flight.iter().for_each(|&frame| world[raw].send(&[frame]));
     world.run_for(4 * RTT);
     let waiting = flight.iter().filter(|&&frame| !is_acknowledged(&world, raw, |it| it == frame));
     assert!(waiting.eq(&flight[..2]));

@@ -222,6 +222,7 @@ fn a_page_that_never_closes_gets_the_code_in_time_and_nothing_is_confirmed() {
         world.run_for(10 * SECOND + RTT);
         assert!(received(&world[raw], 0).ends_with(end));
         assert_eq!(server.error(), UNCONFIRMED);
+        assert_eq!(server.log().close_delivery, Some(moorline_core::CloseDelivery::Unknown));
     }
 }
 

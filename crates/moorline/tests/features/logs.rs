@@ -26,4 +26,13 @@ async fn a_connections_life_is_logged_and_a_peers_text_stays_on_one_line() {
     ends.listener.stop();
     ends.client.connect(ends.listener.local_addr(), "localhost").await.unwrap_err();
     expect(&ends.client, "incoming connection turned away", "code=CONNECTION_REFUSED").await;
+
+    let ends = Ends::new();
+    let (client, _server) = ends.connect().await;
+    let mut send = client.open_uni().await.unwrap();
+    send.post(pattern(200_000).into()).unwrap();
+    client.exporter().await.unwrap();
+    drop(ends.client);
+    let warning = "shutting down with bytes that peers have not acknowledged";
+    until(async || std::fs::read_to_string(log.path()).unwrap().contains(warning)).await;
 }

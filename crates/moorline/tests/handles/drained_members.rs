@@ -1,7 +1,7 @@
 //! A task closes a connection that a drain has closed already.
 
 use crate::support::*;
-use moorline::{ConnectionError, Member};
+use moorline::{CloseDelivery, ConnectionError, Member};
 use std::time::Duration;
 
 #[tokio::test]
@@ -22,5 +22,7 @@ async fn a_close_after_a_drain_answers_only_for_a_member_that_had_left() {
         member.into_iter().for_each(Member::finish);
         let expected = if has_left { Ok(()) } else { Err(ConnectionError::Closed { delivered: false }) };
         assert_eq!(patiently(server.close(0, "")).await, expected, "within {deadline} s");
+        let known = if has_left { CloseDelivery::Confirmed } else { CloseDelivery::Unknown };
+        assert_eq!(server.close_delivery(), Some(known), "within {deadline} s");
     }
 }

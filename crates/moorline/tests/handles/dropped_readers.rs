@@ -82,3 +82,32 @@ async fn a_stop_can_keep_what_has_arrived() {
     assert_eq!(patiently(readers[0].recv()).await, Err(ReadError::Reset(7)));
     assert_eq!(patiently(readers[1].recv_to_end(9)).await.unwrap(), b"finished");
 }
+
+#[tokio::test]
+async fn only_a_reader_that_is_dropped_with_bytes_unread_is_counted() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    for way in 0..4 {
+        client.open_uni().await.unwrap().send_last(&b"ahoy"[..]).await.unwrap();
+        let mut recv = patiently(server.accept_uni()).await.unwrap();
+        assert_eq!(patiently(recv.received_reset()).await, Ok(None));
+        match way {
+            0 => recv.discard(),
+            1 => recv.stop(1),
+            2 => assert!(recv.recv().await.unwrap().is_some()),
+            _ => drop(recv),
+        }
+    }
+    assert_eq!(ends.listener.endpoint().total(moorline::Metric::ReadersDropped), 1);
+}
+
+#[tokio::test]
+async fn a_message_of_many_windows_can_be_awaited_whole() {
+    let ends = Ends::new();
+    let (client, server) = ends.connect().await;
+    let mut send = client.open_uni().await.unwrap();
+    send.post(pattern(200_000).into()).unwrap();
+    let (mut recv, mut message) = (patiently(server.accept_uni()).await.unwrap(), vec![0; 200_000]);
+    patiently(tokio::io::AsyncReadExt::read_exact(&mut recv, &mut message)).await.unwrap();
+    assert!(message == pattern(200_000));
+}

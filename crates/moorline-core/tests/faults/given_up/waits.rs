@@ -462,3 +462,16 @@ fn a_close_spares_a_stream_with_only_repairs_left_for_three_quarters_of_its_time
         assert!(world.frames().any(is_stop));
     }
 }
+
+#[test]
+fn a_quiet_phone_gets_the_code_of_an_abort_although_two_copies_are_lost_and_one_that_hears_it_gets_no_more() {
+    for losses in 0..3 {
+        let (mut world, client, server) = World::connected(|_| {});
+        let from = world[SERVER].address;
+        world.treat(losses, Fate::Lose, move |datagram| datagram.from == from && datagram.has(is_close));
+        server.connection.abort(7, "").unwrap();
+        world.expect(SECOND, |world| world[SERVER].endpoint.is_idle());
+        assert!(matches!(client.error(), Some(ConnectionError::PeerClosed { code: 7, .. })), "{losses} lost");
+        assert_eq!(world.wire.iter().filter(|it| it.from == from && it.has(is_close)).count(), losses + 1);
+    }
+}
