@@ -70,4 +70,11 @@ impl<R: Room> Copy<R> {
         self.skew = self.skew.max(self.machine.now as i64 - (now / 1000) as i64);
         self.applied >= pause_at
     }
+
+    /// For a follower, as `apply`.
+    pub fn catch_up(&mut self, now: Micros, space: &mut Workspace<R>) -> bool {
+        let has_more = self.apply(self.commit, now, space);
+        self.log.forget_before(self.applied);
+        has_more
+    }
 }

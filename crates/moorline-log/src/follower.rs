@@ -4,7 +4,7 @@ use crate::copy::Copy;
 use crate::shard::Context;
 use crate::snapshot::Sender;
 use crate::wire::Frame;
-use crate::{Id, Room, Row};
+use crate::{Id, Room};
 use serde_bytes::Bytes;
 
 pub(crate) struct Follower {
@@ -55,14 +55,14 @@ impl Follower {
         (self.sent, self.commit_told) = (self.acked, 0);
     }
 
-    /// Sends a frame or two, and says whether more could go at once. A commit rides on entries, unless `is_tick`.
-    pub fn send<R: Room>(&mut self, copy: &Copy<R>, row: &Row, is_tick: bool, cx: &mut Context<R>) -> bool {
-        let (id, epoch, commit) = (self.id, row.epoch, copy.applied);
+    /// Sends a frame or two, and says whether more could go at once. A commit rides on entries, unless it `tells_commit`.
+    pub fn send<R: Room>(&mut self, copy: &Copy<R>, epoch: u64, tells_commit: bool, cx: &mut Context<R>) -> bool {
+        let (id, commit) = (self.id, copy.applied);
         if matches!(self.stage, Stage::New) {
             (self.sent, self.acked) = (commit, commit);
         }
         let is_copying = matches!(self.stage, Stage::New | Stage::Copying(_));
-        let owes_entries = self.sent < copy.log.end() || (is_tick && self.commit_told < commit);
+        let owes_entries = self.sent < copy.log.end() || (tells_commit && self.commit_told < commit);
         if (is_copying || owes_entries) && !cx.links.has_room(id) {
             return false;
         }

@@ -3,36 +3,23 @@
 use crate::copy::Copy;
 use crate::feed::Feed;
 use crate::follower::Follower;
+use crate::reader::Reader;
 use crate::shard::Context;
 use crate::wire::{self, Entry, Frame, Record};
-use crate::{Id, Map, Micros, Room, RoomId, Row, Source};
+use crate::{Id, Micros, Room, RoomId, Row, Source};
 use serde_bytes::Bytes;
 
-/// A gateway that has attached.
-struct Reader {
-    source: Source,
-    attempt: u32,
-    /// An offset in the feed's tape, or `None` while it must be told of a gap.
-    sent: Option<u64>,
-}
-
-/// How one feed is getting on, whether or not its reader is attached.
-#[derive(Default)]
-struct Watch {
-    /// The feed had this many items at that time, and its reader has yet to have them all.
-    mark: Option<(u64, Micros)>,
-    floor_told: u64,
-}
-
-#[derive(Default)]
 pub(crate) struct Leader {
+    epoch: u64,
     /// The log's end when this epoch began. An earlier leader may have committed all that, unknown to this one.
     inherited: u64,
     followers: Vec<Follower>,
-    readers: Map<Id, Reader>,
-    watches: Map<Source, Watch>,
-    /// The end of its own last entry. It makes no more while that is uncommitted, or a stalled log would fill with them.
+    /// A follower may have missed a `Trim`.
+    owes_floors: bool,
+    /// The end of its own last entry.
     own_end: u64,
+    /// That was committed when this sweep began. Otherwise a stalled log would fill with such entries.
+    does_upkeep: bool,
 }
 
 impl Leader {
@@ -42,42 +29,53 @@ impl Leader {
         let listed = row.copies[1..].iter().map(|&id| Follower::new(id, true, copy.applied));
         let followers: Vec<_> = listed.chain(row.recruit.map(|id| Follower::new(id, false, copy.applied))).collect();
         followers.iter().for_each(|follower| cx.send(follower.id, &Frame::Row(row.clone())));
-        Self { inherited: copy.log.end(), followers, ..Self::default() }
-    }
-
-    /// Tells its readers and followers of the row that ends its epoch.
-    pub fn resign<R: Room>(self, row: &Row, cx: &mut Context<R>) {
-        let followers = self.followers.iter().map(|it| it.id).filter(|id| !self.readers.contains_key(id));
-        followers.chain(self.readers.keys().copied()).for_each(|id| cx.send(id, &Frame::Row(row.clone())));
-    }
-
-    pub fn on_link_reset<R: Room>(&mut self, peer: Id, row: &Row, cx: &mut Context<R>) {
-        self.readers.swap_remove(&peer);
-        if let Some(follower) = self.followers.iter_mut().find(|it| it.id == peer) {
-            follower.on_link_reset();
-            cx.send(peer, &Frame::Row(row.clone()));
-            self.watches.values_mut().for_each(|watch| watch.floor_told = 0);
+        Self {
+            epoch: row.epoch,
+            inherited: copy.log.end(),
+            followers,
+            owes_floors: true,
+            own_end: 0,
+            does_upkeep: false,
         }
     }
 
-    pub fn on_frame<R: Room>(&mut self, from: Id, frame: Frame, copy: &mut Copy<R>, cx: &Context<R>) {
+    /// Tells its readers and followers of the row that ends its epoch.
+    pub fn resign<R: Room>(self, copy: &mut Copy<R>, row: &Row, cx: &mut Context<R>) {
+        let mut peers: Vec<_> = self.followers.iter().map(|follower| follower.id).collect();
+        for gateway in copy.machine.gateways.values_mut() {
+            gateway.mark = None;
+            peers.extend(gateway.reader.take().map(|reader| reader.id));
+        }
+        peers.sort_unstable();
+        peers.dedup();
+        peers.into_iter().for_each(|id| cx.send(id, &Frame::Row(row.clone())));
+    }
+
+    pub fn on_link_reset<R: Room>(&mut self, peer: Id, copy: &mut Copy<R>, row: &Row, cx: &mut Context<R>) {
+        copy.machine.gateways.values_mut().for_each(|gateway| _ = gateway.reader.take_if(|it| it.id == peer));
+        if let Some(follower) = self.followers.iter_mut().find(|it| it.id == peer) {
+            follower.on_link_reset();
+            cx.send(peer, &Frame::Row(row.clone()));
+            self.owes_floors = true;
+        }
+    }
+
+    pub fn on_frame<R: Room>(&mut self, from: Id, frame: Frame, copy: &mut Copy<R>, cx: &mut Context<R>) {
+        let is_attached = |source: Source| {
+            copy.machine.gateways.get(&source).and_then(|it| it.reader.as_ref()).is_some_and(|it| it.id == from)
+        };
         match frame {
             Frame::Attach { source, attempt, cursor, .. } if !cx.roster.has_ended(source) => {
-                let feed = &mut copy.machine.gateways.entry(source).or_default().feed;
-                feed.trim(cursor);
-                let sent = (feed.floor() == cursor).then(|| feed.tape.start());
-                self.readers.insert(from, Reader { source, attempt, sent });
+                let gateway = copy.machine.gateways.entry(source).or_default();
+                self.trim(source, &mut gateway.feed, cursor, cx);
+                gateway.reader = Some(Reader::new(from, attempt, cursor, &gateway.feed));
+                gateway.owe(source, &mut copy.machine.owed);
             }
-            Frame::Publish { offset, bytes } => {
-                if let Some(&Reader { source, .. }) = self.readers.get(&from) {
-                    wire::put(&Entry::Queued { at: copy.clock(cx.now), source, offset, bytes }, copy.log.writer());
-                }
+            Frame::Publish { source, offset, bytes } if is_attached(source) => {
+                wire::put(&Entry::Queued { at: copy.clock(cx.now), source, offset, bytes }, copy.log.writer());
             }
-            Frame::Fed { cursor } => {
-                if let Some(gateway) = self.readers.get(&from).and_then(|it| copy.machine.gateways.get_mut(&it.source))
-                {
-                    gateway.feed.trim(cursor);
-                }
+            Frame::Fed { source, cursor } if is_attached(source) => {
+                self.trim(source, &mut copy.machine.gateways[&source].feed, cursor, cx);
             }
             Frame::Ack { offset, .. } => {
                 self.followers.iter_mut().filter(|it| it.id == from).for_each(|follower| follower.on_ack(offset));
@@ -86,19 +84,38 @@ impl Leader {
         }
     }
 
+    fn trim<R: Room>(&mut self, source: Source, feed: &mut Feed, cursor: u64, cx: &mut Context<R>) {
+        if cursor > feed.floor() {
+            feed.trim(cursor);
+            self.tell_floor(source, cursor, cx);
+        }
+    }
+
+    fn tell_floor<R: Room>(&mut self, source: Source, cursor: u64, cx: &mut Context<R>) {
+        for follower in &self.followers {
+            if cx.links.has_room(follower.id) {
+                cx.send(follower.id, &Frame::Trim { epoch: self.epoch, source, cursor });
+            } else {
+                self.owes_floors = true;
+            }
+        }
+    }
+
     /// Does a bounded amount of work, and says whether more can be done at once.
-    pub fn turn<R: Room>(&mut self, copy: &mut Copy<R>, row: &Row, cx: &mut Context<R>) -> bool {
+    pub fn turn<R: Room>(&mut self, copy: &mut Copy<R>, cx: &mut Context<R>) -> bool {
         let acked = self.followers.iter().filter(|it| it.is_awaited()).map(|it| it.acked).min();
         let mut has_more = copy.apply(acked.unwrap_or(copy.log.end()).max(copy.commit), cx.now, cx.space);
         for follower in &mut self.followers {
-            has_more |= follower.send(copy, row, false, cx);
+            has_more |= follower.send(copy, self.epoch, false, cx);
         }
         copy.log.forget_before(self.followers.iter().map(|it| it.acked).fold(copy.applied, u64::min));
-        for (&id, reader) in &mut self.readers {
-            if let Some(gateway) = copy.machine.gateways.get(&reader.source) {
-                has_more |= reader.send(id, &gateway.feed, cx);
-            }
-        }
+        copy.machine.owed.retain(|source| {
+            let Some(gateway) = copy.machine.gateways.get_mut(source) else { return false };
+            let Some(reader) = &mut gateway.reader else { return false };
+            has_more |= reader.send(&gateway.feed, cx);
+            reader.is_owed = !reader.has_all(&gateway.feed);
+            reader.is_owed
+        });
         has_more
     }
 
@@ -108,38 +125,46 @@ impl Leader {
         recruit.is_some_and(|it| it.is_awaited() && it.acked >= copy.commit.max(self.inherited))
     }
 
-    /// Tells the followers what they may apply and forget, and gives up feeds that have waited for `patience`.
-    /// Says whether it needs the next tick.
-    pub fn tick<R: Room>(&mut self, copy: &mut Copy<R>, row: &Row, patience: Micros, cx: &mut Context<R>) -> bool {
+    /// Tells the followers what they may apply and forget, and gives up on feeds that have waited for too long.
+    /// Says whether any of that is left for later.
+    pub fn tidy<R: Room>(&mut self, copy: &mut Copy<R>, patience: Micros, cx: &mut Context<R>) -> bool {
         let mut is_busy = false;
         for follower in &mut self.followers {
-            follower.send(copy, row, true, cx);
+            follower.send(copy, self.epoch, true, cx);
             is_busy |= !follower.is_told(copy.applied);
         }
-        let has_room = self.followers.iter().all(|it| cx.links.has_room(it.id));
-        self.watches.retain(|source, _| copy.machine.gateways.contains_key(source));
+        let owes_floors = std::mem::take(&mut self.owes_floors);
         for (&source, gateway) in &mut copy.machine.gateways {
-            let (feed, watch) = (&mut gateway.feed, self.watches.entry(source).or_default());
-            watch.mark.take_if(|(count, _)| *count <= feed.floor());
-            if let Some((count, _)) = watch.mark.take_if(|(_, at)| *at + patience < cx.now) {
-                feed.trim(count);
+            let feed = &mut gateway.feed;
+            if owes_floors {
+                self.tell_floor(source, feed.floor(), cx);
+            }
+            if let Some((count, _)) =
+                gateway.mark.take_if(|(count, at)| *count <= feed.floor() || *at + patience < cx.now)
+            {
+                self.trim(source, feed, count, cx);
             }
             if !feed.tape.is_empty() {
-                watch.mark.get_or_insert((feed.count(), cx.now));
+                gateway.mark.get_or_insert((feed.count(), cx.now));
+                is_busy = true;
             }
-            if has_room && watch.floor_told < feed.floor() {
-                watch.floor_told = feed.floor();
-                let frame = Frame::Trim { epoch: row.epoch, source, cursor: feed.floor() };
-                self.followers.iter().for_each(|follower| cx.send(follower.id, &frame));
-            }
-            is_busy |= !feed.tape.is_empty() || watch.floor_told < feed.floor();
         }
-        is_busy
+        is_busy || self.owes_floors || copy.applied < copy.log.end()
     }
 
-    /// Whether it may append entries of its own.
-    pub fn is_caught_up<R>(&self, copy: &Copy<R>) -> bool {
-        copy.applied >= self.own_end.max(self.inherited)
+    /// Forgets the gateways that have ended. It takes nothing more from them, so no record of theirs follows that entry.
+    pub fn begin_sweep<R: Room>(&mut self, copy: &mut Copy<R>, cx: &Context<R>) {
+        self.does_upkeep = copy.applied >= self.own_end.max(self.inherited);
+        let gateways = copy.machine.gateways.iter_mut().filter(|_| self.does_upkeep);
+        for (&source, gateway) in gateways.filter(|(source, _)| cx.roster.has_ended(**source)) {
+            gateway.reader = None;
+            wire::put(&Entry::Forget(source), copy.log.writer());
+            self.own_end = copy.log.end();
+        }
+    }
+
+    pub fn does_upkeep(&self) -> bool {
+        self.does_upkeep
     }
 
     pub fn upkeep<R: Room>(&mut self, room: RoomId, command: &[u8], copy: &mut Copy<R>, now: Micros) {
@@ -148,42 +173,7 @@ impl Leader {
         self.own_end = copy.log.end();
     }
 
-    /// It takes nothing more from them, so no record of theirs follows the entry that forgets them.
-    pub fn forget_ended<R: Room>(&mut self, copy: &mut Copy<R>, cx: &Context<R>) {
-        self.readers.retain(|_, reader| !cx.roster.has_ended(reader.source));
-        for &source in copy.machine.gateways.keys().filter(|&&source| cx.roster.has_ended(source)) {
-            wire::put(&Entry::Forget(source), copy.log.writer());
-            self.own_end = copy.log.end();
-        }
-    }
-
     pub fn bytes_held(&self) -> usize {
-        self.followers.iter().map(Follower::bytes_held).sum::<usize>()
-            + self.readers.capacity() * size_of::<(Id, Reader, [usize; 2])>()
-            + self.watches.capacity() * size_of::<(Source, Watch, [usize; 2])>()
-    }
-}
-
-impl Reader {
-    /// Says whether more could go at once.
-    fn send<R: Room>(&mut self, id: Id, feed: &Feed, cx: &mut Context<R>) -> bool {
-        let attempt = self.attempt;
-        if self.sent == Some(feed.tape.end()) || !cx.links.has_room(id) {
-            return false;
-        }
-        let sent = match self.sent.filter(|&sent| sent >= feed.tape.start()) {
-            Some(sent) => {
-                let bytes = Bytes::new(feed.tape.piece(sent));
-                cx.send(id, &Frame::Feed { attempt, bytes });
-                sent + bytes.len() as u64
-            }
-            None => {
-                let Some(own) = feed.own_dropped() else { return false };
-                cx.send(id, &Frame::Skip { attempt, cursor: feed.floor(), own });
-                feed.tape.start()
-            }
-        };
-        self.sent = Some(sent);
-        sent < feed.tape.end()
+        self.followers.iter().map(Follower::bytes_held).sum()
     }
 }

@@ -14,12 +14,14 @@ mod machine;
 mod node;
 mod plan;
 mod planner;
+mod reader;
 mod room;
 mod roster;
 mod shard;
 mod snapshot;
 mod tap;
 mod tape;
+mod upkeep;
 mod wire;
 
 pub use event::{Event, Own};

@@ -147,7 +147,8 @@ impl Links {
         self.all.iter().filter(move |(_, link)| link.pinged_at.is_some_and(|at| at + LATE_AFTER < now)).map(|it| *it.0)
     }
 
-    pub fn tapes(&mut self) -> impl Iterator<Item = &mut Tape> {
-        self.all.values_mut().flat_map(|link| [&mut link.unsent, &mut link.unread])
+    /// Gives back the memory that it no longer needs, and counts the rest.
+    pub fn shrink(&mut self) -> usize {
+        self.all.values_mut().map(|link| link.unsent.shrink() + link.unread.shrink()).sum()
     }
 }

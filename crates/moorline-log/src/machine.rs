@@ -1,10 +1,13 @@
 //! What a shard's committed entries come to: its rooms, and each gateway's place in its queue and its feed.
 
 use crate::feed::Feed;
-use crate::tape::Tape;
+use crate::reader::Reader;
+
 use crate::wire::{self, Entry, Record};
-use crate::{Effects, Map, Millis, Room, RoomId, Source, Step};
+use crate::{Effects, Map, Micros, Millis, Room, RoomId, Source, Step};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::ops::Range;
 
 /// How far the log has got in one gateway's queue.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -19,7 +22,21 @@ pub(crate) struct Intake {
 pub(crate) struct Gateway {
     pub intake: Intake,
     pub feed: Feed,
+    /// Only a leader has these two.
+    pub reader: Option<Reader>,
+    /// The feed had this many items at that time, and its reader has yet to have them all.
+    pub mark: Option<(u64, Micros)>,
 }
+
+impl Gateway {
+    pub fn owe(&mut self, source: Source, owed: &mut Owed) {
+        if self.reader.as_mut().is_some_and(|reader| !std::mem::replace(&mut reader.is_owed, true)) {
+            owed.push(source);
+        }
+    }
+}
+
+type Owed = SmallVec<[Source; 6]>;
 
 /// What all of a node's shards share while they apply commands.
 pub(crate) struct Workspace<R: Room> {
@@ -48,6 +65,8 @@ pub(crate) struct Machine<R> {
     /// The latest of their times.
     pub now: Millis,
     pub gateways: Map<Source, Gateway>,
+    /// The readers that have not been sent all of their feeds.
+    pub owed: Owed,
     rooms: Map<RoomId, R>,
     room_bytes: usize,
     /// Rooms whose state a recruit has yet to get. It skips their commands, which that state will include.
@@ -56,8 +75,8 @@ pub(crate) struct Machine<R> {
 
 impl<R: Room> Machine<R> {
     pub fn new(log: u64) -> Self {
-        let (gateways, rooms, missing) = Default::default();
-        Self { log, index: 0, now: 0, gateways, rooms, room_bytes: 0, missing }
+        let (gateways, owed, rooms, missing) = Default::default();
+        Self { log, index: 0, now: 0, gateways, owed, rooms, room_bytes: 0, missing }
     }
 
     pub fn rooms(&self) -> &Map<RoomId, R> {
@@ -121,13 +140,14 @@ impl<R: Room> Machine<R> {
         effects.deal(source, scratch, |reader, item| {
             if let Some(gateway) = self.gateways.get_mut(&reader) {
                 gateway.feed.push((Some(reader) != source).then_some(id), item);
+                gateway.owe(reader, &mut self.owed);
             }
         });
     }
 
-    /// Calls `visit` with every `stride`th room from `first`.
-    pub fn sweep(&mut self, first: usize, stride: usize, mut visit: impl FnMut(RoomId, &mut R)) {
-        for place in (first..self.rooms.len()).step_by(stride) {
+    /// Calls `visit` with the rooms at those places.
+    pub fn sweep(&mut self, places: Range<usize>, mut visit: impl FnMut(RoomId, &mut R)) {
+        for place in places.start..places.end.min(self.rooms.len()) {
             let (&id, room) = self.rooms.get_index_mut(place).expect("it is below the length");
             self.room_bytes -= room.bytes_held();
             visit(id, room);
@@ -135,21 +155,15 @@ impl<R: Room> Machine<R> {
         }
     }
 
-    pub fn tapes(&mut self) -> impl Iterator<Item = &mut Tape> {
-        self.gateways.values_mut().map(|gateway| &mut gateway.feed.tape)
-    }
-
-    pub fn shrink(&mut self) {
+    /// Gives back the memory that it no longer needs, and counts the rest.
+    pub fn shrink(&mut self) -> usize {
         if self.rooms.capacity() > 4 * self.rooms.len() + 4 {
             self.rooms.shrink_to(2 * self.rooms.len());
         }
-    }
-
-    /// All but the tapes'.
-    pub fn bytes_held(&self) -> usize {
-        let partials: usize = self.gateways.values().map(|gateway| gateway.intake.partial.capacity()).sum();
-        let tables = self.rooms.capacity() * size_of::<(RoomId, R, [usize; 2])>()
-            + self.gateways.capacity() * size_of::<(Source, Gateway, [usize; 2])>();
-        self.room_bytes + partials + tables
+        let gateways = self.gateways.values_mut().map(|it| it.feed.tape.shrink() + it.intake.partial.capacity());
+        gateways.sum::<usize>()
+            + self.gateways.capacity() * size_of::<(Source, Gateway, [usize; 2])>()
+            + self.rooms.capacity() * size_of::<(RoomId, R, [usize; 2])>()
+            + self.room_bytes
     }
 }

@@ -2,28 +2,20 @@
 
 use crate::links::Links;
 use crate::machine::Workspace;
-use crate::roster::{PATIENCE, Roster};
+use crate::roster::Roster;
 use crate::shard::{Context, Shard};
 use crate::tape::Tape;
+use crate::upkeep::Upkeep;
 use crate::wire::{self, Frame, MAGIC, PIECE, VERSION};
-use crate::{Event, Id, LinkError, Micros, Millis, Plan, Report, Room, RoomId, Row, SHARDS};
+use crate::{Event, Id, LinkError, Micros, Plan, Report, Room, RoomId, Row, SHARDS};
 use std::collections::VecDeque;
 
 mod lone;
 
 pub use lone::RestoreError;
 
-/// Word that can wait goes out this often, and so shares its packets: pings, cursors, and commits with no entry to ride on.
-const TICK: Micros = 100_000;
-
-/// Each room is looked after once in so many ticks. An idle node sleeps through the others.
-const SWEEP: u64 = 10;
-
 /// A node that is its own leader needs three passes to answer a command. The rest are for long messages.
 const PASSES_MAX: usize = 8;
-
-/// Above this, memory sets no limit on the age of history.
-const AGE_MAX: Millis = 128_000;
 
 /// Which shards a node has: those whose number leaves `index` when divided by `count`.
 ///
@@ -88,12 +80,14 @@ struct Common<R: Room> {
     links: Links,
     roster: Roster,
     space: Workspace<R>,
+    upkeep: Upkeep,
 }
 
 impl<R: Room> Common<R> {
     fn context<'a>(&'a mut self, place: usize, now: Micros, tell: &'a mut dyn FnMut(Event)) -> Context<'a, R> {
-        let Self { me, part, links, roster, space } = self;
-        Context { me: *me, shard: place as u16 * part.count + part.index, now, links, roster, space, tell }
+        let Self { me, part, links, roster, space, upkeep } = self;
+        let age_max = upkeep.age_max();
+        Context { me: *me, shard: place as u16 * part.count + part.index, now, age_max, links, roster, space, tell }
     }
 }
 
@@ -110,14 +104,9 @@ pub struct Node<R: Room> {
     new_rows: Vec<(usize, Row)>,
     /// Peers whose links have new bytes.
     unread: Vec<Id>,
-    /// The last tick, and the next that is needed, counted from the clock's zero so that all nodes wake together.
-    ticked: u64,
-    next_tick: Option<u64>,
-    /// The last tick before which there was traffic.
-    used_at: u64,
-    bytes_held: usize,
-    budget: usize,
-    age_max: Millis,
+    /// The sum of its shards', and its links'.
+    shard_bytes: usize,
+    link_bytes: usize,
 }
 
 impl<R: Room> Node<R> {
@@ -128,18 +117,14 @@ impl<R: Room> Node<R> {
     pub fn new(me: Id, part: Part, settings: R::Settings) -> Self {
         let (links, space) = (Links::new(me), Workspace::new(settings));
         Self {
-            common: Common { me, part, links, roster: Roster::default(), space },
+            common: Common { me, part, links, roster: Roster::default(), space, upkeep: Upkeep::new() },
             shards: part.shards().map(|_| Shard::new(None)).collect(),
             ready: Line::default(),
             blocked: Line::default(),
             new_rows: Vec::new(),
             unread: Vec::new(),
-            ticked: 0,
-            next_tick: None,
-            used_at: 0,
-            bytes_held: 0,
-            budget: usize::MAX,
-            age_max: AGE_MAX,
+            shard_bytes: 0,
+            link_bytes: 0,
         }
     }
 
@@ -218,7 +203,9 @@ impl<R: Room> Node<R> {
 
     /// Ends a round: does a bounded amount of what can be done, and tells what came of it.
     pub fn flush(&mut self, now: Micros, tell: &mut dyn FnMut(Event)) {
-        let is_used = self.has_work();
+        if self.has_work() {
+            self.common.upkeep.note_traffic(now);
+        }
         for (place, row) in std::mem::take(&mut self.new_rows) {
             self.shards[place].adopt(row, &mut self.common.context(place, now, tell));
         }
@@ -227,8 +214,8 @@ impl<R: Room> Node<R> {
                 self.read(peer, now, tell);
             }
             // After reading, so that a pause of its own does not count against its readers.
-            if pass == 0 && self.next_tick.is_some_and(|tick| tick <= now / TICK) {
-                self.tick(now, tell);
+            if pass == 0 {
+                self.tidy(now, tell);
             }
             for _ in 0..self.ready.places.len() {
                 let Some(place) = self.ready.pop() else { break };
@@ -246,10 +233,7 @@ impl<R: Room> Node<R> {
                 break;
             }
         }
-        if is_used {
-            self.used_at = now / TICK;
-            self.next_tick = Some(self.used_at + 1);
-        }
+        self.common.upkeep.sleep(now);
     }
 
     fn has_work(&self) -> bool {
@@ -319,48 +303,37 @@ impl<R: Room> Node<R> {
         Ok(())
     }
 
-    fn tick(&mut self, now: Micros, tell: &mut dyn FnMut(Event)) {
-        let tick = now / TICK;
-        let passed = (tick - self.ticked).min(SWEEP);
-        // History gives way quickly, and then grows back as time passes. Feeds give way only when it is all gone.
-        let is_short = self.bytes_held > self.budget;
-        let patience = if is_short && self.age_max == 0 { PATIENCE / 10 } else { PATIENCE };
-        self.age_max = if is_short { self.age_max * 3 / 4 } else { AGE_MAX.min(self.age_max + passed * TICK / 1000) };
-        let age_max = if self.age_max == AGE_MAX { Millis::MAX } else { self.age_max };
-        let phases = if is_short { 0..SWEEP } else { tick + SWEEP + 1 - passed..tick + SWEEP + 1 };
+    fn tidy(&mut self, now: Micros, tell: &mut dyn FnMut(Event)) {
+        let (count, bytes_held) = (self.shards.len(), self.bytes_held());
+        let (has_ticked, due) = self.common.upkeep.due(count, bytes_held, now);
+        for place in due.map(|turn| (turn % count as u64) as usize) {
+            let (shard, patience) = (&mut self.shards[place], self.common.upkeep.patience());
+            self.shard_bytes -= shard.bytes_held;
+            if shard.tidy(patience, &mut self.common.context(place, now, tell)) {
+                self.common.upkeep.note_traffic(now);
+            } else if shard.copy().is_some_and(|copy| !copy.machine.rooms().is_empty()) {
+                self.common.upkeep.note_rooms(now);
+            }
+            self.shard_bytes += shard.bytes_held;
+            self.ready.push(place);
+            if place == 0 {
+                self.tidy_links(now);
+            }
+        }
+        if has_ticked {
+            self.common.links.ping(now);
+        }
+    }
 
-        let (mut is_busy, mut has_rooms) = (is_short, false);
-        self.bytes_held = 0;
-        for (place, shard) in self.shards.iter_mut().enumerate() {
-            let cx = &mut self.common.context(place, now, tell);
-            let (mut has_work, mut shrinks) = (shard.tick(patience, cx), false);
-            for first in phases.clone().map(|phase| ((phase + place as u64) % SWEEP) as usize) {
-                has_work |= shard.sweep(first, SWEEP as usize, age_max, cx);
-                shrinks |= first == 0;
-            }
-            if has_work {
-                self.ready.push(place);
-            }
-            is_busy |= has_work;
-            has_rooms |= shard.copy().is_some_and(|copy| !copy.machine.rooms().is_empty());
-            self.bytes_held += shard.bytes_held(shrinks);
-        }
-        let shrinks = is_short || tick / SWEEP > self.ticked / SWEEP;
-        if shrinks {
-            self.common.space.shrink();
-        }
-        self.bytes_held += self.common.links.tapes().map(|tape| tape.weigh(shrinks)).sum::<usize>();
-        self.common.links.ping(now);
+    fn tidy_links(&mut self, now: Micros) {
+        let Common { links, roster, space, .. } = &mut self.common;
+        space.shrink();
+        self.link_bytes = links.shrink();
         // Rows that are newer than the plan may name processes that it does not.
-        let Common { links, roster, .. } = &mut self.common;
         if self.shards.iter().all(|shard| shard.row.epoch <= roster.version) {
             let has_pruned = links.prune(|peer| roster.has(peer), now);
             self.unblock(has_pruned);
         }
-        self.ticked = tick;
-        // After the last traffic, tapes take a few sweeps to give back their memory.
-        let sweeps = has_rooms || tick < self.used_at + 3 * SWEEP;
-        self.next_tick = if is_busy { Some(tick + 1) } else { sweeps.then_some((tick / SWEEP + 1) * SWEEP) };
     }
 
     /// Offers the bytes that wait for each peer. `take` says how many it took, from the front.
@@ -378,7 +351,7 @@ impl<R: Room> Node<R> {
 
     /// When `flush` is next needed, which may be at once. Ask after any other call, `drain` included.
     pub fn deadline(&self) -> Option<Micros> {
-        if self.has_work() { Some(0) } else { self.next_tick.map(|tick| tick * TICK) }
+        if self.has_work() { Some(0) } else { self.common.upkeep.deadline }
     }
 
     /// What the planner should know. A shard with only one copy left waits for its `ready`, so ask often.
@@ -403,9 +376,9 @@ impl<R: Room> Node<R> {
         self.shards.iter().filter_map(Shard::copy).flat_map(|copy| copy.machine.rooms()).map(|(&id, room)| (id, room))
     }
 
-    /// The heap memory of its rooms, queues, logs, feeds and links, as of at most a tenth of a second ago.
+    /// The heap memory of its rooms, queues, logs, feeds and links, as of at most a second ago.
     pub fn bytes_held(&self) -> usize {
-        self.bytes_held
+        self.shard_bytes + self.link_bytes
     }
 
     /// For the commands and sweeps from now on.
@@ -413,9 +386,9 @@ impl<R: Room> Node<R> {
         self.common.space.settings = settings;
     }
 
-    /// While it holds more, it drops history, oldest first, and then the feeds of gateways that are a second behind.
+    /// While it holds more, it drops history, oldest first, and then the feeds of gateways that are 2 s behind.
     /// Seats and unanswered commands are never dropped.
     pub fn set_budget(&mut self, bytes: usize) {
-        self.budget = bytes;
+        self.common.upkeep.budget = bytes;
     }
 }

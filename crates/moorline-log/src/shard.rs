@@ -7,15 +7,20 @@ use crate::machine::{Machine, Workspace};
 use crate::roster::Roster;
 use crate::snapshot::Receiver;
 use crate::tap::Tap;
-use crate::tape::Tape;
-use crate::wire::Frame;
+
+use crate::wire::{Frame, PIECE};
 use crate::{Event, Id, Micros, Millis, Room, Row};
+
+/// How many rooms are looked after in one turn.
+const SWEEP: usize = 128;
 
 /// What a shard may use of its node.
 pub(crate) struct Context<'a, R: Room> {
     pub me: Id,
     pub shard: u16,
     pub now: Micros,
+    /// The oldest history that memory allows.
+    pub age_max: Millis,
     pub links: &'a mut Links,
     pub roster: &'a Roster,
     pub space: &'a mut Workspace<R>,
@@ -40,11 +45,16 @@ pub(crate) struct Shard<R> {
     pub row: Row,
     pub tap: Tap,
     held: Option<Box<(Copy<R>, Role)>>,
+    /// How many rooms have yet to be looked after in this cycle.
+    unswept: usize,
+    /// As of its last `tidy`.
+    pub bytes_held: usize,
 }
 
 impl<R: Room> Shard<R> {
     pub fn new(copy: Option<Copy<R>>) -> Self {
-        Self { row: Row::default(), tap: Tap::default(), held: copy.map(|it| Box::new((it, Role::Follower(None)))) }
+        let held = copy.map(|copy| Box::new((copy, Role::Follower(None))));
+        Self { row: Row::default(), tap: Tap::default(), held, unswept: 0, bytes_held: 0 }
     }
 
     pub fn copy(&self) -> Option<&Copy<R>> {
@@ -67,10 +77,11 @@ impl<R: Room> Shard<R> {
             (cx.tell)(Event::Stranded { shard: cx.shard, is_stranded: row.is_stranded });
         }
         let copy = self.held.take().map(|held| {
-            if let Role::Leader(leader) = held.1 {
-                leader.resign(&row, cx);
+            let (mut copy, role) = *held;
+            if let Role::Leader(leader) = role {
+                leader.resign(&mut copy, &row, cx);
             }
-            held.0
+            copy
         });
         if row.names(cx.me) {
             let copy = copy.filter(|copy| copy.machine.log == row.log && row.copies.contains(&cx.me));
@@ -91,7 +102,7 @@ impl<R: Room> Shard<R> {
             self.tap.detach();
         }
         match self.held.as_deref_mut() {
-            Some((_, Role::Leader(leader))) => leader.on_link_reset(peer, &self.row, cx),
+            Some((copy, Role::Leader(leader))) => leader.on_link_reset(peer, copy, &self.row, cx),
             // On the new link, it could be taken for the end of a new snapshot.
             Some((_, Role::Follower(unacked))) if is_leader => *unacked = None,
             _ => {}
@@ -150,10 +161,13 @@ impl<R: Room> Shard<R> {
 
     /// Does a bounded amount of work, and says whether more can be done at once.
     pub fn turn(&mut self, cx: &mut Context<R>) -> bool {
-        let has_more = self.tap.send(&self.row, cx);
+        let mut has_more = self.tap.send(&self.row, cx);
+        if self.unswept > 0 {
+            has_more |= self.sweep(cx);
+        }
         let Some((copy, role)) = self.held.as_deref_mut() else { return has_more };
         match role {
-            Role::Leader(leader) => return leader.turn(copy, &self.row, cx) || has_more,
+            Role::Leader(leader) => return leader.turn(copy, cx) || has_more,
             Role::Follower(unacked) => {
                 if let (Some(offset), Some(leader)) = (unacked.take(), self.row.leader()) {
                     cx.send(leader, &Frame::Ack { epoch: self.row.epoch, offset });
@@ -161,26 +175,43 @@ impl<R: Room> Shard<R> {
             }
             Role::Recruit(_) => {}
         }
-        let has_more = copy.apply(copy.commit, cx.now, cx.space) || has_more;
-        copy.log.forget_before(copy.applied);
+        // Nobody waits for a follower's rooms, so it applies many entries together, while the shard is in the cache.
+        if copy.commit - copy.applied >= PIECE as u64 {
+            has_more |= copy.catch_up(cx.now, cx.space);
+        }
         has_more
     }
 
-    /// Says whether it needs the next tick, and so a turn as well.
-    pub fn tick(&mut self, patience: Micros, cx: &mut Context<R>) -> bool {
-        self.tap.tick(&self.row, cx);
-        let Some((copy, Role::Leader(leader))) = self.held.as_deref_mut() else { return false };
-        leader.tick(copy, &self.row, patience, cx)
+    /// Does what can wait for a second, and says whether any of it is left. A turn must follow.
+    pub fn tidy(&mut self, patience: Micros, cx: &mut Context<R>) -> bool {
+        self.tap.tell_cursor(&self.row, cx);
+        let mut is_busy = false;
+        if let Some((copy, role)) = self.held.as_deref_mut() {
+            if let Role::Leader(leader) = role {
+                is_busy = leader.tidy(copy, patience, cx);
+            } else {
+                is_busy = copy.catch_up(cx.now, cx.space);
+            }
+            if self.unswept == 0 {
+                self.unswept = copy.machine.rooms().len();
+                if let Role::Leader(leader) = role {
+                    leader.begin_sweep(copy, cx);
+                }
+            }
+        }
+        self.bytes_held = self.shrink();
+        is_busy
     }
 
-    /// Looks after every `stride`th room from `first`, and says whether that appended anything.
-    pub fn sweep(&mut self, first: usize, stride: usize, age_max: Millis, cx: &mut Context<R>) -> bool {
-        let Some((copy, role)) = self.held.as_deref_mut() else { return false };
-        let mut leader = if let Role::Leader(leader) = role { Some(leader) } else { None };
-        leader.take_if(|leader| !leader.is_caught_up(copy));
-        let (clock, end, mut commands) = (copy.clock(cx.now), copy.log.end(), Vec::new());
-        copy.machine.sweep(first, stride, |id, room| {
-            room.trim(clock, age_max, &cx.space.settings);
+    /// Says whether rooms are left. It goes backwards, since a room that is forgotten gives its place to the last.
+    fn sweep(&mut self, cx: &mut Context<R>) -> bool {
+        let places = self.unswept.saturating_sub(SWEEP)..self.unswept;
+        self.unswept = places.start;
+        let Some((copy, role)) = self.held.as_deref_mut() else { return self.unswept > 0 };
+        let leader = if let Role::Leader(leader) = role { Some(leader).filter(|it| it.does_upkeep()) } else { None };
+        let (clock, mut commands) = (copy.clock(cx.now), Vec::new());
+        copy.machine.sweep(places, |id, room| {
+            room.trim(clock, cx.age_max, &cx.space.settings);
             if leader.is_some() {
                 let mut command = Vec::new();
                 room.upkeep(clock, &|source| cx.roster.is_gone(source, cx.now), &mut command);
@@ -189,30 +220,19 @@ impl<R: Room> Shard<R> {
         });
         if let Some(leader) = leader {
             commands.iter().for_each(|(id, command)| leader.upkeep(*id, command, copy, cx.now));
-            if first == 0 {
-                leader.forget_ended(copy, cx);
-            }
         }
-        copy.log.end() > end
+        self.unswept > 0
     }
 
-    /// Counts its memory, having first given back what it no longer needs if `shrinks`.
-    pub fn bytes_held(&mut self, shrinks: bool) -> usize {
-        let weigh = |tape: &mut Tape| tape.weigh(shrinks);
-        if shrinks {
-            self.tap.shrink();
-        }
-        let tap = self.tap.tapes().into_iter().map(weigh).sum::<usize>() + self.tap.bytes_held();
+    /// Gives back the memory that it no longer needs, and counts the rest.
+    fn shrink(&mut self) -> usize {
+        let tap = self.tap.shrink();
         let Some((copy, role)) = self.held.as_deref_mut() else { return tap };
-        if shrinks {
-            copy.machine.shrink();
-        }
         let role = match role {
             Role::Leader(leader) => leader.bytes_held(),
             Role::Follower(_) => 0,
             Role::Recruit(receiver) => receiver.unread.bytes_held(),
         };
-        let tapes: usize = copy.machine.tapes().chain([&mut copy.log]).map(weigh).sum();
-        tap + role + tapes + copy.machine.bytes_held() + size_of::<(Copy<R>, Role)>()
+        tap + role + copy.log.shrink() + copy.machine.shrink() + size_of::<(Copy<R>, Role)>()
     }
 }

@@ -115,7 +115,7 @@ impl Receiver {
                 Part::Begin { index, now: latest, clock, intakes, rooms } => {
                     let mut machine = Machine::new(copy.machine.log);
                     (machine.index, machine.now) = (index, latest);
-                    let gateway = |(source, intake)| (source, Gateway { intake, feed: Feed::default() });
+                    let gateway = |(source, intake)| (source, Gateway { intake, ..Gateway::default() });
                     machine.gateways = intakes.into_iter().map(gateway).collect();
                     machine.missing = rooms.into_iter().map(|id| (id, ())).collect();
                     *copy = Copy::new(machine, offset, clock, now);

@@ -24,7 +24,8 @@ pub(crate) struct Tap {
     /// The beginning of an item that comes in pieces.
     partial: Tape,
     cursor: u64,
-    cursor_told: u64,
+    /// How much it has had of its feed since it last told its cursor.
+    bytes_untold: usize,
 }
 
 impl Tap {
@@ -57,6 +58,9 @@ impl Tap {
         if !self.tokens.is_empty() {
             self.waiting_since.get_or_insert(cx.now);
         }
+        if self.bytes_untold >= wire::PIECE {
+            self.tell_cursor(row, cx);
+        }
         let (Some(leader), Some(source), true) = (row.leader(), cx.roster.own(), self.is_used()) else { return false };
         if self.sent >= Some(self.queue.end()) || !cx.links.has_room(leader) {
             return false;
@@ -64,21 +68,25 @@ impl Tap {
         if self.sent.is_none() {
             cx.send(leader, &Frame::Row(row.clone()));
             cx.send(leader, &Frame::Attach { epoch: row.epoch, source, attempt: self.attempt, cursor: self.cursor });
-            self.cursor_told = self.cursor;
+            self.bytes_untold = 0;
         }
         let offset = self.sent.unwrap_or(0).max(self.queue.start());
         let bytes = Bytes::new(self.queue.piece(offset));
         if !bytes.is_empty() {
-            cx.send(leader, &Frame::Publish { offset, bytes });
+            cx.send(leader, &Frame::Publish { source, offset, bytes });
         }
         self.sent = Some(offset + bytes.len() as u64);
         self.sent < Some(self.queue.end())
     }
 
-    pub fn tick<R: Room>(&mut self, row: &Row, cx: &mut Context<R>) {
-        if let Some(leader) = row.leader().filter(|_| self.sent.is_some() && self.cursor_told < self.cursor) {
-            self.cursor_told = self.cursor;
-            cx.send(leader, &Frame::Fed { cursor: self.cursor });
+    /// Lets the copies forget what this gateway has had.
+    pub fn tell_cursor<R: Room>(&mut self, row: &Row, cx: &mut Context<R>) {
+        if let (Some(leader), Some(source)) = (row.leader(), cx.roster.own())
+            && self.sent.is_some()
+            && self.bytes_untold > 0
+        {
+            self.bytes_untold = 0;
+            cx.send(leader, &Frame::Fed { source, cursor: self.cursor });
         }
     }
 
@@ -87,6 +95,7 @@ impl Tap {
         if attempt != self.attempt {
             return Some(());
         }
+        self.bytes_untold += bytes.len();
         if self.partial.is_empty() {
             let used = self.read_items(bytes, cx)?;
             self.partial.writer().extend_from_slice(&bytes[used..]);
@@ -144,16 +153,10 @@ impl Tap {
         Some(())
     }
 
-    pub fn tapes(&mut self) -> [&mut Tape; 2] {
-        [&mut self.queue, &mut self.partial]
-    }
-
-    pub fn shrink(&mut self) {
+    /// Gives back the memory that it no longer needs, and counts the rest.
+    pub fn shrink(&mut self) -> usize {
+        let tapes = self.queue.shrink() + self.partial.shrink();
         self.tokens.shrink_to(self.queue.bytes_held() / size_of::<u64>());
-    }
-
-    /// All but the tapes'.
-    pub fn bytes_held(&self) -> usize {
-        self.tokens.capacity() * size_of::<u64>()
+        tapes + self.tokens.capacity() * size_of::<u64>()
     }
 }

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A tape this small is never shrunk, or a quiet shard would allocate for each message.
+const KEPT: usize = 512;
+
 /// Queues, logs and feeds are all tapes, sent by offset. So one frame carries many short messages or a piece of a long
 /// one, and nothing is allocated for a message.
 #[derive(Default, Serialize, Deserialize)]
@@ -75,13 +78,11 @@ impl Tape {
         self.forget_before(self.start() + count as u64);
     }
 
-    /// As `bytes_held`. If `shrinks`, it first gives back what it has not needed since it last did.
-    pub fn weigh(&mut self, shrinks: bool) -> usize {
-        if shrinks {
-            let needed = std::mem::take(&mut self.peak).max(self.bytes.len());
-            if self.bytes.capacity() > 4 * needed {
-                self.bytes.shrink_to(2 * needed);
-            }
+    /// Gives back what it has not needed since the last call, and returns `bytes_held`.
+    pub fn shrink(&mut self) -> usize {
+        let needed = std::mem::take(&mut self.peak).max(self.bytes.len());
+        if self.bytes.capacity() > (4 * needed).max(KEPT) {
+            self.bytes.shrink_to(2 * needed);
         }
         self.bytes_held()
     }

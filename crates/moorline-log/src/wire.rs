@@ -32,11 +32,13 @@ pub(crate) enum Frame<'a> {
     },
     /// The next bytes of the sender's queue.
     Publish {
+        source: Source,
         offset: u64,
         bytes: &'a Bytes,
     },
     /// The sender has had that many items.
     Fed {
+        source: Source,
         cursor: u64,
     },
 

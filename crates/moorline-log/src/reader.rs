@@ -1,0 +1,45 @@
+//! What a leader knows of a gateway that has asked for its feed.
+
+use crate::feed::Feed;
+use crate::shard::Context;
+use crate::wire::Frame;
+use crate::{Id, Room};
+use serde_bytes::Bytes;
+
+pub(crate) struct Reader {
+    pub id: Id,
+    attempt: u32,
+    /// An offset in the feed's tape, or `None` while it must be told of a gap.
+    sent: Option<u64>,
+    /// It is in its machine's `owed`.
+    pub is_owed: bool,
+}
+
+impl Reader {
+    /// `feed` must have been trimmed to `cursor`.
+    pub fn new(id: Id, attempt: u32, cursor: u64, feed: &Feed) -> Self {
+        Self { id, attempt, sent: (feed.floor() == cursor).then(|| feed.tape.start()), is_owed: false }
+    }
+
+    pub fn has_all(&self, feed: &Feed) -> bool {
+        self.sent == Some(feed.tape.end())
+    }
+
+    /// Sends a frame, and says whether more could go at once.
+    pub fn send<R: Room>(&mut self, feed: &Feed, cx: &mut Context<R>) -> bool {
+        let Self { id, attempt, .. } = *self;
+        if self.has_all(feed) || !cx.links.has_room(id) {
+            return false;
+        }
+        if let Some(sent) = self.sent.filter(|&sent| sent >= feed.tape.start()) {
+            let bytes = Bytes::new(feed.tape.piece(sent));
+            cx.send(id, &Frame::Feed { attempt, bytes });
+            self.sent = Some(sent + bytes.len() as u64);
+        } else {
+            let Some(own) = feed.own_dropped() else { return false };
+            cx.send(id, &Frame::Skip { attempt, cursor: feed.floor(), own });
+            self.sent = Some(feed.tape.start());
+        }
+        !self.has_all(feed)
+    }
+}
