@@ -1,15 +1,14 @@
 //! A stream of bytes that is written at its end and forgotten from its start.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A tape this small is never shrunk, or a quiet shard would allocate for each message.
 const KEPT: usize = 512;
 
 /// Queues, logs and feeds are all tapes, sent by offset. So one frame carries many short messages or a piece of a long
 /// one, and nothing is allocated for a message.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Tape {
-    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     /// The offset of `bytes[0]`.
     base: u64,
@@ -89,5 +88,18 @@ impl Tape {
 
     pub fn bytes_held(&self) -> usize {
         self.bytes.capacity()
+    }
+}
+
+/// Only the bytes that it has not forgotten. Their offsets begin again at 0.
+impl Serialize for Tape {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.all())
+    }
+}
+
+impl<'de> Deserialize<'de> for Tape {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self { bytes: serde_bytes::deserialize(deserializer)?, ..Self::default() })
     }
 }

@@ -1,0 +1,379 @@
+//! Short stories of a few nodes, whose every byte the test carries by hand.
+
+mod common;
+
+use common::{Act, Chain, Command, Told};
+use moorline_log::{Change, Event, Id, LinkError, Member, Micros, Node, Part, Plan, RestoreError, RoomId, Row, State};
+
+const SECOND: Micros = 1_000_000;
+const ROOM: RoomId = RoomId::Players(7);
+const ONE_SHARD: Part = Part { index: 0, count: 1, shards: 1 };
+const HISTORY_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, PartialEq)]
+enum Heard {
+    /// The command's ID, and the room's count with it.
+    Item(u64, u64),
+    Dropped,
+    Gap,
+    Lost,
+    Unanswered(u64, bool),
+    Stranded(bool),
+    BadLink(LinkError),
+}
+
+fn flush(node: &mut Node<Chain>, now: Micros, heard: &mut Vec<Heard>) {
+    node.flush(now, &mut |event| {
+        heard.push(match event {
+            Event::Item { bytes, .. } => match postcard::from_bytes(bytes).unwrap() {
+                Told { command: Command { act: Act::Drop(_), .. }, .. } => Heard::Dropped,
+                Told { command, count, .. } => Heard::Item(command.id, count),
+            },
+            Event::Gap { .. } => Heard::Gap,
+            Event::Lost { .. } => Heard::Lost,
+            Event::Unanswered { own, is_logged, .. } => Heard::Unanswered(own.token, is_logged),
+            Event::Stranded { is_stranded, .. } => Heard::Stranded(is_stranded),
+            Event::BadLink { error, .. } => Heard::BadLink(error),
+        });
+    });
+}
+
+fn submit(node: &mut Node<Chain>, room: RoomId, id: u64, act: Act, padding: usize) {
+    node.submit(room, id, |out| {
+        postcard::to_io(&Command { id, act }, &mut *out).unwrap();
+        out.resize(out.len() + padding, 1);
+    });
+}
+
+fn id(number: usize) -> Id {
+    Id { number: number as u16, process: 1 }
+}
+
+struct Cluster {
+    plan: Plan,
+    nodes: Vec<Node<Chain>>,
+    heard: Vec<Vec<Heard>>,
+    now: Micros,
+}
+
+impl Cluster {
+    fn new(count: usize, shards: u16, copies: &[usize]) -> Self {
+        let address = ([127, 0, 0, 1], 1).into();
+        let member = |number| Member { id: id(number), since: 0, zone: 0, address, lease_s: 60, state: State::Up };
+        let mut plan = Plan::new(shards);
+        plan.apply(1, &Change { members: (0..count).map(member).collect(), ..Change::default() });
+        let nodes = (0..count).map(|number| Node::new(id(number), Part { shards, ..ONE_SHARD }, HISTORY_MS)).collect();
+        let mut cluster = Self { plan, nodes, heard: vec![Vec::new(); count], now: 0 };
+        cluster.place(1, copies, None, &Vec::from_iter(0..count));
+        cluster
+    }
+
+    /// Gives all shards that row, and tells only the gateways in `told`.
+    fn place(&mut self, log: u64, copies: &[usize], recruit: Option<usize>, told: &[usize]) {
+        let row =
+            Row { log, copies: copies.iter().copied().map(id).collect(), recruit: recruit.map(id), ..Row::default() };
+        let rows = (0..self.plan.rows.len() as u16).map(|shard| (shard, row.clone())).collect();
+        self.plan.apply(self.plan.version + 1, &Change { rows, ..Change::default() });
+        told.iter().for_each(|&number| self.nodes[number].adopt(&self.plan, self.now));
+    }
+
+    fn submit(&mut self, number: usize, id: u64, act: Act) {
+        submit(&mut self.nodes[number], ROOM, id, act, 0);
+    }
+
+    /// Flushes `from`, and takes what it has for `to`.
+    fn take(&mut self, from: usize, to: usize) -> Vec<u8> {
+        flush(&mut self.nodes[from], self.now, &mut self.heard[from]);
+        let mut taken = Vec::new();
+        self.nodes[from].drain(|peer, bytes| {
+            taken.extend(if peer == id(to) { bytes } else { &[] });
+            if peer == id(to) { bytes.len() } else { 0 }
+        });
+        taken
+    }
+
+    fn pass(&mut self, from: usize, to: usize) -> usize {
+        let bytes = self.take(from, to);
+        self.nodes[to].receive(id(from), &bytes);
+        bytes.len()
+    }
+
+    /// Runs those gateways until they have nothing to say to each other.
+    fn settle(&mut self, among: &[usize]) {
+        let pairs = || among.iter().flat_map(|&from| among.iter().map(move |&to| (from, to)));
+        while pairs().map(|(from, to)| self.pass(from, to)).sum::<usize>() > 0
+            || among.iter().any(|&number| self.nodes[number].deadline() == Some(0))
+        {}
+    }
+
+    fn run(&mut self, among: &[usize], duration: Micros) {
+        for _ in 0..duration / 100_000 {
+            self.now += 100_000;
+            self.settle(among);
+        }
+    }
+
+    fn is_recruit_ready(&self, leader: usize) -> bool {
+        !self.nodes[leader].report(self.now).ready.is_empty()
+    }
+}
+
+/// Seeds seldom find this. The new leader does not know that its last entry was committed.
+#[test]
+fn a_recruit_must_reach_the_end_of_the_inherited_log() {
+    let mut cluster = Cluster::new(3, 1, &[0, 1]);
+    cluster.submit(0, 1, Act::Join);
+    cluster.settle(&[0, 1]);
+    assert_eq!(cluster.heard[0], [Heard::Item(1, 1)]);
+    assert_eq!(cluster.nodes[1].rooms().count(), 0, "it has not heard of the commit");
+
+    cluster.place(1, &[1, 0], Some(2), &[1, 2]);
+    let mut bytes = cluster.take(1, 2).into_iter();
+    while cluster.pass(2, 1) == 0 {
+        cluster.nodes[2].receive(id(1), &[bytes.next().unwrap()]);
+    }
+    cluster.take(1, 0);
+    assert!(!cluster.is_recruit_ready(1), "it has only the snapshot");
+
+    cluster.nodes[2].receive(id(1), bytes.as_slice());
+    cluster.settle(&[1, 2]);
+    assert!(cluster.is_recruit_ready(1));
+    cluster.place(1, &[2], None, &[2]);
+    cluster.submit(2, 2, Act::Join);
+    cluster.settle(&[2]);
+    assert_eq!(cluster.heard[2], [Heard::Item(2, 2)]);
+}
+
+#[test]
+fn a_ready_recruit_is_awaited_before_any_row_lists_it() {
+    let mut cluster = Cluster::new(3, 1, &[0, 1]);
+    cluster.place(1, &[0, 1], Some(2), &[0, 1, 2]);
+    cluster.settle(&[0, 1, 2]);
+    assert!(cluster.is_recruit_ready(0));
+    cluster.submit(0, 1, Act::Join);
+    cluster.settle(&[0, 1]);
+    assert_eq!(cluster.heard[0], []);
+    cluster.settle(&[0, 2]);
+    assert_eq!(cluster.heard[0], [Heard::Item(1, 1)]);
+}
+
+#[test]
+fn a_deposed_leader_commits_nothing_and_learns_of_it_from_its_followers() {
+    let mut cluster = Cluster::new(3, 1, &[0, 1, 2]);
+    cluster.submit(0, 1, Act::Join);
+    cluster.settle(&[0, 1, 2]);
+    cluster.place(1, &[1, 2], None, &[1, 2]);
+    cluster.submit(1, 2, Act::Join);
+    cluster.settle(&[1, 2]);
+    cluster.submit(0, 3, Act::Say);
+    cluster.settle(&[0, 1, 2]);
+    assert_eq!(cluster.heard[0], [Heard::Item(1, 1), Heard::Item(2, 2), Heard::Item(3, 3)]);
+    assert!(!cluster.nodes[0].holds_copies());
+}
+
+#[test]
+fn a_gateway_that_is_long_behind_is_told_of_the_gap_and_of_what_was_logged() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    cluster.run(&[0, 1], 2 * SECOND);
+    cluster.submit(1, 2, Act::Say);
+    cluster.pass(1, 0);
+    cluster.take(0, 1);
+    cluster.submit(1, 3, Act::Say);
+    cluster.run(&[0], 13 * SECOND);
+    (0..2).for_each(|number| cluster.nodes[number].link_reset(id(1 - number)));
+    cluster.settle(&[0, 1]);
+    assert_eq!(cluster.heard[1], [Heard::Item(1, 1), Heard::Gap, Heard::Unanswered(2, true), Heard::Item(3, 3)]);
+}
+
+#[test]
+fn what_a_lost_log_left_unanswered_goes_to_no_other() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    cluster.take(1, 0);
+    let stranded = Row { is_stranded: true, ..cluster.plan.rows[0].clone() };
+    cluster.plan.apply(5, &Change { rows: vec![(0, stranded)], ..Change::default() });
+    cluster.nodes[1].adopt(&cluster.plan, 0);
+    cluster.run(&[1], 20 * SECOND);
+    assert_eq!(cluster.heard[1], [Heard::Stranded(true)]);
+    assert_eq!(cluster.nodes[1].waiting_since(0), Some(0));
+
+    cluster.place(2, &[1], None, &[1]);
+    cluster.settle(&[1]);
+    cluster.submit(1, 2, Act::Join);
+    cluster.settle(&[1]);
+    assert_eq!(
+        cluster.heard[1][1..],
+        [Heard::Lost, Heard::Unanswered(1, false), Heard::Stranded(false), Heard::Item(2, 1)]
+    );
+}
+
+#[test]
+fn a_long_message_fills_its_own_queue_and_shares_the_link() {
+    let mut cluster = Cluster::new(2, 2, &[0]);
+    let other = (0..).map(RoomId::Players).find(|room| room.shard(2) != ROOM.shard(2)).unwrap();
+    submit(&mut cluster.nodes[1], ROOM, 1, Act::Say, 4 << 20);
+    assert!(cluster.pass(1, 0) < 100_000);
+    assert!(!cluster.nodes[1].has_room(ROOM) && cluster.nodes[1].has_room(other));
+    submit(&mut cluster.nodes[1], other, 2, Act::Say, 0);
+    assert!(cluster.pass(1, 0) < 100_000);
+    cluster.pass(0, 1);
+    cluster.take(1, 1);
+    assert_eq!(cluster.heard[1], [Heard::Item(2, 1)]);
+    cluster.settle(&[0, 1]);
+    assert_eq!(cluster.heard[1], [Heard::Item(2, 1), Heard::Item(1, 1)]);
+    assert!(cluster.nodes[1].has_room(ROOM));
+
+    cluster.run(&[0, 1], 6 * SECOND);
+    assert!(cluster.nodes.iter().all(|node| node.bytes_held() < 20_000 && node.deadline().is_none()));
+}
+
+#[test]
+fn a_snapshot_comes_in_short_steps_while_its_rooms_change() {
+    let (mut cluster, rooms) = (Cluster::new(2, 1, &[0]), || (0..2000).map(RoomId::Players));
+    for room in rooms() {
+        submit(&mut cluster.nodes[0], room, 1, Act::Join, 0);
+        submit(&mut cluster.nodes[0], room, 2, Act::Say, 1000);
+    }
+    cluster.settle(&[0]);
+    cluster.place(1, &[0], Some(1), &[0, 1]);
+    let mut steps = 0;
+    while !cluster.is_recruit_ready(0) {
+        rooms().step_by(100).for_each(|room| submit(&mut cluster.nodes[0], room, 3, Act::Say, 0));
+        assert!(cluster.pass(0, 1) < 100_000);
+        cluster.pass(1, 0);
+        steps += 1;
+    }
+    assert!(steps > 20, "{steps}");
+    cluster.settle(&[0, 1]);
+    cluster.place(1, &[1], None, &[1]);
+    rooms().for_each(|room| submit(&mut cluster.nodes[1], room, 4, Act::Say, 0));
+    cluster.settle(&[1]);
+    let counts = rooms().map(|room| Heard::Item(4, if room.name() % 100 == 0 { 3 + steps } else { 3 }));
+    assert_eq!(cluster.heard[1], counts.collect::<Vec<_>>());
+}
+
+#[test]
+fn history_yields_to_the_budget_and_grows_back() {
+    let mut cluster = Cluster::new(2, 1, &[0, 1]);
+    cluster.submit(0, 1, Act::Join);
+    let talk = |cluster: &mut Cluster, seconds| {
+        for _ in 0..10 * seconds {
+            submit(&mut cluster.nodes[0], ROOM, 2, Act::Say, 10_000);
+            cluster.run(&[0, 1], 100_000);
+        }
+        [0, 1].map(|number| cluster.nodes[number].bytes_held())
+    };
+    assert!(talk(&mut cluster, 40).iter().all(|&held| held > 3_900_000));
+    cluster.nodes[1].set_budget(1_000_000);
+    talk(&mut cluster, 2);
+    for _ in 0..20 {
+        let held = talk(&mut cluster, 1);
+        assert!(held[0] > 4_000_000 && (500_000..1_150_000).contains(&held[1]), "{held:?}");
+    }
+    cluster.nodes[1].set_budget(usize::MAX);
+    assert!(talk(&mut cluster, 30)[1] > 3_000_000);
+    assert!(cluster.heard[0].iter().all(|heard| matches!(heard, Heard::Item(..))));
+}
+
+#[test]
+fn another_version_or_part_is_a_clear_error_and_a_reset_mends_the_link() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    for (place, byte, error) in
+        [(7, 2, LinkError::Version(2)), (8, 5, LinkError::Shard(5)), (9, 99, LinkError::Malformed)]
+    {
+        let mut bytes = cluster.take(1, 0);
+        bytes[place] = byte;
+        cluster.nodes[0].receive(id(1), &bytes);
+        cluster.take(0, 1);
+        assert_eq!(cluster.heard[0].pop(), Some(Heard::BadLink(error)));
+        (0..2).for_each(|number| cluster.nodes[number].link_reset(id(1 - number)));
+    }
+    cluster.settle(&[0, 1]);
+    assert_eq!(cluster.heard[1], [Heard::Item(1, 1)]);
+}
+
+#[test]
+fn a_message_allocates_nothing() {
+    let mut cluster = Cluster::new(4, 1, &[0, 1, 2]);
+    (0..4).for_each(|number| cluster.submit(number, 1, Act::Join));
+    cluster.settle(&[0, 1, 2, 3]);
+    let (mut wire, mut items) = (Vec::with_capacity(1 << 20), 0);
+    let mut talk = || {
+        for _ in 0..10_000 {
+            cluster.now += 1000;
+            // A `Say` would add to the room's own history.
+            submit(&mut cluster.nodes[3], ROOM, 2, Act::Drop(moorline_log::Source(0)), 40);
+            for (from, to) in (0..4).flat_map(|from| (0..4).map(move |to| (from, to))) {
+                cluster.nodes[from].flush(cluster.now, &mut |_| items += 1);
+                wire.clear();
+                cluster.nodes[from].drain(|peer, bytes| {
+                    wire.extend(if peer == id(to) { bytes } else { &[] });
+                    if peer == id(to) { bytes.len() } else { 0 }
+                });
+                cluster.nodes[to].receive(id(from), &wire);
+            }
+        }
+    };
+    talk();
+    let allocations = allocation_counter::measure(talk).count_total;
+    assert!(items > 79_000 && allocations < 100, "{allocations} allocations for {items} items");
+}
+
+#[test]
+fn a_lone_node_answers_in_one_flush_and_then_sleeps() {
+    let (mut node, mut heard) = (Node::<Chain>::lone(Part::new(0, 1), 5, HISTORY_MS), Vec::new());
+    submit(&mut node, ROOM, 1, Act::Join, 0);
+    submit(&mut node, ROOM, 2, Act::Leave, 0);
+    flush(&mut node, SECOND, &mut heard);
+    assert_eq!(heard, [Heard::Item(1, 1), Heard::Item(2, 2)]);
+    assert!(!node.has_unsent());
+    let mut wakes = 0;
+    while let Some(deadline) = node.deadline() {
+        flush(&mut node, deadline.max(SECOND), &mut heard);
+        wakes += 1;
+        assert!(wakes < 30);
+    }
+    assert_eq!(node.rooms().count(), 0);
+}
+
+/// A lone node of one shard, in which `ROOM` has had a join and a message.
+const SAVED_V1: &[u8] = &[
+    1, 0, 1, 1, 1, 220, 139, 237, 245, 219, 167, 216, 223, 182, 1, 2, 208, 15, 1, 1, 7, 22, 2, 231, 223, 141, 172, 213,
+    188, 212, 254, 253, 1, 1, 128, 128, 4, 1, 0, 3, 3, 0, 0, 0,
+];
+
+#[test]
+fn a_lone_node_passes_to_another_process_with_its_rooms_and_its_clock() {
+    let (mut node, mut heard) = (Node::<Chain>::lone(ONE_SHARD, 5, HISTORY_MS), Vec::new());
+    submit(&mut node, ROOM, 1, Act::Join, 0);
+    submit(&mut node, ROOM, 2, Act::Say, 3);
+    flush(&mut node, SECOND, &mut heard);
+    let mut saved = Vec::new();
+    node.save(3 * SECOND, &mut saved);
+    assert_eq!(saved, SAVED_V1);
+
+    let mut next = Node::<Chain>::restore(ONE_SHARD, SAVED_V1, HISTORY_MS, 900 * SECOND).unwrap();
+    saved.clear();
+    next.save(900 * SECOND, &mut saved);
+    assert_eq!(saved[5..], SAVED_V1[5..], "all but the plan's version is the same");
+
+    // The old process has ended, so the room drops it, which is the third command, and is forgotten.
+    submit(&mut next, ROOM, 3, Act::Join, 0);
+    let mut told = Vec::new();
+    next.flush(901 * SECOND, &mut |event| {
+        let Event::Item { bytes, .. } = event else { panic!("{event:?}") };
+        told.push(postcard::from_bytes::<Told>(bytes).map(|it| (it.log, it.index, it.count, it.now)).unwrap());
+    });
+    assert_eq!(told, [(node.row(0).log, 4, 1, 3000)]);
+}
+
+#[test]
+fn saved_rooms_that_cannot_be_read_are_refused() {
+    let error = |part, bytes: &[u8]| Node::<Chain>::restore(part, bytes, HISTORY_MS, 0).err();
+    assert_eq!(error(Part::new(0, 1), SAVED_V1), Some(RestoreError::Part));
+    assert_eq!(error(ONE_SHARD, &[2]), Some(RestoreError::Version(2)));
+    assert_eq!(error(ONE_SHARD, &[SAVED_V1, &[0]].concat()), Some(RestoreError::Malformed));
+    (0..SAVED_V1.len()).for_each(|end| assert_eq!(error(ONE_SHARD, &SAVED_V1[..end]), Some(RestoreError::Malformed)));
+}

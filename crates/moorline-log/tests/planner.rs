@@ -1,0 +1,132 @@
+//! The planner's rules that the simulation's faults do not pin down.
+
+use moorline_log::{Change, Id, Member, Micros, Plan, Planner, Report, SILENT_AFTER, Sighting, State};
+
+const SECOND: Micros = 1_000_000;
+const TICK: Micros = 20_000;
+
+fn id(number: u16) -> Id {
+    Id { number, process: 1 }
+}
+
+/// Every recruit is ready at the next tick.
+struct Cluster {
+    plan: Plan,
+    planner: Planner,
+    reports: Vec<Report>,
+    /// Those that are not heard at all.
+    silent: Vec<u16>,
+    now: Micros,
+    rows_changed: usize,
+}
+
+impl Cluster {
+    fn new(count: u16) -> Self {
+        let address = ([127, 0, 0, 1], 1).into();
+        let member = |number| Member { id: id(number), since: 0, zone: 0, address, lease_s: 30, state: State::Up };
+        let mut plan = Plan::new(60);
+        plan.apply(1, &Change { members: (0..count).map(member).collect(), ..Change::default() });
+        let reports = vec![Report::default(); count.into()];
+        let mut cluster = Self { plan, planner: Planner::new(1), reports, silent: Vec::new(), now: 0, rows_changed: 0 };
+        cluster.run(SECOND);
+        cluster
+    }
+
+    /// Returns how many rows changed.
+    fn run(&mut self, duration: Micros) -> usize {
+        self.rows_changed = 0;
+        for _ in 0..duration / TICK {
+            self.now += TICK;
+            for (number, report) in (0..).zip(&mut self.reports) {
+                let rows = (0..).zip(&self.plan.rows).filter(|(_, row)| row.leader() == Some(id(number)));
+                report.ready =
+                    rows.filter(|(_, row)| row.recruit.is_some()).map(|(shard, row)| (shard, row.epoch)).collect();
+            }
+            let heard = (0..).zip(&self.reports).filter(|(number, _)| !self.silent.contains(number));
+            let sightings: Vec<_> =
+                heard.map(|(number, report)| Sighting { id: id(number), silence_us: 0, report }).collect();
+            if let Some(change) = self.planner.plan(&self.plan, self.now, &sightings) {
+                self.plan.apply(self.plan.version + 1, &change);
+                self.rows_changed += change.rows.len();
+                assert!(self.plan.rows.iter().all(|row| row.copies.len() >= 2), "{change:?}");
+            }
+        }
+        self.rows_changed
+    }
+
+    fn load(&self, number: u16) -> usize {
+        self.plan.rows.iter().filter(|row| row.names(id(number))).count()
+    }
+
+    fn state(&self, number: u16) -> State {
+        self.plan.members[&number].state
+    }
+}
+
+#[test]
+fn a_member_lapses_a_whole_lease_after_the_last_new_planner_saw_it_silent() {
+    let mut cluster = Cluster::new(4);
+    cluster.silent = vec![3];
+    cluster.run(SILENT_AFTER + 25 * SECOND);
+    assert_eq!((cluster.state(3), cluster.load(3)), (State::Silent, 0));
+    cluster.planner = Planner::new(2);
+    cluster.run(30 * SECOND);
+    assert_eq!(cluster.state(3), State::Silent);
+    cluster.run(2 * TICK);
+    assert_eq!(cluster.state(3), State::Lapsed);
+    cluster.silent.clear();
+    cluster.run(SECOND);
+    assert_eq!((cluster.state(3), cluster.load(3)), (State::Up, 45));
+}
+
+#[test]
+fn a_log_is_replaced_only_once_every_copy_has_ended() {
+    let mut cluster = Cluster::new(6);
+    let old = cluster.plan.rows[0].clone();
+    cluster.silent = old.copies.iter().map(|id| id.number).collect();
+    for &id in &old.copies {
+        cluster.run(100 * SECOND);
+        let row = &cluster.plan.rows[0];
+        assert_eq!((row.log, &row.copies, row.is_stranded), (old.log, &old.copies, true));
+        cluster.plan.apply(cluster.plan.version + 1, &Change { ended: vec![id], ..Change::default() });
+    }
+    cluster.run(TICK);
+    let row = &cluster.plan.rows[0];
+    assert!(row.log != old.log && row.copies.len() == 3 && !row.is_stranded, "{row:?}");
+}
+
+#[test]
+fn one_accuser_is_believed_after_a_second_and_a_bench_doubles() {
+    let mut cluster = Cluster::new(6);
+    for lasts in [5 * SECOND, 10 * SECOND] {
+        cluster.reports[0].late = vec![id(5)];
+        assert_eq!(cluster.run(SECOND), 0);
+        cluster.run(5 * TICK);
+        cluster.reports[0].late.clear();
+        cluster.run(lasts - 2 * TICK);
+        assert_eq!((cluster.load(0), cluster.load(5)), (36, 0));
+        cluster.run(SECOND);
+        assert_eq!(cluster.load(5), 30);
+    }
+}
+
+#[test]
+fn nobody_is_benched_while_over_a_third_are_slow() {
+    let mut cluster = Cluster::new(6);
+    for report in &mut cluster.reports[..3] {
+        (report.is_slow, report.late) = (true, vec![id(5)]);
+    }
+    assert_eq!(cluster.run(10 * SECOND), 0);
+}
+
+#[test]
+fn leavers_and_a_benched_gateway_come_to_rest_on_two_copies() {
+    let mut cluster = Cluster::new(6);
+    for report in &mut cluster.reports[..4] {
+        (report.is_leaving, report.late) = (true, vec![id(5)]);
+    }
+    cluster.run(SECOND);
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|number| cluster.load(number)), [0, 0, 0, 0, 60, 60]);
+    assert!(cluster.plan.rows.iter().all(|row| row.leader() == Some(id(4))));
+    assert_eq!(cluster.run(SECOND), 0);
+}
