@@ -44,7 +44,7 @@ pub struct Join<'a> {
     pub start: Start,
     /// Whether it may hear entries from before its seat began.
     pub sees_past: bool,
-    /// Whether it takes part in presence: the room hears it come and go, and it is told who is there.
+    /// Whether the room hears it come and go, and counts it among those present.
     pub is_announced: bool,
     /// How long it stays present with no turn.
     pub grace_ms: u32,

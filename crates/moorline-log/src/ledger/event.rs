@@ -50,7 +50,7 @@ pub struct Welcome<'a> {
     pub start: Position,
     /// The room could not begin where it was asked to, so `replay` is empty.
     pub has_gap: bool,
-    /// Who was present at `start`. It is empty unless the join was announced, and is a first one or has a gap.
+    /// Who was present at `start`. It is empty unless the join is a first one, or has a gap.
     #[serde(borrow)]
     pub present: Vec<&'a serde_bytes::Bytes>,
     /// The entries from `start` to this join.

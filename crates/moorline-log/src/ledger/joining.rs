@@ -3,9 +3,13 @@
 use super::rules::Context;
 use super::seats::{Seat, State};
 use super::{End, Entry, Event, Join, Ledger, Position, Replay, Start, Welcome};
-use crate::Source;
+use crate::{Millis, Source};
 use serde_bytes::Bytes;
 use std::collections::BTreeSet;
+
+/// Every copy builds each replay, so a member may have only the longest history in this time, after two at once. Past that it
+/// gets gaps, which also ends the loop of one that reads too slowly ever to catch up.
+const REPLAY_TIME: Millis = 10_000;
 
 impl Ledger {
     pub(super) fn join(&mut self, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {
@@ -37,7 +41,9 @@ impl Ledger {
             (seat.instance, seat.number, seat.since) = (join.instance, self.last_seat, self.history.head());
             (seat.count, seat.last_refused) = (0, 0);
         }
-        self.welcome(&self.seats.all()[at], source, join, is_new, cx);
+        let replay_len = self.welcome(&self.seats.all()[at], source, join, is_new, cx);
+        let paid_at = &mut self.seats.get_mut(at).replays_paid_at;
+        *paid_at = cx.now.max(*paid_at) + replay_len as u64 * REPLAY_TIME / cx.history_len_max.max(1) as u64;
     }
 
     /// Gives the seat's turn to `join`, and ends the turn before with `end`.
@@ -56,7 +62,8 @@ impl Ledger {
         self.seats.set_state(at, State::Attached(source, join.turn));
     }
 
-    fn welcome(&self, seat: &Seat, source: Source, join: &Join<'_>, is_new: bool, cx: &mut Context<'_>) {
+    /// Returns the length of its replay.
+    fn welcome(&self, seat: &Seat, source: Source, join: &Join<'_>, is_new: bool, cx: &mut Context<'_>) -> usize {
         let (end, last) = match seat.state {
             State::Ended { end, index, .. } => (Some(end), index),
             _ => (None, self.history.head()),
@@ -67,21 +74,22 @@ impl Ledger {
             Start::After(position) => (position.log == self.log).then_some(position.index),
             Start::Oldest => Some(oldest.min(last)),
         };
-        let found = asked.filter(|&index| index == last || (oldest..last).contains(&index));
+        let may_replay = seat.replays_paid_at < cx.now + 2 * REPLAY_TIME;
+        let found = asked.filter(|&index| index == last || may_replay && (oldest..last).contains(&index));
         let (start, has_gap) = (Position { log: self.log, index: found.unwrap_or(last) }, found.is_none());
         let mut packed = Vec::new();
         let replay = Replay::new(self.history.copy(start.index, last, &mut packed), &packed, cx.now, seat.number);
-        let lists_present = join.is_announced && (join.is_first || has_gap) && end.is_none();
+        let lists_present = (join.is_first || has_gap) && end.is_none();
         let present = if lists_present { self.present_before(replay) } else { Vec::new() };
         let (turn, &Seat { number: seat, count, last_refused, .. }) = (join.turn, seat);
         let welcome = Welcome { turn, seat, is_new, count, last_refused, start, has_gap, present, replay, end };
         cx.tell([source], &Event::Welcome(welcome));
+        packed.len()
     }
 
     /// Who was present before `replay`, which reaches the head.
     fn present_before<'a>(&'a self, replay: Replay<'a>) -> Vec<&'a Bytes> {
-        let shown = self.seats.all().iter().filter(|seat| seat.is_announced && seat.state.is_present());
-        let mut present = BTreeSet::from_iter(shown.map(|seat| &seat.member[..]));
+        let mut present = BTreeSet::from_iter(self.present.iter().map(|member| &member[..]));
         let changes = replay.filter_map(|replayed| match replayed.entry {
             Entry::Joined(member) => Some((member, false)),
             Entry::Left(member) => Some((member, true)),

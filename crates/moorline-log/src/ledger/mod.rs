@@ -26,7 +26,8 @@ pub use history::{HistoryLimits, Replay, Replayed};
 use crate::{Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
 use rules::Context;
-use seats::{Seats, State};
+use seats::{Name, Seats, State};
+use std::collections::BTreeSet;
 
 /// How long a player's seat is kept once it is not present. After that its undecided messages stay unknown.
 pub const PLAYER_SEAT_TIME: Millis = 600_000;
@@ -40,6 +41,8 @@ pub struct Ledger {
     is_group: bool,
     last_seat: u64,
     seats: Seats,
+    /// Those that the room has heard come, and not go. A join need not search a large room's seats for them.
+    present: BTreeSet<Name>,
     history: History,
 }
 
@@ -49,7 +52,14 @@ impl Room for Ledger {
     fn new(step: &Step) -> Self {
         // A room that is made again must not take an old position or seat for one of its own.
         let (log, is_group) = (mix(step.log ^ mix(step.index)).max(1), matches!(step.room, RoomId::Group(_)));
-        Self { log, is_group, last_seat: 0, seats: Seats::default(), history: History::default() }
+        Self {
+            log,
+            is_group,
+            last_seat: 0,
+            seats: Seats::default(),
+            present: BTreeSet::new(),
+            history: History::default(),
+        }
     }
 
     fn apply(&mut self, step: &Step, command: &[u8], limits: &HistoryLimits, effects: &mut Effects) {
@@ -84,7 +94,7 @@ impl Room for Ledger {
     }
 
     fn bytes_held(&self) -> usize {
-        self.seats.footprint() + self.history.footprint()
+        self.seats.footprint() + self.present.len() * 2 * size_of::<Name>() + self.history.footprint()
     }
 
     fn save(&self, out: &mut Vec<u8>) {

@@ -76,6 +76,7 @@ impl Ledger {
         let seat = &self.seats.all()[at];
         if seat.is_announced {
             let member = &seat.member[..];
+            _ = if is_present { self.present.insert(member.into()) } else { self.present.remove(member) };
             let (kind, entry) =
                 if is_present { (Kind::Joined, Entry::Joined(member)) } else { (Kind::Left, Entry::Left(member)) };
             let index = self.history.push(cx.now, Record::new(kind, member), cx.history_len_max);

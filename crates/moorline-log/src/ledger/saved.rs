@@ -23,7 +23,7 @@ struct Saved<'a> {
 }
 
 pub(super) fn write(ledger: &Ledger, out: &mut Vec<u8>) {
-    let &Ledger { log, is_group, last_seat, ref seats, ref history } = ledger;
+    let &Ledger { log, is_group, last_seat, ref seats, present: _, ref history } = ledger;
     let (history_start, head) = (history.start(), history.head());
     out.push(VERSION);
     encode(&Saved { log, is_group, last_seat, seats: seats.all().into(), due: seats.due(), history_start, head }, out);
@@ -34,5 +34,7 @@ pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
     let (saved, packed) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
     let Saved { log, is_group, last_seat, seats, due, history_start, head } = saved;
     let history = History::load(history_start, packed).filter(|history| history.head() == head)?;
-    Some(Ledger { log, is_group, last_seat, seats: super::Seats::restore(seats.into_owned(), due), history })
+    let shown = seats.iter().filter(|seat| seat.is_announced && seat.state.is_present());
+    let present = shown.map(|seat| seat.member.clone()).collect();
+    Some(Ledger { log, is_group, last_seat, seats: super::Seats::restore(seats.into_owned(), due), present, history })
 }

@@ -56,6 +56,9 @@ pub(super) struct Seat {
     pub last_refused: u64,
     pub grace_ms: u32,
     pub is_announced: bool,
+    /// When its member's replays so far are paid for. Like the history, it may differ between copies.
+    #[serde(skip)]
+    pub replays_paid_at: Millis,
 }
 
 impl Seat {
@@ -63,7 +66,19 @@ impl Seat {
     pub fn vacant(member: &[u8]) -> Self {
         let (member, state) = (Name::from_slice(member), State::Absent { until: Millis::MAX });
         let (instance, attempt, number, since, count, last_refused, grace_ms, is_announced) = Default::default();
-        Self { member, state, instance, attempt, number, since, count, last_refused, grace_ms, is_announced }
+        Self {
+            member,
+            state,
+            instance,
+            attempt,
+            number,
+            since,
+            count,
+            last_refused,
+            grace_ms,
+            is_announced,
+            replays_paid_at: 0,
+        }
     }
 
     fn spilled_len(&self) -> usize {

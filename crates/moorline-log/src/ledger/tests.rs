@@ -244,7 +244,7 @@ fn a_late_joiner_is_told_who_was_present_at_its_start_and_only_if_it_may_see_the
     bench.run(B, Command::Join(Join { is_first: true, ..bench.again(3, "cy", 2) }));
     bench.run(B, Command::Join(Join { sees_past: false, is_announced: false, ..bench.again(4, "spy", 2) }));
     let cy = "welcome 3: seat 3 count 0 at 2 @ada @bo [-bo] [news] [+cy]";
-    assert_eq!(bench.take(B), [cy, "welcome 4: seat 4 count 0 at 5 gap"]);
+    assert_eq!(bench.take(B), [cy, "welcome 4: seat 4 count 0 at 5 gap @ada @cy"]);
 }
 
 #[test]
@@ -309,6 +309,20 @@ fn history_yields_to_its_limit_and_to_the_budget_with_a_gap() {
     assert_eq!(bench.ledger.history.footprint(), 0);
     assert!(bench.resume(A, 5, "ada", 11)[1].contains("at 12 gap"));
     assert!(bench.resume(A, 6, "ada", 12)[1].ends_with("at 12"));
+}
+
+#[test]
+fn a_member_that_asks_for_replays_in_a_loop_gets_gaps_and_no_other_does() {
+    let mut bench = Bench::pair();
+    bench.limits.len_max = 20_000;
+    bench.say(B, 2, 1, &"x".repeat(15_000));
+    let has_gap = |bench: &mut Bench, turn, member| bench.resume(A, turn, member, 2).pop().unwrap().contains("gap");
+    assert_eq!([3, 4, 5, 6, 7].map(|turn| has_gap(&mut bench, turn, "ada")), [false, false, false, true, true]);
+    bench.run(A, Command::Join(Join { start: Start::Oldest, ..first(8, "ada") }));
+    assert_eq!(bench.take(A)[1], "welcome 8: seat 3 count 0 at 3 gap @ada @bo");
+    assert!(!bench.resume(A, 9, "ada", 3)[1].contains("gap") && !has_gap(&mut bench, 10, "bo"));
+    bench.pass(3000, None);
+    assert!(!has_gap(&mut bench, 11, "ada"));
 }
 
 #[test]
