@@ -1,4 +1,4 @@
-//! A game's backend: login, requests, matches, guild chat across gateways, and a game server. docs/guide.md explains it.
+//! A game's backend: login, requests, matches, guild chat across gateways, and a game server. docs/raw-backend.md explains it.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};

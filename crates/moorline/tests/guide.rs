@@ -13,7 +13,7 @@ const LAST_WORDS: &[u8] = b"R\0\0\0\0\0\0\0\x07\0\0\0\x03bye";
 
 #[test]
 fn the_guides_blocks_are_the_whole_example() {
-    let blocks = include_str!("../../../docs/guide.md").split("```rust\n").skip(1);
+    let blocks = include_str!("../../../docs/raw-backend.md").split("```rust\n").skip(1);
     let program = Vec::from_iter(blocks.map(|rest| rest.split_once("```").unwrap().0)).join("\n");
     let (_heading, example) = include_str!("../examples/backend.rs").split_once("\n\n").unwrap();
     assert_eq!(program, example);
