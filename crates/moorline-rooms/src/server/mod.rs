@@ -1,0 +1,106 @@
+//! The gateway's side: logins, requests and seats in rooms, in front of the application's own streams.
+//!
+//! `service` wraps the application's service, and `sorter` its handlers. `session` serves one connection's marked
+//! streams, and asks the `hooks`. The core feeds each seat from its room's shared log, in the format of `frames`.
+//! `control` and `local` are for a game server's own process.
+
+mod alone;
+mod control;
+mod frames;
+mod game;
+mod hooks;
+mod local;
+mod reply;
+mod service;
+mod session;
+mod sorter;
+
+pub use control::{RoomControl, ServerError};
+pub use game::Game;
+pub use hooks::{Refusal, RequestId, RoomHandler, Terms, Verdict};
+pub use reply::Reply;
+pub use sorter::{LoggedIn, player_of};
+
+use moorline::{BindError, Server, ServerBuilder, Service};
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+const NO_ROOMS: &str = "rooms need a lone gateway, or a cluster that was founded with `moorline cluster init`";
+
+/// What one connection may ask for. Start from `default()` and change fields.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct Limits {
+    /// The rooms that it may be in at once. A further join ends with [`End::Full`](crate::End::Full). 64.
+    pub rooms: usize,
+    /// The logins, joins and requests that may await the application's reply. A further one is reset, and the phone
+    /// repeats it. 128.
+    pub calls: usize,
+    /// How many joins a second it may make, after a first twice `rooms`, since each can cost a replay. A further one is
+    /// reset, and the phone repeats it. 8.
+    pub joins_per_second: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { rooms: 64, calls: 128, joins_per_second: 8 }
+    }
+}
+
+struct Shared {
+    hooks: Box<dyn RoomHandler>,
+    limits: Limits,
+}
+
+/// Serves sessions and rooms by an application's rules. It works the same on one gateway and in a cluster.
+///
+/// Moves, drains and take-overs need nothing from the application: a login passes with its connection, and its rooms resume.
+#[must_use]
+pub struct Rooms(Shared);
+
+impl Rooms {
+    /// Runs each of the game's async calls as a task of the current tokio runtime.
+    ///
+    /// # Panics
+    /// Outside a runtime.
+    pub fn new(game: impl Game) -> Self {
+        Self::with_handler(game::Spawner::new(game))
+    }
+
+    /// Calls `handler` on each connection's worker. This needs no runtime.
+    pub fn with_handler(handler: impl RoomHandler) -> Self {
+        Self(Shared { hooks: Box::new(handler), limits: Limits::default() })
+    }
+
+    /// Replaces the default limits.
+    pub fn limits(self, limits: Limits) -> Self {
+        Self(Shared { limits, ..self.0 })
+    }
+
+    /// Starts a server that has only rooms and requests. It closes a connection that sends any other stream, or has not
+    /// logged in after 10 s.
+    pub fn serve(self, builder: ServerBuilder, address: SocketAddr) -> Result<Server, BindError> {
+        self.beside(builder).serve(address, alone::Alone)
+    }
+
+    /// Has `builder`'s server serve rooms too, whether it is then started with handlers or as a listener.
+    ///
+    /// The application gets all datagrams, and every stream that does not begin with [`MARK`](crate::wire::MARK). So it hears
+    /// of a peer's bidirectional stream only at its first byte. Those do not wait for the login: see [`LoggedIn`] and
+    /// [`player_of`]. A connection moves or passes a take-over if the application's part of it can.
+    pub fn beside(self, builder: ServerBuilder) -> ServerBuilder {
+        builder.wrap_service(|service| Arc::new(self.in_front_of(service)))
+    }
+
+    /// The service that [`Self::beside`] puts in the place of `service`.
+    pub fn in_front_of(self, service: Arc<dyn Service>) -> impl Service {
+        service::InFront { shared: Arc::new(self.0), inner: service }
+    }
+}
+
+impl fmt::Debug for Rooms {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Rooms").field(&self.0.limits).finish()
+    }
+}

@@ -1,0 +1,371 @@
+//! One connection's login, requests and seats.
+
+mod seated;
+
+use super::reply::{Calls, Pending};
+use super::{Limits, NO_ROOMS, Refusal, RequestId, Shared, Terms};
+use crate::wire::{self, Broken, CODE_AGAIN, CODE_BROKEN, Cause, DOWN_BODY_MAX, Down, Join, PLAYER_MAX, Up};
+use bytes::Bytes;
+use moorline::{Instant, Micros, SendError, StreamId, Turn};
+use seated::Seated;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+
+const REASON_MAX: usize = 1024;
+
+#[derive(Default)]
+enum Login {
+    #[default]
+    Awaited,
+    Denied,
+    Passed {
+        instance: u64,
+        player: Bytes,
+    },
+}
+
+/// A stream keeps its role until its sending half has ended.
+enum Role {
+    /// Its first frame is not whole, or waits for the login.
+    Opening,
+    /// In these three, its first frame stays unread until the application has replied.
+    Login(Pending<Bytes>),
+    Join(Pending<Terms>),
+    Request(Pending<Bytes>),
+    Seated(Seated),
+    /// It has been finished or reset.
+    Done,
+}
+
+/// What a stream's first frame has come to.
+enum Step {
+    Wait,
+    Become(Role),
+    Answer(Vec<u8>),
+    TryAgain,
+}
+
+impl Step {
+    fn answer(frame: Down<'_>) -> Self {
+        let mut bytes = Vec::new();
+        frame.put(&mut bytes);
+        Self::Answer(bytes)
+    }
+
+    fn end(cause: Cause, reason: &str) -> Self {
+        Self::answer(Down::End { cause, reason: &reason.as_bytes()[..reason.floor_char_boundary(REASON_MAX)] })
+    }
+
+    fn refuse(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Denied(reason) => Self::end(Cause::Denied, &reason),
+            Refusal::TryAgain => Self::TryAgain,
+        }
+    }
+}
+
+/// What passes a move or a take-over. A change needs a new version of the sorter's saved form.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Saved {
+    login: Option<(u64, Vec<u8>)>,
+    is_denied: bool,
+    streams: Vec<(u64, SavedRole)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum SavedRole {
+    Opening,
+    Seated,
+    Done,
+}
+
+#[derive(Default)]
+pub(super) struct Session {
+    streams: SmallVec<[(StreamId, Role); 2]>,
+    login: Login,
+    calls: Calls,
+    /// When the joins so far would all have been due, at the allowed rate.
+    joins_paid_at: Option<Instant>,
+    askers: Vec<oneshot::Sender<Bytes>>,
+}
+
+impl Session {
+    pub fn has(&self, stream: StreamId) -> bool {
+        self.streams.iter().any(|entry| entry.0 == stream)
+    }
+
+    pub fn add(&mut self, stream: StreamId) {
+        self.streams.push((stream, Role::Opening));
+    }
+
+    fn roles(&self) -> impl Iterator<Item = &Role> {
+        self.streams.iter().map(|entry| &entry.1)
+    }
+
+    fn at(&self, stream: StreamId) -> usize {
+        self.streams.iter().position(|entry| entry.0 == stream).expect("the sorter has asked")
+    }
+
+    pub fn player(&self) -> Option<&Bytes> {
+        if let Login::Passed { player, .. } = &self.login { Some(player) } else { None }
+    }
+
+    pub fn tell_player(&mut self, asker: oneshot::Sender<Bytes>) {
+        self.askers.retain(|asker| !asker.is_closed());
+        match &self.login {
+            Login::Awaited => self.askers.push(asker),
+            Login::Denied => {}
+            Login::Passed { player, .. } => _ = asker.send(player.clone()),
+        }
+    }
+
+    pub fn awaits_reply(&self) -> bool {
+        self.roles().any(|role| matches!(role, Role::Login(_) | Role::Join(_) | Role::Request(_)))
+    }
+
+    pub fn prefetch(&self) {
+        std::hint::black_box(self.streams.first().map(|entry| entry.0));
+    }
+
+    pub fn on_data(&mut self, shared: &Shared, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        let mut unread = data;
+        match self.read(shared, turn, stream, &mut unread, fin) {
+            Ok(()) => data.len() - unread.len(),
+            Err(Broken(reason)) => {
+                turn.abort(CODE_BROKEN, reason);
+                let at = self.at(stream);
+                self.streams[at].1 = Role::Done;
+                data.len()
+            }
+        }
+    }
+
+    /// Takes what it can from the front of `unread`.
+    fn read(
+        &mut self,
+        shared: &Shared,
+        turn: &mut Turn<'_>,
+        stream: StreamId,
+        unread: &mut &[u8],
+        fin: bool,
+    ) -> Result<(), Broken> {
+        let at = self.at(stream);
+        loop {
+            let mut rest = *unread;
+            let frame = match &self.streams[at].1 {
+                Role::Done => break,
+                Role::Seated(seated) if seated.is_leaving() && unread.is_empty() => break,
+                _ => Up::take(&mut rest)?,
+            };
+            let Some(frame) = frame else {
+                if fin {
+                    self.try_again(turn, stream);
+                    break;
+                }
+                wire::frame_len(unread).into_iter().for_each(|len| turn.reserve_window(stream, len as usize));
+                return Ok(());
+            };
+            if let (Role::Seated(seated), Login::Passed { player, .. }) = (&mut self.streams[at].1, &self.login) {
+                if seated.on_frame(&*shared.hooks, player, frame)?.is_err() {
+                    return Ok(());
+                }
+                *unread = rest;
+                continue;
+            }
+            match self.on_first_frame(shared, turn, at, frame)? {
+                Step::Wait => return Ok(()),
+                Step::Become(role) => {
+                    if matches!(role, Role::Seated(_)) {
+                        *unread = rest;
+                    }
+                    self.streams[at].1 = role;
+                }
+                Step::Answer(answer) => {
+                    self.streams[at].1 = Role::Done;
+                    // A stream that has failed is forgotten in `on_send_ended`.
+                    _ = turn.post_bytes(stream, answer.into()).and_then(|()| turn.finish(stream));
+                }
+                Step::TryAgain => self.try_again(turn, stream),
+            }
+        }
+        *unread = &[];
+        Ok(())
+    }
+
+    fn on_first_frame(
+        &mut self,
+        shared: &Shared,
+        turn: &mut Turn<'_>,
+        at: usize,
+        frame: Up<'_>,
+    ) -> Result<Step, Broken> {
+        let (stream, role) = (self.streams[at].0, &self.streams[at].1);
+        Ok(match (role, frame) {
+            // No answer could leave, and the phone asks again elsewhere.
+            (Role::Opening, _) if turn.is_closing() || turn.is_move_unanswered() => Step::Wait,
+            (Role::Opening, frame) => self.ask(shared, turn, frame)?,
+            (Role::Login(pending), Up::Hello { instance, .. }) => match pending.poll(turn, stream) {
+                Some(answer) => self.on_login_reply(turn, instance, answer),
+                None => Step::Wait,
+            },
+            (Role::Join(pending), Up::Join(join)) => match pending.poll(turn, stream) {
+                Some(Ok(terms)) => self.seat(turn, stream, &join, terms),
+                Some(Err(refusal)) => Step::refuse(refusal),
+                None => Step::Wait,
+            },
+            (Role::Request(pending), _) => match pending.poll(turn, stream) {
+                Some(Ok(answer)) if answer.len() > DOWN_BODY_MAX => Step::end(Cause::Full, "the answer is over 1 MiB"),
+                Some(Ok(answer)) => Step::answer(Down::Answer(&answer)),
+                Some(Err(refusal)) => Step::refuse(refusal),
+                None => Step::Wait,
+            },
+            _ => unreachable!("unread bytes do not change"),
+        })
+    }
+
+    /// Puts a stream's first frame to the application.
+    fn ask(&mut self, Shared { hooks, limits }: &Shared, turn: &mut Turn<'_>, frame: Up<'_>) -> Result<Step, Broken> {
+        let is_logging_in = self.roles().any(|role| matches!(role, Role::Login(_)));
+        let is_busy = self.calls.count() >= limits.calls;
+        Ok(match (frame, &self.login) {
+            (Up::Publish { .. } | Up::Ask | Up::Leave, _) => return Err(Broken("a stream has no first frame")),
+            (Up::OtherVersion(_), _) => Step::end(Cause::Version, "this gateway speaks version 1"),
+            (Up::Hello { .. }, login) if is_logging_in || !matches!(login, Login::Awaited) => {
+                return Err(Broken("a connection has one login"));
+            }
+            (Up::Join(_) | Up::Request { .. }, Login::Awaited | Login::Denied) => Step::Wait,
+            _ if is_busy => Step::TryAgain,
+            (Up::Hello { token, .. }, _) => {
+                Step::Become(Role::Login(Pending::ask(&self.calls, |reply| hooks.on_login(token, reply))))
+            }
+            (Up::Join(join), Login::Passed { player, .. }) => {
+                let is_in_room = |role: &&Role| match role {
+                    Role::Seated(seated) => !seated.is_leaving() && seated.room() != join.room,
+                    other => matches!(other, Role::Join(_)),
+                };
+                if self.roles().filter(is_in_room).count() >= limits.rooms {
+                    Step::end(Cause::Full, &format!("a connection may be in {} rooms", limits.rooms))
+                } else if !pay_for_join(&mut self.joins_paid_at, limits, turn.now()) {
+                    Step::TryAgain
+                } else {
+                    Step::Become(Role::Join(Pending::ask(&self.calls, |reply| hooks.on_join(player, join.room, reply))))
+                }
+            }
+            (Up::Request { number, body }, &Login::Passed { instance, ref player }) => {
+                let ask = |reply| hooks.on_request(player, RequestId { instance, number }, body, reply);
+                Step::Become(Role::Request(Pending::ask(&self.calls, ask)))
+            }
+        })
+    }
+
+    fn on_login_reply(&mut self, turn: &mut Turn<'_>, instance: u64, answer: Result<Bytes, Refusal>) -> Step {
+        let player = match answer {
+            // A slice would keep the whole token for as long as the connection lasts.
+            Ok(player) if (1..=PLAYER_MAX).contains(&player.len()) => Bytes::copy_from_slice(&player),
+            Ok(player) => {
+                tracing::error!("a login named a player in {} bytes, and a name has 1 to {PLAYER_MAX}", player.len());
+                return self.on_login_reply(
+                    turn,
+                    instance,
+                    Err(Refusal::denied("the server gave a bad player's name")),
+                );
+            }
+            Err(Refusal::TryAgain) => return Step::TryAgain,
+            Err(denial) => {
+                (self.login, self.askers) = (Login::Denied, Vec::new());
+                return Step::refuse(denial);
+            }
+        };
+        std::mem::take(&mut self.askers).into_iter().for_each(|asker| _ = asker.send(player.clone()));
+        self.login = Login::Passed { instance, player };
+        let waiting = self.streams.iter().filter(|entry| matches!(entry.1, Role::Opening));
+        waiting.for_each(|entry| turn.resume_reading(entry.0));
+        Step::answer(Down::Hello)
+    }
+
+    fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: &Join, terms: Terms) -> Step {
+        let Login::Passed { instance, player } = &self.login else { unreachable!("a join waits for the login") };
+        if !turn.has_rooms() {
+            return Step::end(Cause::Denied, NO_ROOMS);
+        }
+        let seated = Seated::take(turn, stream, player, *instance, join, terms);
+        seated.map_or(Step::TryAgain, |seated| Step::Become(Role::Seated(seated)))
+    }
+
+    /// Ends both halves of a stream, which has the phone try again on another.
+    pub fn try_again(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        let at = self.at(stream);
+        match std::mem::replace(&mut self.streams[at].1, Role::Done) {
+            // Its answer may still be read.
+            Role::Done => return,
+            Role::Seated(seated) => seated.reset(),
+            _ => {}
+        }
+        turn.reset(stream, CODE_AGAIN);
+        turn.stop(stream, CODE_AGAIN);
+    }
+
+    pub fn on_send_ended(&mut self, turn: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
+        let at = self.at(stream);
+        let (_, role) = self.streams.remove(at);
+        if self.streams.len() <= self.streams.inline_size() {
+            self.streams.shrink_to_fit();
+        }
+        if outcome.is_ok() {
+            // A browser gives up both halves at a stop, with the answer that its page has yet to read.
+            turn.set_lasting(stream, true);
+            turn.discard(stream);
+        } else {
+            turn.stop(stream, CODE_AGAIN);
+        }
+        // To its phones a gateway that cannot reach its cluster looks healthy, so it must tell them to dial another.
+        if matches!(role, Role::Seated(seated) if seated.is_cut_off()) {
+            turn.abort(CODE_AGAIN, "this gateway is cut off from its cluster");
+        }
+    }
+
+    pub fn save(&self) -> Saved {
+        let saved_role = |role: &Role| match role {
+            Role::Opening | Role::Login(_) | Role::Join(_) | Role::Request(_) => SavedRole::Opening,
+            Role::Seated(_) => SavedRole::Seated,
+            Role::Done => SavedRole::Done,
+        };
+        let login = match &self.login {
+            Login::Passed { instance, player } => Some((*instance, player.to_vec())),
+            _ => None,
+        };
+        let streams = self.streams.iter().map(|(stream, role)| (stream.0, saved_role(role))).collect();
+        Saved { login, is_denied: matches!(self.login, Login::Denied), streams }
+    }
+
+    /// No seat passes. Its stream is reset, and the phone resumes in a round trip.
+    pub fn restore(turn: &mut Turn<'_>, Saved { login, is_denied, streams }: Saved) -> Self {
+        let login = match login {
+            Some((instance, player)) => Login::Passed { instance, player: player.into() },
+            None if is_denied => Login::Denied,
+            None => Login::Awaited,
+        };
+        let mut session = Self { login, ..Self::default() };
+        for (stream, role) in streams {
+            session
+                .streams
+                .push((StreamId(stream), if matches!(role, SavedRole::Done) { Role::Done } else { Role::Opening }));
+            if matches!(role, SavedRole::Seated) {
+                session.try_again(turn, StreamId(stream));
+            }
+        }
+        session
+    }
+}
+
+/// Returns false if a join now would pass the connection's rate.
+fn pay_for_join(paid_at: &mut Option<Instant>, limits: &Limits, now: Instant) -> bool {
+    let cost = 1_000_000 / Micros::from(limits.joins_per_second.max(1));
+    let owed_until = paid_at.map_or(now, |paid_at| paid_at.max(now));
+    let may_join = (owed_until - now) / cost.max(1) < (limits.rooms as u64).saturating_mul(2);
+    if may_join {
+        *paid_at = Some(owed_until + cost);
+    }
+    may_join
+}

@@ -1,0 +1,106 @@
+//! A room's stream, once the application has admitted it.
+
+use crate::server::frames::{self, ForStream, Frames, News};
+use crate::server::{RoomHandler, Terms, Verdict};
+use crate::wire::{self, Broken, CODE_AGAIN, MESSAGE_MAX, Up};
+use bytes::Bytes;
+use moorline::{Full, StreamId, Turn};
+use moorline_core::rooms::Seat;
+use moorline_log::ledger::Join;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
+
+pub(super) struct Seated {
+    seat: Seat,
+    room: u64,
+    news: Arc<News>,
+    /// Saves each message a look at the news.
+    is_welcomed: bool,
+    is_named: bool,
+    is_leaving: bool,
+}
+
+impl Seated {
+    /// `None` if the stream or its connection has failed.
+    pub fn take(
+        turn: &mut Turn<'_>,
+        stream: StreamId,
+        player: &[u8],
+        instance: u64,
+        join: &wire::Join,
+        Terms { has_presence, is_named, sees_past, grace_ms }: Terms,
+    ) -> Option<Self> {
+        let (member, start) = (&frames::player_member(player), frames::start_of(join));
+        let &wire::Join { room, attempt, is_first, .. } = join;
+        let join = Join {
+            turn: 0,
+            member,
+            instance,
+            attempt,
+            is_first,
+            start,
+            sees_past,
+            is_announced: has_presence,
+            grace_ms,
+        };
+        let news = Arc::<News>::default();
+        let seat = turn.take_seat(stream, &turn.room(room, &Frames), join, Box::new(ForStream(news.clone())));
+        turn.set_lasting(stream, true);
+        Some(Self { seat: seat.ok()?, room, news, is_welcomed: false, is_named, is_leaving: false })
+    }
+
+    pub fn room(&self) -> u64 {
+        self.room
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.news.is_cut_off.load(Acquire)
+    }
+
+    pub fn reset(self) {
+        self.seat.reset(CODE_AGAIN);
+    }
+
+    /// After [`Full`] the frame must stay unread, and is offered again.
+    pub fn on_frame(
+        &mut self,
+        hooks: &dyn RoomHandler,
+        player: &Bytes,
+        frame: Up<'_>,
+    ) -> Result<Result<(), Full>, Broken> {
+        self.is_welcomed = self.is_welcomed || self.news.is_welcomed.load(Acquire);
+        match frame {
+            _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
+            _ if self.is_leaving => return Err(Broken("a frame came after LEAVE")),
+            Up::Publish { lifetime_ms, message } => return Ok(self.publish(hooks, player, message, lifetime_ms)),
+            Up::Ask => self.seat.ask(),
+            Up::Leave => {
+                self.is_leaving = true;
+                self.seat.leave();
+            }
+            _ => return Err(Broken("a room's stream has a frame that is not a room's")),
+        }
+        Ok(Ok(()))
+    }
+
+    fn publish(
+        &self,
+        hooks: &dyn RoomHandler,
+        player: &Bytes,
+        message: &[u8],
+        lifetime_ms: Option<u32>,
+    ) -> Result<(), Full> {
+        let verdict = hooks.on_publish(player, self.room, message);
+        let message = match &verdict {
+            Verdict::Pass => message,
+            Verdict::Replace(other) if other.len() <= MESSAGE_MAX => other,
+            Verdict::Replace(_) | Verdict::Refuse => return self.seat.refuse(None),
+        };
+        let from = if self.is_named { &player[..] } else { &[] };
+        self.seat.say(&frames::signed(from, message), frames::lifetime(lifetime_ms), None)
+    }
+}

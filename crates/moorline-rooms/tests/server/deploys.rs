@@ -1,0 +1,118 @@
+//! Drains, take-overs and a lone gateway's death.
+
+use crate::scene::*;
+use moorline_rooms::Session;
+use std::time::Duration;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_waits_for_a_request_and_not_for_a_room_and_the_phone_goes_on_elsewhere() {
+    let (scene, first) = Scene::started();
+    let second = scene.rooms().serve(scene.builder(), ANY_PORT).unwrap();
+    let session = Session::new(&scene.client, &[first.local_addr(), second.local_addr()], "localhost", "ada").unwrap();
+    let (room, request) = (entered(session.join(1)).await, session.request("hold"));
+    room.publish("before").unwrap();
+    room.hurry();
+    expect(&room, &["Confirmed before"]).await;
+    until(|| scene.rules.count("request") == 1).await;
+    let drained = tokio::task::spawn_blocking(move || first.drain(1000, Duration::from_secs(1000)));
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    scene.rules.held.lock().unwrap().remove(0).send(Ok("done".into()));
+    assert_eq!(soon(request).await.unwrap(), "done");
+    soon(drained).await.unwrap();
+    // Two lone gateways share no log.
+    expect(&room, &["LogLost"]).await;
+    assert_eq!((scene.rules.count("request"), soon(session.close()).await), (1, Ok(())));
+}
+
+#[cfg(target_os = "linux")]
+mod take_overs {
+    use super::*;
+    use crate::beside::{Echo, ask};
+    use moorline::{Server, ServerBuilder};
+    use moorline_rooms::{RoomConfig, RoomControl, Start};
+    use std::net::SocketAddr;
+
+    fn replaceable(scene: &Scene) -> ServerBuilder {
+        scene.builder().take_over(true).hand_over(|_| {})
+    }
+
+    fn start(scene: &Scene, at: SocketAddr) -> Server {
+        tokio::task::block_in_place(|| scene.rooms().serve(replaceable(scene), at).unwrap())
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn players_lose_nothing_through_take_overs_and_log_in_once() {
+        let scene = Scene::new();
+        let mut server = start(&scene, ANY_PORT);
+        let mut rooms = Vec::new();
+        for player in ["ada", "bo", "cy", "di"] {
+            rooms.push(scene.member(server.local_addr(), player, 1).await);
+        }
+        let talk = tokio::spawn(async move { converse(&rooms, 1000, 100, Duration::from_millis(1)).await });
+        let mut take_overs = 0;
+        while !talk.is_finished() {
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            let successor = start(&scene, server.local_addr());
+            tokio::task::block_in_place(|| server = successor);
+            take_overs += 1;
+        }
+        talk.await.unwrap();
+        assert!(take_overs >= 2 && scene.rules.count("join") > 4);
+        assert_eq!(scene.rules.count("login"), 4);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_unanswered_request_is_put_to_the_successor_and_a_game_server_goes_on_from_its_position() {
+        let scene = Scene::new();
+        let old = start(&scene, ANY_PORT);
+        let referee = entered(RoomControl::new(old.endpoint(), 1).unwrap().join()).await;
+        let session = scene.session(old.local_addr(), "ada");
+        let (room, request) = (entered(session.join(1)).await, session.request("hold"));
+        until(|| scene.rules.count("request") == 1).await;
+        let new = start(&scene, old.local_addr());
+        expect(&referee, &["+ada", "Closed"]).await;
+        room.publish("meanwhile").unwrap();
+        soon(room.decided()).await;
+        let from = Start::At(referee.position().unwrap());
+        let referee = RoomControl::new(new.endpoint(), 1).unwrap().join_from(from, RoomConfig::default());
+        expect(&referee, &["in with ada", "ada: meanwhile"]).await;
+
+        until(|| scene.rules.count("request") == 2).await;
+        let replies = std::mem::take(&mut *scene.rules.held.lock().unwrap());
+        replies.into_iter().zip(["old", "new"]).for_each(|(reply, answer)| reply.send(Ok(answer.into())));
+        assert_eq!(soon(request).await.unwrap(), "new");
+        assert_eq!(scene.rules.count("login"), 1);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn rooms_can_be_added_and_taken_away_again_with_no_raw_connection_lost() {
+        let scene = Scene::new();
+        let serve =
+            |builder: ServerBuilder, at| tokio::task::block_in_place(|| builder.serve(at, Echo::default()).unwrap());
+        let first = serve(replaceable(&scene), ANY_PORT);
+        let phone = soon(scene.client.connect(first.local_addr(), "localhost")).await.unwrap();
+        assert_eq!(ask(&phone, b"one").await, b"one");
+        let _second = serve(scene.rooms().beside(replaceable(&scene)), first.local_addr());
+        assert_eq!(ask(&phone, b"two").await, b"two");
+
+        // The application's saved state begins like the layer's.
+        let session = Session::new(&scene.client, &[first.local_addr()], "localhost", b"\xf7rom\x01".to_vec()).unwrap();
+        let connection = soon(session.connection()).await.unwrap();
+        let _third = serve(scene.rooms().beside(replaceable(&scene)), first.local_addr());
+        assert_eq!(ask(&connection, b"!").await, b"\xf7rom\x01!");
+        soon(session.close()).await.unwrap();
+        let _fourth = serve(replaceable(&scene), first.local_addr());
+        assert_eq!(ask(&phone, b"three").await, b"three");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_player_whose_gateway_was_replaced_while_it_was_away_still_leaves() {
+        let scene = Scene::new();
+        let old = start(&scene, ANY_PORT);
+        let phone = scene.stock_phone(old.local_addr(), "bo").await;
+        let _never_joined_again = Frames::joined(&phone, STRICT, 1).await;
+        let _new = start(&scene, old.local_addr());
+        let ada = scene.session(old.local_addr(), "ada").join_from(STRICT, Start::Oldest);
+        while next(&ada).await != "-bo" {}
+    }
+}

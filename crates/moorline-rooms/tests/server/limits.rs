@@ -1,0 +1,152 @@
+//! Full queues, limits and broken frames.
+
+use crate::scene::*;
+use moorline::{ConnectionError, ReadError};
+use moorline_rooms::wire::{self, CODE_BROKEN, MARK, Up};
+use moorline_rooms::{Event, Limits};
+use std::time::Duration;
+
+fn limited(change: impl FnOnce(&mut Limits)) -> (Scene, moorline::Server) {
+    let (scene, mut limits) = (Scene::new(), Limits::default());
+    change(&mut limits);
+    let server = scene.rooms().limits(limits).serve(scene.builder(), ANY_PORT).unwrap();
+    (scene, server)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn publishers_that_fill_every_queue_are_slowed_and_lose_nothing() {
+    let (scene, server) = Scene::started();
+    for (room, count, len) in [(1, 40, wire::MESSAGE_MAX - 5), (2, 5000, 20)] {
+        let mut rooms = Vec::new();
+        for player in ["ada", "bo", "cy"] {
+            rooms.push(scene.member(server.local_addr(), player, room).await);
+        }
+        converse(&rooms, count, len, Duration::ZERO).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_player_that_stops_reading_holds_nobody_up_and_is_told_of_its_gap() {
+    let (scene, server) = Scene::started();
+    let deaf = scene.member(server.local_addr(), "deaf", 1).await;
+    let others = [scene.member(server.local_addr(), "ada", 1).await, scene.member(server.local_addr(), "bo", 1).await];
+    converse(&others, 250, 60_000, Duration::ZERO).await;
+    let mut heard = 0;
+    loop {
+        match soon(deaf.next()).await.unwrap() {
+            Event::Message { .. } => heard += 1,
+            Event::Gap { .. } => break,
+            _ => {}
+        }
+        assert!(heard < 500, "30 MB were kept for it");
+    }
+    others[0].publish("still there?").unwrap();
+    expect(&deaf, &["ada: still there?"]).await;
+}
+
+#[tokio::test]
+async fn one_room_too_many_is_refused_and_a_leave_makes_space() {
+    let (scene, server) = limited(|limits| limits.rooms = 2);
+    let session = scene.session(server.local_addr(), "ada");
+    let rooms = [entered(session.join(1)).await, entered(session.join(2)).await];
+    expect(&session.join(3), &["Full(\"a connection may be in 2 rooms\")"]).await;
+    rooms[0].leave();
+    expect(&rooms[0], &["Left"]).await;
+    entered(session.join(3)).await;
+}
+
+#[tokio::test]
+async fn joins_past_the_rate_are_reset_before_the_application_is_asked() {
+    let (scene, server) = limited(|limits| (limits.rooms, limits.joins_per_second) = (2, 1));
+    let (phone, began) = (scene.stock_phone(server.local_addr(), "ada").await, std::time::Instant::now());
+    let mut resets = 0;
+    for attempt in 1..=40 {
+        resets += usize::from(Frames::open(&phone, &[first_join(1, attempt)]).await.next().await.is_err());
+    }
+    let asked = scene.rules.count("join");
+    assert!(asked + resets == 40 && (4..=5 + began.elapsed().as_secs() as usize).contains(&asked), "{asked} {resets}");
+}
+
+#[tokio::test]
+async fn a_phone_cannot_start_more_calls_by_resetting_its_requests() {
+    let (scene, server) = limited(|limits| limits.calls = 3);
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    for number in 1..=3 {
+        let _reset = Frames::open(&phone, &[Up::Request { number, body: b"hold" }]).await;
+        until(|| scene.rules.count("request") == number as usize).await;
+    }
+    let ask = async || Frames::open(&phone, &[Up::Request { number: 4, body: b"!" }]).await.next().await;
+    assert_eq!(ask().await, Err(ReadError::Reset(wire::CODE_AGAIN)));
+    scene.rules.held.lock().unwrap().clear();
+    assert_eq!(ask().await.unwrap(), "Answer ada!");
+}
+
+/// The gateway allows 128 streams at once, so one that it kept in any of these ways would stop the phone.
+#[tokio::test]
+async fn every_way_to_end_a_stream_gives_its_place_back() {
+    let (scene, server) = limited(|limits| limits.joins_per_second = 1_000_000);
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    for attempt in (1..).step_by(4).take(140) {
+        let mut answered = Frames::open(&phone, &[Up::Request { number: attempt, body: b"" }]).await;
+        answered.send.finish().unwrap();
+        let mut denied = Frames::open(&phone, &[first_join(FORBIDDEN, attempt)]).await;
+        let mut cut_short = Frames::open(&phone, &[]).await;
+        cut_short.send.finish().unwrap();
+        let mut left = Frames::joined(&phone, 1, attempt).await;
+        left.put(&[Up::Leave]).await;
+        let mut finished = Frames::joined(&phone, 2, attempt + 1).await;
+        finished.send.finish().unwrap();
+        drop(Frames::joined(&phone, 3, attempt + 2).await);
+        drop(Frames::open(&phone, &[first_join(4, attempt + 3)]).await);
+        assert_eq!(answered.next().await.unwrap(), "Answer ada");
+        assert_eq!(denied.next().await.unwrap(), "Denied members only");
+        assert_eq!(left.next().await.unwrap(), "Left ");
+        assert!(cut_short.next().await.is_err() && finished.next().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_frame_that_is_broken_or_out_of_place_closes_only_its_own_connection() {
+    let (scene, server) = Scene::started();
+    let ada = scene.member(server.local_addr(), "ada", PLAIN).await;
+    let marked = |frames: &[Up<'_>]| [&MARK[..], &encoded(frames)].concat();
+    let cases = [
+        (false, marked(&[publish(b"x")]), "a stream has no first frame"),
+        (false, marked(&[Up::Hello { instance: 1, token: b"ada" }]), "a connection has one login"),
+        (false, [&MARK[..], &[0x0f]].concat(), "unknown kind"),
+        (false, [&MARK[..], &[0xbf, 0xff, 0xff, 0xf2]].concat(), "too long"),
+        (false, b"GET /".to_vec(), "only rooms"),
+        (true, encoded(&[first_join(2, 2)]), "not a room's"),
+        (true, encoded(&[Up::Leave, publish(b"x")]), "after LEAVE"),
+    ];
+    for (index, (is_seated, bytes, why)) in cases.into_iter().enumerate() {
+        let phone = scene.stock_phone(server.local_addr(), &format!("rogue {index}")).await;
+        let (mut send, _recv) = match is_seated {
+            true => Some(Frames::joined(&phone, PLAIN, 1).await).map(|it| (it.send, it.recv)).unwrap(),
+            false => phone.open_bi().await.unwrap(),
+        };
+        _ = send.send_all(&bytes).await;
+        let error = soon(phone.closed()).await;
+        assert!(
+            matches!(&error, ConnectionError::PeerClosed { code: CODE_BROKEN, reason } if reason.contains(why)),
+            "{error}"
+        );
+    }
+    scene.member(server.local_addr(), "bo", PLAIN).await.publish("all is well").unwrap();
+    expect(&ada, &[": all is well"]).await;
+}
+
+#[tokio::test]
+async fn another_version_is_told_so_and_frames_may_come_a_byte_at_a_time() {
+    let (scene, server) = Scene::started();
+    let phone = soon(scene.client.connect(server.local_addr(), "localhost")).await.unwrap();
+    let refusal = Frames::open(&phone, &[Up::OtherVersion(2)]).await.next().await;
+    assert_eq!(refusal.unwrap(), "Version this gateway speaks version 1");
+    let mut early = Frames::open(&phone, &[Up::Request { number: 0, body: b"?" }]).await;
+    let (mut send, _recv) = phone.open_bi().await.unwrap();
+    for byte in [&MARK[..], &encoded(&[Up::Hello { instance: 1, token: b"ada" }])].concat() {
+        send.send_all(&[byte]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(3)).await;
+    }
+    assert_eq!(early.next().await.unwrap(), "Answer ada?");
+}
