@@ -38,7 +38,7 @@ impl Purpose {
 #[non_exhaustive]
 pub enum LinkError {
     /// [`Event::LinkUp`](super::Event::LinkUp) or [`Event::DialFailed`](super::Event::DialFailed) follows, unless a
-    /// new plan names a process that has dialled already.
+    /// new plan drops that gateway, or names a process that has dialled already.
     #[error("the link is being dialled")]
     Dialling,
     /// The plan does not list that sibling, or no judge that this gateway hears has it on its roll.
@@ -211,6 +211,9 @@ pub(super) struct Links {
     ended: BTreeMap<u16, (u64, u64)>,
     /// Those of them that had no time, and are queued again at the next beat.
     busy: Vec<u16>,
+    /// Those whose last dial has reached a process and got no link, and whether another is wanted. That waits for the
+    /// next beat, since it would fare no better at once.
+    resting: BTreeMap<u16, bool>,
     /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
     failed: BTreeSet<u16>,
     /// The dials that count towards [`DIALS_AT_ONCE`].
@@ -295,7 +298,9 @@ impl Cluster {
         if self.0.link_endpoint.is_shut_down() {
             return Err(LinkError::Down);
         }
-        if !links.dialling.contains_key(&gateway) {
+        if let Some(is_wanted) = links.resting.get_mut(&gateway) {
+            *is_wanted = true;
+        } else if !links.dialling.contains_key(&gateway) {
             links.queued.insert(gateway.wrapping_sub(self.0.gateway), address);
             self.begin_dials(links);
         }
@@ -339,19 +344,33 @@ impl Cluster {
     }
 
     /// That sibling has just started or returned, and a dial from before would have backed off.
-    pub(super) fn give_up_dial(&self, gateway: u16) {
-        if let Some((_, connection)) = lock(&self.0.links).dialling.get(&gateway) {
+    pub(super) fn hasten_dial(&self, gateway: u16) {
+        let mut links = lock(&self.0.links);
+        if let Some((_, connection)) = links.dialling.get(&gateway) {
             _ = connection.abort(0, "the dial was given up");
+        }
+        if links.resting.remove(&gateway) == Some(true) {
+            _ = self.find_or_dial(&mut links, gateway);
         }
     }
 
-    pub(super) fn end_dial(&self, gateway: u16) {
+    pub(super) fn rest_dial(&self, gateway: u16) {
+        let mut links = lock(&self.0.links);
+        if links.current(gateway).is_none() {
+            links.resting.insert(gateway, false);
+        }
+    }
+
+    /// Returns whether the pair has its one link, by either's dial.
+    pub(super) fn end_dial(&self, gateway: u16) -> bool {
         let mut links = lock(&self.0.links);
         links.dialling.remove(&gateway);
         if links.current(gateway).is_none() {
             links.failed.insert(gateway);
+            self.wake_membership();
         }
         self.begin_dials(&mut links);
+        links.has_plan && links.current(gateway).is_some()
     }
 
     /// Judges that are late get the time that handshakes would take. Each beat makes room again, so that neither they
@@ -360,6 +379,9 @@ impl Cluster {
         let mut links = lock(&self.0.links);
         (links.listed, links.are_judges_in_time) = (listed, are_judges_in_time);
         if is_beat {
+            for (gateway, _) in std::mem::take(&mut links.resting).into_iter().filter(|&(_, is_wanted)| is_wanted) {
+                _ = self.find_or_dial(&mut links, gateway);
+            }
             let Links { recent, failed, up, busy, dialling, queued, .. } = &mut *links;
             recent.clear();
             for gateway in busy.drain(..) {
@@ -378,8 +400,8 @@ impl Cluster {
         lock(&self.0.links).up.len()
     }
 
-    /// A link to a process that has been replaced ends now. One to a gateway that is only out may yet deliver, so it
-    /// is probed: if it is idle, nothing else would show that its other end has gone.
+    /// A link to a process that has been replaced, or has left the plan, ends now. One to a gateway that is only out may
+    /// yet deliver, so it is probed: if it is idle, nothing else would show that its other end has gone.
     pub(super) fn follow_rolls(&self, enrolled: BTreeMap<Peer, SocketAddr>) {
         let mut links = lock(&self.0.links);
         for peer in enrolled.keys().filter(|peer| !links.enrolled.contains_key(peer)) {
@@ -392,7 +414,12 @@ impl Cluster {
                 .for_each(Link::abort);
         }
         for peer in links.enrolled.keys().filter(|peer| !enrolled.contains_key(peer)) {
-            links.up.get(&peer.gateway).into_iter().flatten().for_each(|link| link.ask(Request::Probe));
+            let up = links.up.get(&peer.gateway).into_iter().flatten();
+            if links.has_plan {
+                up.filter(|link| link.reaches(peer.term)).for_each(Link::abort);
+            } else {
+                up.for_each(|link| link.ask(Request::Probe));
+            }
         }
         links.enrolled = enrolled;
     }

@@ -168,7 +168,9 @@ impl LinkHandler {
 
     /// The sibling has `given` the link its serial, or else this end decides.
     fn begin(&mut self, connection: &mut Turn<'_>, proof: Proof, given: Option<u64>) {
-        let (has_plan, mut links) = (self.cluster.has_control(), lock(&self.cluster.0.links));
+        let cluster = self.cluster.clone();
+        let _in_order = cluster.0.controlled.as_ref().map(|it| lock(&it.announcing));
+        let (has_plan, mut links) = (cluster.has_control(), lock(&cluster.0.links));
         if let Some(last) = links.to(proof.id()).filter(|_| has_plan).cloned() {
             let has_ended = proof.ended.0 == self.cluster.0.incarnation && last.0.serial <= proof.ended.1;
             if !given.map_or(has_ended, |serial| last.0.serial < serial) {
@@ -187,7 +189,7 @@ impl LinkHandler {
         let link = Link(Arc::new(state));
         links.up.entry(gateway).or_default().push(link.clone());
         drop(links);
-        self.dialled.take().into_iter().for_each(|dialled| self.cluster.end_dial(dialled));
+        self.dialled.take().into_iter().for_each(|dialled| _ = self.cluster.end_dial(dialled));
         self.link = Some((link.clone(), config_id));
         self.probe_later(connection);
         // The keys may have changed while the link was on no list.
@@ -345,9 +347,8 @@ impl Handler for LinkHandler {
     fn on_closed(&mut self, _connection: &mut Turn<'_>, error: &ConnectionError) {
         let gateway = self.dialled.or(self.link.as_ref().map(|(link, _)| link.gateway()));
         tracing::debug!(gateway, %error, "a link has ended");
-        let is_listed = |gateway| lock(&self.cluster.0.links).address_of(gateway).is_some();
-        let is_early = |gateway| self.is_declined && is_listed(gateway) || error.refused() == Some(Refused::Overloaded);
-        if let Some(gateway) = self.dialled.take_if(|&mut gateway| is_early(gateway)) {
+        self.dialled.into_iter().filter(|_| self.is_declined).for_each(|gateway| self.cluster.rest_dial(gateway));
+        if let Some(gateway) = self.dialled.take_if(|_| error.refused() == Some(Refused::Overloaded)) {
             self.cluster.put_off_dial(gateway);
         }
         self.end();
@@ -356,8 +357,9 @@ impl Handler for LinkHandler {
 
 impl LinkHandler {
     fn end(&mut self) {
-        if let Some(gateway) = self.dialled.take() {
-            self.cluster.end_dial(gateway);
+        if let Some(gateway) = self.dialled.take()
+            && !self.cluster.end_dial(gateway)
+        {
             self.cluster.tell(&Event::DialFailed(gateway));
         }
         if let Some((link, _)) = self.link.take() {

@@ -3,6 +3,7 @@
 //! A gateway is in from the first plan that lists it until it shuts down. Nothing here ends for want of a majority.
 
 use super::lease::Lease;
+use super::link::Request;
 use super::probe::Probe;
 use super::{Cluster, Control, ControlEvent, Event, Expulsion, Peer, View, lock};
 use crate::connection::Context;
@@ -11,6 +12,7 @@ use crate::endpoint::Mail;
 use crate::{Endpoint, Instant, MILLISECOND, Metric, Micros, Outbox, SECOND};
 use moorline_log::{Id, Member, Plan, Report, State};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::AcqRel, Ordering::Release};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Wake, Waker};
@@ -32,6 +34,8 @@ pub(super) struct Controlled {
     /// The partitions that have yet to see the shutdown.
     serving: AtomicUsize,
     bell: Arc<Bell>,
+    /// Held while a link is taken and announced, so that users hear of it before the one that replaces it.
+    pub announcing: Mutex<()>,
 }
 
 /// Wakes the partition that has the [`Membership`].
@@ -55,6 +59,7 @@ impl Controlled {
             plan: Mutex::default(),
             wanted: Mutex::default(),
             expulsion: OnceLock::new(),
+            announcing: Mutex::default(),
             serving: link_endpoint.partitions().into(),
             bell: Arc::new(Bell { link_endpoint: link_endpoint.clone(), partition, has_rung: true.into() }),
         }
@@ -113,6 +118,10 @@ impl Cluster {
     /// Until it is admitted, another live process may have this one's number.
     pub(crate) fn awaits_admission(&self) -> bool {
         self.0.controlled.as_ref().is_some_and(|it| lock(&it.plan).is_none())
+    }
+
+    pub(super) fn wake_membership(&self) {
+        self.0.controlled.iter().for_each(|it| it.bell.wake_by_ref());
     }
 
     /// Has the lease renewed until the view is no older than `since`.
@@ -247,7 +256,10 @@ impl Membership {
         let fresh = Vec::from_iter(fresh.filter(|it| last.is_some() && it.id != self.cluster.id()));
         self.returned.extend(fresh.iter().filter(|it| was(it).is_some()).map(|it| it.id.number));
         self.cluster.follow_rolls(plan.members.values().map(|it| (it.id.into(), it.address)).collect());
-        fresh.iter().for_each(|it| self.cluster.give_up_dial(it.id.number));
+        fresh.iter().for_each(|it| self.cluster.hasten_dial(it.id.number));
+        // If a link is idle, nothing else would show that its other end has gone or has given it up.
+        let changed = plan.members.values().filter(|it| was(it).is_some_and(|state| state != it.state));
+        changed.filter_map(|it| lock(&self.cluster.0.links).to(it.id).cloned()).for_each(|it| it.ask(Request::Probe));
     }
 
     fn publish(&mut self, cx: &Context, view: Option<Arc<View>>) {
@@ -270,14 +282,12 @@ impl Membership {
     }
 
     fn tend_links(&mut self, cx: &Context, now: Instant, is_tick: bool, out: &mut Outbox) {
-        let members = || self.plan.iter().flat_map(|plan| plan.members.values());
         let is_up = |gateway| self.view.as_ref().is_some_and(|view| view.has(gateway));
         self.cluster.pace_dials(self.plan.as_ref().map_or(0, |plan| plan.members.len()), is_tick, true);
         self.returned.retain(|&gateway| is_up(gateway) && self.cluster.link(gateway).is_err());
         // One that is silent may be cut off only from the voters.
-        let may_answer = |gateway| self.plan.as_ref().is_some_and(|plan| plan.members.contains_key(&gateway));
-        let relays =
-            || BTreeMap::from_iter(members().filter(|it| it.state == State::Up).map(|it| (it.id.number, it.address)));
+        let may_answer = |gateway| self.relays().any(|(it, _)| it == gateway);
+        let relays = || BTreeMap::from_iter(self.relays());
         for probe in self.cluster.take_probes(now, may_answer, is_tick, relays) {
             self.cluster.send_probe(cx, probe, out);
         }
@@ -285,6 +295,11 @@ impl Membership {
         let links = lock(&self.cluster.0.links);
         cx.metrics.set(Metric::ClusterDetours, links.detours.len() as u64);
         self.deadline = self.next_tick.min(links.detours.deadline());
+    }
+
+    fn relays(&self) -> impl Iterator<Item = (u16, SocketAddr)> {
+        let members = self.plan.iter().flat_map(|plan| plan.members.values());
+        members.filter(|it| it.state != State::Lapsed).map(|it| (it.id.number, it.address))
     }
 
     fn refuse_earlier_cluster(&mut self, now: Instant) {

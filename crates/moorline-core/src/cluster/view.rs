@@ -70,8 +70,9 @@ impl View {
         then <= self.lease.until
     }
 
+    /// Whether it is among the holders.
     pub(super) fn has_peer(&self, peer: &Peer) -> bool {
-        self.members.binary_search(peer).is_ok()
+        self.holders.binary_search(peer).is_ok()
     }
 
     /// The member that ranks first for a group's name. A change of members moves only the groups that it must.

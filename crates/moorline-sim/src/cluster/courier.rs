@@ -166,6 +166,7 @@ impl ClusterUser for Courier {
             let Diary { channels, dialling, .. } = &mut *diary;
             let listed = channels.iter().map(|it| it.link.peer()).filter(|&id| plan.member(id).is_some());
             listed.for_each(|id| _ = dialling.remove(&id.number));
+            dialling.retain(|gateway| plan.members.contains_key(gateway));
         }
     }
 

@@ -4,9 +4,10 @@
 //! off as datagrams are. The real group has its own trials, on real processes.
 
 use super::control::Handle;
-use super::{Machine, Wires};
+use super::{Layer, Machine, Site, Wires};
 use crate::world::{HostId, MS, SECOND, World};
 use moorline_core::cluster::{Control, ControlEvent, Expulsion};
+use moorline_core::keys::Keyring;
 use moorline_core::{Instant, Micros};
 use moorline_log::{Change, Id, Member, Plan, Planner, Report, Sighting, State};
 use rand::rngs::StdRng;
@@ -43,6 +44,8 @@ pub struct Raft {
     /// The machine whose disk has each number.
     disks: BTreeMap<u16, HostId>,
     ended: BTreeMap<Id, Expulsion>,
+    /// The numbers whose removal an operator repeats until it is taken.
+    removals: Vec<u16>,
     voters: BTreeSet<HostId>,
     lead: Option<Lead>,
     next_election: Micros,
@@ -93,6 +96,7 @@ struct Ways<'a> {
     world: &'a World,
     machines: &'a [Machine],
     wires: &'a Wires,
+    keyrings: Vec<Keyring>,
 }
 
 impl Ways<'_> {
@@ -102,7 +106,9 @@ impl Ways<'_> {
 
     fn delay(&self, from: HostId, to: HostId) -> Option<Micros> {
         let extra = if from == to { Some(0) } else { self.wires.faults.get(&(from, to)).copied().unwrap_or(Some(0)) };
-        extra.filter(|_| self.runs(from) && self.runs(to))
+        let keyring = |host: HostId| &self.keyrings[usize::from(host.0)];
+        let is_authentic = keyring(to).secrets().iter().any(|it| it.bytes == keyring(from).minting().bytes);
+        extra.filter(|_| self.runs(from) && self.runs(to) && is_authentic)
     }
 
     fn loss(&self, from: HostId, to: HostId) -> f64 {
@@ -128,6 +134,7 @@ impl Raft {
             processes,
             disks,
             ended,
+            removals: Vec::new(),
             voters,
             lead: None,
             next_election: 0,
@@ -201,7 +208,8 @@ impl Raft {
     }
 
     pub(super) fn step(&mut self, span: Micros, world: &World, machines: &[Machine], wires: &Wires) {
-        let ways = &Ways { world, machines, wires };
+        let keyrings = world.hosts[..machines.len()].iter().map(|host| host.endpoint.keyring()).collect();
+        let ways = &Ways { world, machines, wires, keyrings };
         self.now += span;
         self.elect(ways);
         self.beat(ways);
@@ -210,6 +218,7 @@ impl Raft {
             self.deliver(ways, message);
         }
         self.lead(ways);
+        self.removals = std::mem::take(&mut self.removals).into_iter().filter(|&it| !self.remove(it)).collect();
     }
 
     fn elect(&mut self, ways: &Ways<'_>) {
@@ -393,5 +402,17 @@ impl Raft {
                 (self.lead, self.next_election) = (None, self.now);
             }
         }
+    }
+}
+
+impl Site {
+    /// An operator's word that a machine is gone for good. A control takes it once that machine is silent.
+    pub fn remove(&mut self, host: HostId) {
+        if self.layer() == Layer::Control {
+            let number = self.machine(host).number;
+            return self.raft_mut().removals.push(number);
+        }
+        let others = Vec::from_iter((0..self.machines.len() as u8).map(HostId).filter(|&it| it != host));
+        others.iter().for_each(|&it| self.set_list(it, &others));
     }
 }

@@ -1,13 +1,11 @@
 //! Whoever is in can be reached.
 
-use crate::groups::{endings, room};
+use super::*;
 use crate::membership::forwards;
-use crate::*;
 use moorline_core::Metric;
-use moorline_sim::cluster::groups::Plan;
 
-fn cluster<const COUNT: usize>() -> (Site, [HostId; COUNT]) {
-    let (site, hosts) = crate::cluster();
+pub fn cluster<const COUNT: usize>() -> (Site, [HostId; COUNT]) {
+    let (site, hosts) = super::cluster();
     site.wires.borrow_mut().has_detours = true;
     (site, hosts)
 }
@@ -17,7 +15,7 @@ fn detours(site: &Site, hosts: &[HostId]) -> u64 {
 }
 
 #[track_caller]
-fn assert_delivers(site: &mut Site, from: HostId, to: HostId) {
+pub fn assert_delivers(site: &mut Site, from: HostId, to: HostId) {
     let before = received(site, from, to, 0);
     site.send(from, to, 0, 100_000).unwrap();
     within(site, 2 * SECOND, |site| received(site, from, to, 0) > before);
@@ -49,17 +47,6 @@ fn a_link_goes_round_a_cut_or_a_narrow_path_and_comes_back_when_that_heals() {
 }
 
 #[test]
-fn a_dial_finds_the_one_judge_that_hears_both_although_that_is_out() {
-    let (mut site, hosts @ [from, _, _, judge, _, _, to]) = cluster();
-    site.wires.borrow_mut().cut(&hosts[..3], &hosts[4..]);
-    site.wires.borrow_mut().cut(&[judge], &[1, 2, 4, 5].map(HostId));
-    run(&mut site, 3 * SECOND);
-    assert!(site.are_the_cluster(&[from, to]));
-    within(&mut site, 2 * SECOND, |site| site.cluster(from).link(6).is_ok());
-    assert_delivers(&mut site, from, to);
-}
-
-#[test]
 fn a_detour_takes_another_judge_when_its_own_is_cut_off_too() {
     let (mut site, [from, to, judges @ ..]) = cluster::<7>();
     assert_linked(&mut site, from, to);
@@ -88,38 +75,6 @@ fn packets_are_forwarded_round_a_cut() {
     assert!(!forwards(&mut site, sibling, owner));
     run(&mut site, 600 * MS);
     assert!(forwards(&mut site, sibling, owner));
-}
-
-#[test]
-fn a_gateway_whose_every_path_is_too_narrow_ends_its_links_and_stays_out_until_that_heals() {
-    let (mut site, [from, to, third]) = cluster();
-    assert_linked(&mut site, from, to);
-    site.wires.borrow_mut().narrow.extend([to, third].map(|host| ((from, host), 1200)));
-    site.send(from, to, 0, 100_000).unwrap();
-    for _ in 0..35 {
-        _ = site.send(to, from, 0, 10);
-        run(&mut site, 100 * MS);
-    }
-    assert_eq!(events(&site, from, "a link went down"), 1);
-    run(&mut site, 15 * SECOND);
-    assert!(site.are_the_cluster(&[to, third]) && site.terms_ended(from) == 1 && site.terms_ended(to) == 0);
-    site.wires.borrow_mut().narrow.clear();
-    within(&mut site, 2 * SECOND, |site| site.are_the_cluster(&[from, to, third]));
-}
-
-#[test]
-fn one_cut_link_costs_no_member_and_no_new_room_even_after_a_deploy() {
-    let (mut scene, _, gateways, phones) = room();
-    scene.site.wires.borrow_mut().has_detours = true;
-    scene.restart(gateways[1]);
-    scene.run_for(10 * SECOND).unwrap();
-    scene.site.wires.borrow_mut().cut(&[gateways[2]], &[gateways[1]]);
-    scene.site.wires.borrow_mut().cut(&[gateways[3]], &[gateways[0]]);
-    scene.record().plan = Plan { rooms: (2000..2020).collect(), streams: 12, ..Plan::default() };
-    scene.run_for(12 * SECOND).unwrap();
-    assert_eq!(scene.count(Metric::ClusterMembersLost), 0);
-    assert_eq!(endings(&scene, phones[3]), [None; 12]);
-    assert!(scene.record().parties.iter().all(|it| it.phone != Some(phones[3]) || it.is_greeted()));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Links and their channels.
 
-use crate::*;
+use super::*;
 use moorline_core::cluster::{Link, LinkError, Purpose};
 use moorline_core::keys::{Keyring, Secret, Stage};
 use moorline_core::{Admission, Metric, Service};
@@ -34,7 +34,10 @@ fn links_need_nothing_of_the_players_certificates_service_or_memory() {
     assert_linked(&mut site, one, other);
     site.send(one, other, 0, 500_000).unwrap();
     within(&mut site, SECOND, |site| received(site, one, other, 0) == 2);
-    for metric in [Metric::Connections, Metric::HandshakesCompleted, Metric::HandshakesRefused, Metric::HeldBytes] {
+    // Copies of shards do count against the budget.
+    let held = (LAYER == Layer::Judges).then_some(Metric::HeldBytes);
+    for metric in [Metric::Connections, Metric::HandshakesCompleted, Metric::HandshakesRefused].into_iter().chain(held)
+    {
         assert_eq!(site.world[other].count(metric), 0, "{metric:?}");
     }
 }
@@ -148,16 +151,6 @@ fn a_sibling_that_is_too_busy_for_a_handshake_fails_no_dial() {
 }
 
 #[test]
-fn a_dial_fails_if_another_gateway_has_the_address() {
-    let (mut site, [from, to, _]) = cluster();
-    site.machines[1].number = 9;
-    site.restart(to, |_| {});
-    assert_eq!(site.cluster(from).link(1), Err(LinkError::Dialling));
-    within(&mut site, 100 * MS, |site| events(site, from, "a dial failed") == 1);
-    assert_eq!(events(&site, from, "a link came up"), 0);
-}
-
-#[test]
 fn a_link_outlasts_a_roll_of_the_keyring_but_not_with_a_sibling_that_is_left_with_the_old_secret() {
     let (mut site, [one, other, third, left]) = cluster();
     [other, left].into_iter().for_each(|to| assert_linked(&mut site, one, to));
@@ -179,7 +172,9 @@ fn a_link_outlasts_a_roll_of_the_keyring_but_not_with_a_sibling_that_is_left_wit
     assert_eq!(site.world[one].endpoint.keyring().secrets().len(), 1);
     assert!(site.are_the_cluster(&[one, other, third]) && site.terms_ended(one) == 0);
     assert_linked(&mut site, one, other);
-    assert_eq!([one, other, left].map(|host| events(&site, host, "a link went down")), [1, 0, 1]);
+    // The shards link every pair.
+    let ended = if LAYER == Layer::Judges { [1, 0, 1] } else { [1, 1, 3] };
+    assert_eq!([one, other, left].map(|host| events(&site, host, "a link went down")), ended);
 }
 
 #[test]
@@ -217,21 +212,4 @@ fn a_link_that_one_end_gave_up_in_a_split_takes_no_message_at_the_other_after_it
     site.wires.borrow_mut().faults.clear();
     within(&mut site, 3 * SECOND, |site| site.are_the_cluster(&hosts));
     assert_linked(&mut site, idle, busy);
-}
-
-#[test]
-fn an_idle_link_outlasts_its_siblings_term() {
-    let (mut site, [one, paused, _]) = cluster();
-    assert_linked(&mut site, one, paused);
-    run(&mut site, SECOND);
-    site.world[paused].paused = true;
-    run(&mut site, 2500 * MS);
-    site.world[paused].paused = false;
-    run(&mut site, 5 * SECOND);
-    assert_eq!((site.terms_ended(paused), events(&site, one, "a link went down")), (1, 0));
-}
-
-#[test]
-fn a_dial_that_begins_after_a_long_pause_fails_in_its_usual_time() {
-    assert_eq!([7_200_000_821, 7_300_000_167].map(|seed| run_cluster(seed).violation), [None, None]);
 }

@@ -1,14 +1,15 @@
 //! Moves between gateways. The scene checks bytes, packet numbers and resets whenever time passes.
 
+use super::LAYER;
 use moorline_core::{ConnectionError, Instant, Metric, Micros};
-use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Plan, Scene};
-use moorline_sim::run_moves;
+use moorline_sim::cluster::Layer;
+use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Plan, Scene, run_moves_on};
 use moorline_sim::world::{HostId, MS, SECOND, World};
 use rayon::prelude::*;
 
 /// Three gateways that are in, and a phone on the first.
 pub fn scene() -> (Scene, [HostId; 3], HostId) {
-    let mut scene = Scene::new(1, 3, 2);
+    let mut scene = Scene::on(LAYER, 1, 3, 2);
     let gateways: [HostId; 3] = scene.gateways[..].try_into().unwrap();
     scene.balancer.borrow_mut().pool = vec![gateways[0]];
     run(&mut scene, 3 * SECOND);
@@ -122,7 +123,7 @@ fn nothing_is_sent_to_a_target_that_has_just_paused() {
         scene
             .site
             .world
-            .run_until(SECOND, |world| matches!(counts(world), [adopted, sent] if adopted > 0 && sent > adopted))
+            .run_until(SECOND, |world| matches!(counts(world), [adopted, sent] if adopted > 0 && sent > adopted + 10))
     );
     let [first, _] = counts(&scene.site.world);
     scene.record().plan.targets.clear();
@@ -179,7 +180,7 @@ fn so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout()
 }
 
 fn expect_unread_bytes_after(ending: &str) {
-    let (mut scene, [source, target, other], phone) = scene();
+    let (mut scene, [source, target, _], phone) = scene();
     scene.record().plan = Plan { unread: 1.0, moves_unread: true, ..Plan::default() };
     run(&mut scene, 300 * MS);
     scene.record().plan.is_quiet = true;
@@ -191,7 +192,7 @@ fn expect_unread_bytes_after(ending: &str) {
         "silence" => run(&mut scene, IDLE_TIMEOUT + 5 * SECOND),
         "removal" => {
             run(&mut scene, IDLE_TIMEOUT + 5 * SECOND);
-            [source, other].into_iter().for_each(|host| scene.site.set_list(host, &[source, other]));
+            scene.site.remove(target);
         }
         _ => scene.site.world[source].endpoint.shut_down(),
     }
@@ -217,11 +218,11 @@ fn a_phone_whose_connection_is_lost_in_a_move_is_reset_once_the_target_is_replac
 }
 
 #[test]
-fn so_it_is_once_the_target_is_off_the_list() {
-    let (mut scene, [source, target, other], phone) = scene();
+fn so_it_is_once_the_target_is_removed() {
+    let (mut scene, [source, target, _], phone) = scene();
     send_to(&mut scene, source, target);
     scene.site.kill(target);
-    [source, other].into_iter().for_each(|host| scene.site.set_list(host, &[source, other]));
+    scene.site.remove(target);
     run(&mut scene, 3 * SECOND);
     assert_eq!(scene.record().phone(phone).end, Some(ConnectionError::Reset));
     assert!(scene.record().phone(phone).given_back.is_some());
@@ -231,7 +232,7 @@ fn so_it_is_once_the_target_is_off_the_list() {
 #[test]
 fn a_connection_that_keeps_asking_to_move_while_its_cluster_forms_gets_there_whole() {
     for delay in [0, 10 * MS, 30 * MS, 100 * MS] {
-        let mut scene = Scene::new(1, 3, 2);
+        let mut scene = Scene::on(LAYER, 1, 3, 2);
         let [source, target, other] = scene.gateways[..] else { unreachable!() };
         scene.balancer.borrow_mut().pool = vec![source];
         let phone = scene.dial();
@@ -267,7 +268,7 @@ fn no_move_to_a_paused_target_is_reset_whether_it_was_answered_or_not() {
 
 #[test]
 fn a_connection_that_its_target_passed_on_before_it_died_is_not_reset() {
-    let mut scene = Scene::new(1, 5, 2);
+    let mut scene = Scene::on(LAYER, 1, 5, 2);
     let [source, target, holder, ..] = scene.gateways[..] else { unreachable!() };
     scene.balancer.borrow_mut().pool = vec![source];
     run(&mut scene, 3 * SECOND);
@@ -354,27 +355,15 @@ fn a_restarted_gateway_still_resets_the_connections_that_died_with_it() {
 }
 
 #[test]
-fn a_gateway_that_goes_out_closes_only_its_unsettled_arrivals() {
-    let (mut scene, [source, target, other], settled) = scene();
-    let unsettled = scene.dial();
-    run(&mut scene, 300 * MS);
-    enter_tunnel(&mut scene, unsettled);
-    ask_for(&mut scene, target);
-    scene.balancer.borrow_mut().pool = vec![target];
-    scene.site.wires.borrow_mut().cut(&[target], &[source, other]);
-    run(&mut scene, 1400 * MS);
-    assert_eq!((scene.holder(unsettled), scene.count(Metric::ClusterMovesUnsettled)), (None, 1));
-    assert_served(&mut scene, settled, target);
-}
-
-#[test]
-fn old_names_are_forgotten_and_a_gateway_that_is_never_in_resets_in_the_end() {
+fn old_names_are_forgotten_and_a_gateway_that_cannot_ask_resets_in_the_end() {
     for restarts_alone in [false, true] {
         let (mut scene, [source, target, other], phone) = scene();
         enter_tunnel(&mut scene, phone);
         ask_for(&mut scene, target);
         if restarts_alone {
-            scene.site.wires.borrow_mut().cut(&[source], &[target, other]);
+            // Without a majority, no control would give it its number.
+            let cut_off = [target, other];
+            scene.site.wires.borrow_mut().cut(&[source], &cut_off[..if LAYER == Layer::Judges { 2 } else { 1 }]);
             scene.restart(source, |_| {});
         }
         run(&mut scene, 6 * IDLE_TIMEOUT);
@@ -407,19 +396,16 @@ fn a_retry_token_is_good_at_another_gateway() {
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     let seeds = Vec::from_iter(0..40);
-    let reports: Vec<_> = seeds.par_iter().map(|&seed| run_moves(seed)).collect();
+    let reports: Vec<_> = seeds.par_iter().map(|&seed| run_moves_on(LAYER, seed)).collect();
     for (seed, report) in seeds.iter().zip(&reports) {
-        assert_eq!(report.violation, None, "replay with `moorline-sim --moves --seed {seed}`");
+        assert_eq!(report.violation, None, "replay with `moorline-sim --moves --seed {seed}`, on {LAYER:?}");
     }
-    for event in [
-        "adopted",
-        "restored after a refusal",
-        "a reset",
-        "a move was lost",
-        "a gateway was replaced",
-        "a gateway was evacuated",
-    ] {
+    // Each is in about one seed of twenty.
+    let rare = if LAYER == Layer::Judges { "a move was lost" } else { "a lease lapsed" };
+    for event in
+        ["adopted", "restored after a refusal", "a reset", rare, "a gateway was replaced", "a gateway was evacuated"]
+    {
         assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no seed reached {event:?}");
     }
-    assert_eq!(run_moves(3), reports[3]);
+    assert_eq!(run_moves_on(LAYER, 3), reports[3]);
 }

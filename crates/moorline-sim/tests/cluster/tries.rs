@@ -1,6 +1,6 @@
 //! A try of a move changes nothing, and misses no call.
 
-use crate::moves::{run, scene};
+use super::moves::{run, scene};
 use moorline_core::{Metric, Turn};
 use moorline_sim::cluster::moves::Scene;
 use moorline_sim::world::{HostId, SECOND};

@@ -1,9 +1,10 @@
 //! A source keeps a record until its answer, or until the target's process has ended.
 
-use crate::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
+use super::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
 use moorline_core::{ConnectionError, Endpoint, Instant};
+use moorline_sim::cluster::Layer;
 use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
-use moorline_sim::world::{MS, SECOND};
+use moorline_sim::world::{HostId, MS, SECOND};
 use std::time::Duration;
 
 #[test]
@@ -22,6 +23,11 @@ fn nothing_is_given_back_that_a_target_serves_behind_a_cut() {
     }
 }
 
+/// A pause ends a term among judges, so the record is refused. It ends no lease.
+fn holder_after_a_pause(source: HostId, target: HostId) -> HostId {
+    if super::LAYER == Layer::Judges { source } else { target }
+}
+
 #[test]
 fn a_connection_outlasts_a_pause_that_puts_its_target_out() {
     let (mut scene, [source, target, _], phone) = scene();
@@ -30,12 +36,12 @@ fn a_connection_outlasts_a_pause_that_puts_its_target_out() {
     run(&mut scene, 3 * SECOND);
     scene.site.world[target].paused = false;
     run(&mut scene, 2 * SECOND);
-    assert_served(&mut scene, phone, source);
+    assert_served(&mut scene, phone, holder_after_a_pause(source, target));
 }
 
 #[test]
 fn so_it_does_if_that_target_is_new_and_not_yet_on_its_sources_list() {
-    let mut scene = Scene::new(1, 4, 2);
+    let mut scene = Scene::on(super::LAYER, 1, 4, 2);
     let (old, source, target) = (scene.gateways[..3].to_vec(), scene.gateways[0], scene.gateways[3]);
     old.iter().for_each(|&host| scene.site.set_list(host, &old));
     scene.balancer.borrow_mut().pool = vec![source];
@@ -47,7 +53,7 @@ fn so_it_does_if_that_target_is_new_and_not_yet_on_its_sources_list() {
     run(&mut scene, 3 * SECOND);
     scene.site.world[target].paused = false;
     run(&mut scene, 2 * SECOND);
-    assert_served(&mut scene, phone, source);
+    assert_served(&mut scene, phone, holder_after_a_pause(source, target));
 }
 
 #[test]

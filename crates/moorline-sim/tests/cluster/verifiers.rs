@@ -1,7 +1,7 @@
 //! A move's target asks its own verifier.
 
-use crate::moves::{assert_served, run, send_to};
-use crate::places::scene_with;
+use super::moves::{assert_served, run, send_to};
+use super::places::scene_with;
 use moorline_core::tls::{ServerTls, crypto_provider};
 use moorline_core::{Metric, Micros, TlsPool};
 use moorline_sim::cluster::Site;

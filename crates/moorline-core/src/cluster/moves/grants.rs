@@ -45,6 +45,11 @@ impl Ledger {
             .then_some(Prospect { has_refused, load: channel.load })
     }
 
+    /// Whether that gateway had no place when it was last asked.
+    pub fn has_declined(&self, gateway: u16) -> bool {
+        self.channels.iter().any(|it| it.link.gateway() == gateway && it.declined_at.is_some())
+    }
+
     /// Returns false if that gateway takes no records now, or has yet to answer this partition.
     pub fn ask(&mut self, cluster: &Cluster, gateway: u16, partition: usize, waiting: usize, now: Instant) -> bool {
         let link = self.prospect(cluster, gateway, now).and_then(|_| cluster.link(gateway).ok());

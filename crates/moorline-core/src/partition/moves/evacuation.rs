@@ -143,14 +143,15 @@ impl Partition {
 
     fn sweep_away(&mut self, cluster: &Cluster, moves: &Moves) {
         let targets = self.draw_targets(cluster, moves);
-        let Some(&(_, load)) = targets.first() else { return };
+        let Some(&(first, load)) = targets.first() else { return };
+        let may_have_place = !moves.ledger().has_declined(first);
         let interval = interval(has_time(load.max(self.busy_permille())));
         for _ in 0..self.connections.len().min(LOOKS_IN_A_STEP) {
             let Some(sweep) = self.moving.sweep.as_mut().filter(|it| it.pace.is_due(self.cx.now)) else { return };
             let slot = self.connections.advance(&mut sweep.cursor);
             sweep.has_gone_round |= slot.is_none();
             // One that can move may be yet to come.
-            self.moving.has_had_place |= !sweep.has_gone_round && self.moving.wishes.is_empty();
+            self.moving.has_had_place |= may_have_place && !sweep.has_gone_round && self.moving.wishes.is_empty();
             let next = slot.and_then(|slot| self.connections.get(slot));
             let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) else { continue };
             self.moving.sweep.iter_mut().for_each(|it| it.pace.spend(self.cx.now, interval.min(it.interval_max)));

@@ -296,7 +296,8 @@ impl Run {
         self.add_phones()?;
         self.scene.record().plan.is_quiet = true;
         let lease = ClusterSetup::lease_for(Duration::from_micros(IDLE_TIMEOUT)).as_micros() as Micros;
-        self.scene.run_for(self.rng.random_range(lease / 3..lease + 5 * SECOND))?;
+        let span = pick(&mut self.rng, &[lease / 3..lease, lease..lease + 5 * SECOND]);
+        self.scene.run_for(self.rng.random_range(span))?;
         let until = self.scene.site.world.now() + 7 * SECOND;
         let phones = Vec::from_iter(self.scene.record().phones.keys().map(|&phone| (phone, until)));
         self.scene.balancer.borrow_mut().tunnels.extend(phones);

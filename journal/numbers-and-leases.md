@@ -1,0 +1,101 @@
+# Numbers, leases and claims under a control plane
+
+## The problem
+
+A gateway may answer an ID with a reset only if no live connection can use it (P2). A connection that moves takes its IDs along.
+The [first argument](moves-between-gateways.md) for that rested on the judges' rule: any two gateways that are in see each other at every instant,
+and one that goes out closes what it has adopted. A Raft plan gives no such rule. It reaches each gateway late, and not at all without a majority.
+
+## Options
+
+The first two were weighed by reading, and not built.
+
+| option | verdict |
+|---|---|
+| Keep the rule, with a lease of 5 s from Raft in place of the judges' | Five seconds without a majority would close every unsettled connection in the cluster, and stop all moves. Phones would depend on the Raft group. The leader would also have to remember its promises. |
+| No lease: a restart asks every member of the plan | Safe, and the least code. But a machine that dies for good would hold back every later restart's resets until an operator removed it. Skipping those that have been silent for long is unsound: two gateways that only hear each other go on moving connections. |
+| **A lease to adopt, which outlasts the IDs** | Built. It ends no connection. |
+
+The price: a gateway that restarts while another is silent sends no reset until that one is back, restarted, removed or lapsed.
+So after two crashes, of which one is for good, the other's stock phones end by their idle timeout. With the 5 s lease they would have been reset after about 10 s.
+A gateway that stops cleanly leaves the plan, and holds nobody up.
+
+## What is assumed
+
+Of control:
+
+- **C1.** All processes see one sequence of plans, each perhaps with gaps and delays. A process's ID is random, and lasts for its life.
+- **C2.** A plan has one process for a number. A process leaves the plan only once it has *ended*, and never returns. It has ended if it has shut down,
+  if another has locked its state directory, or by an operator's word: `remove`, or starting another machine with its `--id` while it is silent.
+- **C3.** A number passes to another disk only by that word, or when none of its IDs can be in use.
+- **C4.** A member becomes `Lapsed` only after the committed plan has had it `Silent` for all of its `lease_s`, by one leader's clock. Each new leader counts afresh.
+- **C5.** `Renewed(t)` follows a plan that was current at some time after `t`. That is a Raft read. The leader remembers nothing of it.
+
+Of the world: clocks' rates differ by under an eighth, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
+
+An operator's word can be wrong. The process that was taken for ended then goes on serving behind its cut, and its successor may reset its phones. It shuts down as soon as it hears a plan without itself.
+No design can do better and also keep a gateway's own connections independent of the cluster.
+
+## The rules
+
+- **R1.** A process sends no reset before a plan lists it.
+- **R2.** Its lease runs to `t` + 8/9 `lease_s`, if the plan that came with `Renewed(t)` has it `Up`.
+- **R3.** It adopts a record only if every name in it is due before the lease ends. A connection is closed if it keeps a name that is due, as before.
+- **R4.** A record must bear the target's present *pass*. That changes with each answer to an inquiry, and when a lease follows one that had run out.
+- **R5.** A gateway remembers each name that it has had, with where that went, until well after it is due.
+- **R6.** A process that starts sends no reset before all the *holders* of one plan have told it what they remember of its number's names. Holders are the members that are not `Lapsed`.
+  The plan must be one that was current after the inquiry began. If a holder leaves that set without an answer, the inquiry begins again with the plan that shows it. It also ends when every earlier name must have been forgotten.
+- **R7.** A source uses a record's keys again only after the target's refusal. It gives the record back to its application only once the target has left the plan, or as it exits itself.
+
+`lease_s` is 9/8 of a name's lifetime and 30 s, which is 113 s by default. A gateway renews every 5 s. So moves go on for 25 to 30 s without a majority, and then connections stay where they are.
+
+## The proofs
+
+**Lemma. Whoever has a connection with another process's name at time T is a holder in the plan at T.** It adopted the connection under a lease that lasts beyond T (R3), from some `Renewed(t)`.
+A plan after `t` had it `Up` (R2, C5), so it turned `Silent` after `t` if at all, and is not `Lapsed` before `t` + `lease_s` on a leader's clock (C4). That is after its lease. It has not ended, so it is listed (C2).
+A source that awaits an answer counts as having the connection, since a refusal restores it with the same due times.
+
+**No ID that may be alive is reset.** Take a name N of number A, and the process P that resets it.
+
+1. P is listed (R1), so every earlier process of A has ended (C2, C3). A second live process with that number is not listed, and sends no reset.
+2. If P issued N, its directory has N while the connection is there. It notes a move before it frees the slot, and remembers that (R5).
+3. Otherwise let V be the plan of the inquiry's last round, current at some T after P began. P resets N only if no holder of V told of it. Suppose that N's connection is alive later. At T it was either on a gateway or on its way to one.
+   - On a gateway: that is a holder in V by the lemma, and answers after T. It remembers N even if the connection has left since (R5), so it tells. Had it ended before its answer, this would not be the last round.
+   - On its way, from a source that lives at T: the same holds for that source.
+   - On its way, from a source that has ended: the record has a pass from before T, and only its target can revive it. If the target is a holder in V, it adopts before its answer and tells, or refuses afterwards (R4).
+     If it is not, it is `Lapsed` at T, since it was listed when it gave the pass. Its lease has then run out, so it refuses (R3), and a new lease comes with a new pass (R4).
+4. A running process forgets a name early only after a [search](unanswered-moves.md), which is an inquiry under R6. Its argument needs only that the plan has all who had the name when it began, and the lemma gives that.
+
+**No nonce is used twice.** A record is written to one link, once, and a link reaches one process. That process decides each record's number once, and remembers the answer. The source sends with those keys again only after a refusal (R7).
+A record that is given back sends nothing. None of this uses the plan, so no fault of control can break it.
+
+**A gateway's own connections do not depend on the cluster.** Only two things in this layer end a connection: a name that is due, and an operator's word. A view never ends, and neither links nor forwarding need a lease.
+
+**Removal ends the wait for a dead target.** A source sends only to a process of its plan, so by C1 and C2 that process's absence means that it has ended. The source ends the link at once, gives the record back, and searches.
+A lapse does not end the wait, since a target behind a cut may be serving the connection.
+
+**A cut between two gateways costs only time.** Any member that is not `Lapsed` may be a [detour's](detours.md) relay, and only an echo chooses it. So detours need no fresh plan. With no relay, the link ends and is dialled again.
+Records are then recalled, and an inquiry waits. No rule above takes silence for an answer before a lease has passed.
+
+## One link for each pair
+
+Two gateways that dialled each other at once kept two links, and used the older. After a long pause that was the one that the sibling had given up, and rooms waited 2.0 to 2.5 s more until probes had ended it.
+
+| option | verdict |
+|---|---|
+| The newer link replaces the older | Not built. Two dials at once would lose what the first link had taken. |
+| Never end a link while the plan lists its process | Not built. The link would come back with a round trip of seconds and the smallest window, and a path that has narrowed would never be dialled again. |
+| **The lower number takes or declines each connection before either end uses it** | Built. It costs half a round trip. |
+
+A dialler names the last link that it has given up, and only that lets a new link replace one that is up. A gateway dials each sibling that the plan shows to be back, so the one that was paused need not find out by itself.
+In the simulator, with its socket overflowed and nothing sent, it has new links 5 to 35 ms after pauses of 3 to 10 s.
+
+## What the simulator found
+
+Its control is one plan, changed in one order by the real planner. Beats and answers take the simulated wires, and a voter leads while it reaches most voters.
+
+- **A gateway that restarted with no majority forwarded nothing**, since it had no plan (2 of the first 1,500 seeds of moves). Phones of healthy gateways timed out. Any voter now gives a starting process its last plan, of which it takes only the addresses.
+- **My first rule for a target was that the plan must have it `Up`.** A pause of 400 ms then stopped moves to it until Raft had committed its return. Its grant already shows that it runs, so it need only be a holder.
+- **A link to a removed process was left to its probes**, so removal took 2.3 s more to end the wait.
+- **A dial that reaches the wrong process fails in a millisecond.** Among judges that lasted a second. A plan keeps a silent member's address for minutes, so such a dial now waits 300 ms before the next.
+- An evacuation whose siblings were all full could begin its drain a second late, on either layer. It counted a sibling that had just declined as a place to go.
