@@ -1,7 +1,9 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::cluster::groups::{run_one_fault, run_orphans, run_split, run_succession, run_unkept};
+use moorline_sim::cluster::groups::{
+    Mode, run_groups_on, run_one_fault, run_orphans, run_split, run_succession, run_unkept,
+};
 use moorline_sim::cluster::moves::run_moves_on;
 use moorline_sim::cluster::{Layer, run_cluster_on};
 use moorline_sim::{
@@ -19,7 +21,7 @@ use std::time::{Duration, Instant};
 
 /// Moorline's deterministic simulator. It exits with 1 if a promise is broken.
 #[derive(Parser)]
-#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("clustered").args(["cluster", "moves"])))]
+#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("clustered").args(["cluster", "moves", "groups"])))]
 struct Arguments {
     /// Replays one seed and prints its trace
     #[arg(long, group = "what", value_name = "N")]
@@ -54,8 +56,15 @@ struct Arguments {
     /// Takes one keeper of a room away and kills the other, amid faults of whoever takes their places
     #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split"])]
     orphans: bool,
+    /// Has two of a room's copies fail at once, which may cost only their own members
+    #[arg(long, requires_all = ["groups", "control"], conflicts_with_all = ["one_fault", "succession", "split", "orphans"])]
+    two_faults: bool,
+    /// The same for one zone of three
+    #[arg(long, requires_all = ["groups", "control"])]
+    #[arg(conflicts_with_all = ["one_fault", "succession", "split", "orphans", "two_faults"])]
+    zone: bool,
     /// Has every gateway pose as 0.2.0, so that each log has one copy
-    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split", "orphans"])]
+    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split", "orphans", "control"])]
     unkept: bool,
     /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
@@ -87,6 +96,19 @@ fn main() -> ExitCode {
         Arguments { room: true, .. } => |seed, _| run_room(seed),
         Arguments { cluster: true, control: true, .. } => |seed, _| run_cluster_on(Layer::Control, seed),
         Arguments { moves: true, control: true, .. } => |seed, _| run_moves_on(Layer::Control, seed),
+        Arguments { one_fault: true, control: true, .. } => {
+            |seed, _| run_groups_on(Layer::Control, Mode::OneFault, seed)
+        }
+        Arguments { succession: true, control: true, .. } => {
+            |seed, _| run_groups_on(Layer::Control, Mode::Succession, seed)
+        }
+        Arguments { split: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Split, seed),
+        Arguments { orphans: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Orphans, seed),
+        Arguments { two_faults: true, control: true, .. } => {
+            |seed, _| run_groups_on(Layer::Control, Mode::TwoFaults, seed)
+        }
+        Arguments { zone: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Zone, seed),
+        Arguments { groups: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Mixed, seed),
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         Arguments { moves: true, .. } => |seed, _| run_moves(seed),
         Arguments { one_fault: true, .. } => |seed, _| run_one_fault(seed),

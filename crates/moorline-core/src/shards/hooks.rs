@@ -26,3 +26,12 @@ impl Shards {
         names
     }
 }
+
+impl crate::cluster::Cluster {
+    /// The part of the memory budget that its logs take. Their tables remain when all rooms have gone.
+    pub fn bytes_in_logs(&self) -> u64 {
+        let mut bytes = 0;
+        self.shards().into_iter().for_each(|it| it.for_each_stripe(|stripe| bytes += stripe.node.bytes_held() as u64));
+        bytes
+    }
+}

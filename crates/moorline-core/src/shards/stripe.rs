@@ -351,9 +351,13 @@ impl Stripe {
         let (has_dropped, rooms) = (self.rooms.posts > 0, &mut self.rooms);
         for index in Vec::from_iter(rooms.seats.iter().map(|(index, _)| index as SeatIndex)) {
             rooms.wake(index);
-            // The streams are not told: their connections have ended, or are another process's.
-            rooms.seats[index as usize].listener().into_iter().for_each(|listener| listener.on_lost(Loss::Stopped));
-            rooms.seats[index as usize].forget_feed();
+            let (seat, room) = rooms.seat_and_room(index);
+            match seat.listener() {
+                // A player's stream is not told, since it may be another process's.
+                Some(listener) => listener.on_lost(Loss::Stopped),
+                None => _ = seat.lose(&room.group, Loss::Stopped),
+            }
+            seat.forget_feed();
         }
         for pending in std::mem::take(&mut rooms.pending).into_values() {
             if let Kind::Post(_, Some(on_done)) = pending.kind {

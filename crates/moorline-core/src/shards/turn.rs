@@ -44,12 +44,15 @@ impl Shards {
         let has_news = self.read_inbox(index, stripe, now);
         let is_tick = is_own && stripe.next_tick <= now;
         if is_tick {
-            stripe.tick(cx.endpoint(), cluster.map(|_| self.0.links.slack()));
+            stripe.tick(cluster.map(|_| self.0.links.slack()));
             if self.is_cut_off() {
                 stripe.send_players_away();
             }
         }
         stripe.flush(now);
+        if is_tick {
+            stripe.count_memory(cx.endpoint());
+        }
         if let Some(cluster) = cluster {
             self.send(cluster, index, stripe);
             // A shard with one copy left commits nothing until its recruit is reported.

@@ -33,11 +33,15 @@ pub(crate) struct Figures {
 
 impl Stripe {
     /// `slack` is how much longer than usual an answer may take, since the links are slow.
-    pub fn tick(&mut self, endpoint: &Endpoint, slack: Option<Micros>) {
+    pub fn tick(&mut self, slack: Option<Micros>) {
         slack.into_iter().for_each(|slack| self.watch_shards((slack / TICK) as u32));
         self.rooms.oldest_wait(self.now);
         self.rooms.review_lines();
         self.rooms.free_idle_seats();
+    }
+
+    /// After each tick's flush, in which the node weighs itself.
+    pub fn count_memory(&mut self, endpoint: &Endpoint) {
         // History yields before anything else does.
         let (held, pressure) = (self.node.bytes_held(), Mark::Pressure.of(endpoint.config().memory_budget));
         let share = (pressure / 2 / STRIPES as u64) as usize;

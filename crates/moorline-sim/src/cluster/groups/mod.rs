@@ -12,13 +12,15 @@ mod phone;
 mod record;
 mod rules;
 mod scene;
+mod several;
 
 pub use record::{Ending, Party, PhoneRecord, Plan, Record};
-pub use scene::Scene;
+pub use scene::{Layout, Scene};
 
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
+use crate::cluster::Layer;
 use crate::run::panics;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::{Metric, Micros};
@@ -31,6 +33,9 @@ use std::time::Duration;
 const STORM: Micros = 15 * SECOND;
 /// docs/cluster.md promises it.
 const IN_WITHIN: Micros = 5 * SECOND;
+/// What a gateway may keep of 64 shards with no room: a few entries for each of its siblings.
+const TABLES_MAX: u64 = 64 * 4096;
+const ROOM_KEPT_MAX: Micros = 90 * SECOND;
 const PHONES_AT_ONCE: usize = 6;
 const PHONES_MAX: usize = 60;
 
@@ -98,44 +103,82 @@ enum Weather {
     Orphans,
     /// Harsh, with gateways that keep no second copy.
     Unkept,
+    TwoFaults,
+    Zone,
+}
+
+/// The kinds of seeds that [`run_groups_on`] plays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// See [`run_groups`].
+    Mixed,
+    /// See [`run_lapses`].
+    Lapses,
+    /// See [`run_one_fault`].
+    OneFault,
+    /// See [`run_succession`].
+    Succession,
+    /// See [`run_split`].
+    Split,
+    /// See [`run_orphans`].
+    Orphans,
+    /// Two of a room's copies fail at once, among five gateways or more. That may cost only their own members.
+    TwoFaults,
+    /// The same for one zone of three.
+    Zone,
+}
+
+/// Runs one seed on either layer. The last two modes need a control.
+pub fn run_groups_on(layer: Layer, mode: Mode, seed: u64) -> Report {
+    let forced = match mode {
+        Mode::Mixed => None,
+        Mode::Lapses => Some(Weather::Harsh),
+        Mode::OneFault => Some(Weather::OneFault),
+        Mode::Succession => Some(Weather::Succession),
+        Mode::Split => Some(Weather::Split),
+        Mode::Orphans => Some(Weather::Orphans),
+        Mode::TwoFaults => Some(Weather::TwoFaults),
+        Mode::Zone => Some(Weather::Zone),
+    };
+    run(layer, seed, forced)
 }
 
 /// Runs one seed of a cluster's groups. The same seed always gives the same report.
 pub fn run_groups(seed: u64) -> Report {
-    run(seed, None)
+    run(Layer::Judges, seed, None)
 }
 
 /// The same. Its weather is harsh, and most of its faults are gateways that go out and return.
 pub fn run_lapses(seed: u64) -> Report {
-    run(seed, Some(Weather::Harsh))
+    run(Layer::Judges, seed, Some(Weather::Harsh))
 }
 
 /// The same, with exactly one kill, pause or cut.
 pub fn run_one_fault(seed: u64) -> Report {
-    run(seed, Some(Weather::OneFault))
+    run(Layer::Judges, seed, Some(Weather::OneFault))
 }
 
 /// The same, with one such fault while rooms change their keepers.
 pub fn run_succession(seed: u64) -> Report {
-    run(seed, Some(Weather::Succession))
+    run(Layer::Judges, seed, Some(Weather::Succession))
 }
 
 /// The same, with one pause or cut that takes several gateways, or with heavy loss.
 pub fn run_split(seed: u64) -> Report {
-    run(seed, Some(Weather::Split))
+    run(Layer::Judges, seed, Some(Weather::Split))
 }
 
 /// The same, with a keeper that is away while the other dies, and more faults around that.
 pub fn run_orphans(seed: u64) -> Report {
-    run(seed, Some(Weather::Orphans))
+    run(Layer::Judges, seed, Some(Weather::Orphans))
 }
 
 /// The same in harsh weather, where all pose as the release before. So a log has one copy, and is handed over whole.
 pub fn run_unkept(seed: u64) -> Report {
-    run(seed, Some(Weather::Unkept))
+    run(Layer::Judges, seed, Some(Weather::Unkept))
 }
 
-fn run(seed: u64, forced: Option<Weather>) -> Report {
+fn run(layer: Layer, seed: u64, forced: Option<Weather>) -> Report {
     let is_unkept = forced == Some(Weather::Unkept);
     let has_lapses = forced == Some(Weather::Harsh) || seed % 10 == 9 || is_unkept && seed % 2 == 1;
     let mut rng = StdRng::seed_from_u64(seed);
@@ -145,7 +188,12 @@ fn run(seed: u64, forced: Option<Weather>) -> Report {
     let weather = if weather == Weather::Planned && seed % 4 == 3 { Weather::Overloaded } else { weather };
     let weather = if is_unkept { Weather::Harsh } else { forced.unwrap_or(weather) };
     // Enough to lose two, or three.
-    let gateways = if weather == Weather::Orphans { 5 + gateways % 2 * 2 } else { gateways };
+    let gateways = match weather {
+        Weather::Orphans | Weather::TwoFaults => 5 + gateways % 2 * 2,
+        Weather::Zone => 6 + gateways % 2 * 3,
+        _ => gateways,
+    };
+    let zones = if weather == Weather::Zone { several::ZONES } else { 1 };
     let idle_timeout = scene::IDLE_TIMEOUT * if weather == Weather::Overloaded { 20 } else { 1 };
     let has_moves = weather != Weather::Breaks && rng.random_ratio(3, 4);
     let is_tight = weather == Weather::Harsh && rng.random_ratio(1, 5);
@@ -153,12 +201,16 @@ fn run(seed: u64, forced: Option<Weather>) -> Report {
         "seed {seed}: {weather:?}, moves {has_moves}, tight {is_tight}, {gateways} gateways, {workers} workers\n"
     );
     let mut run = Run {
-        scene: Scene::with_idle_timeout(
+        scene: Scene::on(
             seed,
-            gateways,
-            workers,
-            if is_tight { 1 << 20 } else { 1 << 30 },
-            idle_timeout,
+            Layout {
+                layer,
+                gateways,
+                zones,
+                workers,
+                memory_budget: if is_tight { 1 << 20 } else { 1 << 30 },
+                idle_timeout,
+            },
         ),
         seed,
         rng,
@@ -211,7 +263,7 @@ impl Run {
             Weather::Breaks => &[(Fault::AbortLink, 8)],
             Weather::Harsh if self.has_lapses => &LAPSES,
             Weather::Harsh => &HARSH,
-            Weather::OneFault | Weather::Succession | Weather::Split | Weather::Orphans | Weather::Unkept => &[],
+            _ => &[],
         };
         let faults = Weighted::<Fault>::subset(&mut self.rng, 0.7, &[&MILD, own].concat());
         self.add_phones();
@@ -222,6 +274,8 @@ impl Run {
             Weather::Succession => return self.play_succession(),
             Weather::Split if self.seed % 5 == 4 => return self.play_loss(),
             Weather::Split => return self.play_split(),
+            Weather::TwoFaults => return self.play_two_faults(),
+            Weather::Zone => return self.play_zone(),
             Weather::Orphans => return self.play_orphans(),
             _ => {}
         }
@@ -439,8 +493,17 @@ impl Run {
 
     fn judge_leftovers(&mut self) -> Verdict {
         self.scene.gateways.iter().for_each(|&host| self.drain(host));
+        // A ledger keeps a room for a while after a member has moved, or its gateway has ended. The logs of shards never end.
+        let has_shards = self.scene.site.layer() == Layer::Control;
+        let has_rooms = |scene: &Scene| scene.gateways.iter().any(|&it| !scene.site.cluster(it).logs_kept().is_empty());
+        for _ in 0..ROOM_KEPT_MAX / SECOND {
+            self.scene.run_for(SECOND * u64::from(has_shards && has_rooms(&self.scene)))?;
+        }
         self.scene.run_for(8 * SECOND)?;
-        let left = [Metric::ClusterGroups, Metric::ClusterLogs, Metric::HeldBytes].map(|it| self.scene.count(it));
+        let mut left = [Metric::ClusterGroups, Metric::ClusterLogs, Metric::HeldBytes].map(|it| self.scene.count(it));
+        let in_logs = Vec::from_iter(self.scene.gateways.iter().map(|&it| self.scene.site.cluster(it).bytes_in_logs()));
+        demand!(in_logs.iter().all(|&bytes| bytes <= TABLES_MAX), "group leak", "empty logs hold {in_logs:?} bytes");
+        (left[1], left[2]) = (left[1] * u64::from(!has_shards), left[2].abs_diff(in_logs.iter().sum()));
         demand!(left == [0; 3], "group leak", "these groups, logs and bytes are left: {left:?}");
         let keeper = self.scene.gateways.iter().find(|&&host| !self.scene.site.cluster(host).logs_kept().is_empty());
         demand!(keeper.is_none(), "group leak", "{keeper:?} still has a copy of a log");

@@ -54,6 +54,13 @@ impl Run {
         _ = writeln!(self.trace, "{:?} {fault:?} {victims:?} for {span} µs", self.scene.site.world.now());
         self.scene.record().set_victims(victims);
         self.strike(fault, victims, others);
+        self.bear(span, others)?;
+        self.recover()?;
+        self.judge_one_fault()
+    }
+
+    /// Lets a fault last, while the messages of the `others` must go on.
+    pub(super) fn bear(&mut self, span: Micros, others: &[HostId]) -> Verdict {
         for step in (0..span).step_by(ORDERED_WITHIN as usize) {
             self.add_phones();
             let counts = self.scene.record().accepted_so_far();
@@ -62,8 +69,7 @@ impl Run {
                 self.scene.record().judge_pace(&counts, &self.scene.processes_of(others))?;
             }
         }
-        self.recover()?;
-        self.judge_one_fault()
+        Ok(())
     }
 
     pub(super) fn recover(&mut self) -> Verdict {

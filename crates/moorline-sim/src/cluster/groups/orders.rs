@@ -17,6 +17,7 @@ struct Seen {
     kept: BTreeSet<(MessageId, Place)>,
     /// By epoch, the furthest offset that a gateway has read to, or attached at.
     reached: BTreeMap<u64, u64>,
+    /// Those that a log has told their gateway that it has, with no place.
     repeats: BTreeSet<MessageId>,
     /// Each with the epoch of a log, and a process that has sent it there and has not had it back.
     unanswered: BTreeSet<(MessageId, u64, u64)>,
@@ -161,9 +162,11 @@ impl Record {
 
     /// So many of each party's messages are in an order by now, if they were accepted by one of those processes.
     pub(super) fn judge_pace(&self, counts: &[usize], processes: &[u64]) -> Verdict {
-        let orders = &self.orders.open().places;
+        let Seen { places: orders, repeats, .. } = &*self.orders.open();
         let due = self.accepted().filter(|&((sender, number), _)| counts.get(sender) > Some(&number));
-        let late = due.filter(|(_, it)| processes.contains(&it.process)).find(|(id, _)| !orders.contains_key(id));
+        let late = due
+            .filter(|(_, it)| processes.contains(&it.process))
+            .find(|(id, _)| !orders.contains_key(id) && !repeats.contains(id));
         let late = late.map(|(id, _)| (id, self.parties[id.0].room));
         demand!(late.is_none(), "publisher stall", "this message and room still wait: {late:?}");
         Ok(())

@@ -5,10 +5,11 @@ use super::phone::Phone;
 use super::record::{Journal, Record};
 use crate::check::{Verdict, demand};
 use crate::cluster::moves::FLEET;
-use crate::cluster::{Site, Wires};
+use crate::cluster::{Layer, Site, Wires};
 use crate::world::{Credentials, Datagram, HostId, MS, Network, SECOND};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{Dial, Instant, Metric, Micros};
+use moorline_log::{RoomId, Row};
 use rand::Rng;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -47,6 +48,30 @@ impl Network for Balancer {
     }
 }
 
+/// What a [`Scene`] begins with.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    /// What says who is in, and so what orders the groups.
+    pub layer: Layer,
+    /// How many gateways there are.
+    pub gateways: u16,
+    /// They are dealt out among so many zones.
+    pub zones: u8,
+    /// For each gateway.
+    pub workers: usize,
+    /// For each gateway.
+    pub memory_budget: u64,
+    /// For gateways and phones.
+    pub idle_timeout: Duration,
+}
+
+impl Layout {
+    /// One zone of gateways that have two workers, and memory to spare.
+    pub fn new(layer: Layer, gateways: u16) -> Self {
+        Self { layer, gateways, zones: 1, workers: 2, memory_budget: 1 << 30, idle_timeout: IDLE_TIMEOUT }
+    }
+}
+
 /// Gateways, and phones that dial them.
 pub struct Scene {
     /// Use [`Scene::run_for`] to let time pass.
@@ -76,9 +101,15 @@ impl Scene {
         memory_budget: u64,
         idle_timeout: Duration,
     ) -> Self {
-        let (mut site, journal) = (Site::new(seed), Journal::new(seed));
+        Self::on(seed, Layout { workers, memory_budget, idle_timeout, ..Layout::new(Layer::Judges, gateways) })
+    }
+
+    /// The same, on either layer.
+    pub fn on(seed: u64, Layout { layer, gateways, zones, workers, memory_budget, idle_timeout }: Layout) -> Self {
+        let (mut site, journal) = (Site::on(layer, seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
+        site.machines.iter_mut().for_each(|machine| machine.zone = machine.number as u8 % zones);
         let balancer =
             Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone(), severed: Vec::new() };
         let balancer = Rc::new(RefCell::new(balancer));
@@ -198,8 +229,26 @@ impl Scene {
         Ok(homes)
     }
 
+    /// With a control: the committed row of that group's shard.
+    pub fn row(&self, name: u64) -> &Row {
+        let rows = &self.site.raft().plan().rows;
+        &rows[usize::from(RoomId::Group(name).shard(rows.len() as u16))]
+    }
+
+    /// The plan has one log for each shard. That nothing is confirmed in another is judged by the messages' places.
+    fn note_shards_logs(&self) {
+        let mut record = self.record();
+        let rooms = record.logs_begun.keys().chain(&record.plan.rooms);
+        let logs = Vec::from_iter(rooms.map(|&room| (room, self.row(room).log)).filter(|&(_, log)| log != 0));
+        record.note_logs(logs);
+    }
+
     /// The live machines that have a copy of that group's log.
     pub fn keepers(&self, name: u64) -> Vec<HostId> {
+        if self.site.layer() == Layer::Control {
+            let is_named = |host: &HostId| self.row(name).names(self.site.cluster(*host).id());
+            return self.processes.keys().copied().filter(is_named).collect();
+        }
         self.processes.keys().copied().filter(|&host| self.site.cluster(host).logs_kept().contains(&name)).collect()
     }
 
@@ -215,7 +264,10 @@ impl Scene {
             self.run_game_servers();
             self.site.run_for(TICK.min(end - self.site.world.now()))?;
             self.record().violation.clone().map_or(Ok(()), Err)?;
-            self.homes()?;
+            match self.site.layer() {
+                Layer::Judges => _ = self.homes()?,
+                Layer::Control => self.note_shards_logs(),
+            }
         }
         Ok(is_done(self))
     }
