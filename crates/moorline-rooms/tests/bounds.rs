@@ -76,7 +76,12 @@ fn a_member_that_leaves_with_its_events_untaken_still_learns_its_fates() {
     member.publish("last words".into()).unwrap();
     member.leave();
     send_all(&mut member);
-    member.receive(&frames(&[Down::Message { from: b"Bo", message: &[7; 958] }; 3000]));
+    let stream = frames(&[Down::Message { from: b"Bo", message: &[7; 958] }; 3000]);
+    let taken = member.receive(&stream);
+    send_all(&mut member);
+    assert_eq!((member.is_reading(), member.deadline()), (false, NOW + Duration::from_secs(3)));
+    member.output(member.deadline());
+    member.receive(&stream[taken..]);
     member.receive(&frames(&[Down::Own, Down::End { cause: Cause::Left, reason: b"" }]));
     let last = [
         Event::Gap { cause: GapCause::Unread, players: Vec::new() },

@@ -19,6 +19,11 @@ impl Turn<'_> {
         self.connection.probe_answer_time()
     }
 
+    /// How long any packet's ACK may take, if the packet is lost and a probe follows it.
+    pub fn answer_time(&self) -> Micros {
+        self.connection.answer_time()
+    }
+
     /// Has [`on_silent`](crate::Handler::on_silent) called after this call of the handler, ahead of the silence threshold.
     pub fn tell_silence_unless_heard_since(&mut self, asked: Instant) {
         if self.connection.last_heard() < asked {

@@ -164,6 +164,10 @@ impl Connection {
         self.recovery.probe_pto().max(2 * self.recovery.rtt.smoothed())
     }
 
+    pub fn answer_time(&self) -> Micros {
+        self.recovery.pto() + self.probe_answer_time()
+    }
+
     /// Asks a silent peer for an answer now, however far the PTO has backed off.
     pub fn probe_silent_peer(&mut self, now: Instant) {
         self.hurry_routes(now);

@@ -75,6 +75,9 @@ impl Carrier {
             stream
         };
         self.deadline = self.streams.pump(turn, open);
+        if self.streams.take_has_sent() {
+            self.pulse.on_sent(turn.now(), turn.now() - turn.since_heard(), turn.answer_time());
+        }
         self.starved_at = is_starved.then(|| stream_limit(turn));
         self.arm(turn);
     }

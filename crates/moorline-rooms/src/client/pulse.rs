@@ -11,13 +11,16 @@ const GAPS: u64 = 3;
 const PAUSE_MIN: Micros = 250_000;
 /// A slower flow is left to the transport.
 const PAUSE_MAX: Micros = 1_000_000;
+/// A radio that has received within this time is still awake.
+const AWAKE: Micros = 2_500_000;
+const ANSWER_TIME_MIN: Micros = 400_000;
 const GAP_MAX: Micros = 2 * PAUSE_MAX;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
     /// Ask the gateway for an ACK.
     Probe,
-    /// It is silent, unless it has been heard since that probe.
+    /// It is silent, unless it has been heard since then.
     Suspect(Instant),
 }
 
@@ -33,11 +36,13 @@ pub(super) struct Pulse {
     /// A moving average.
     gap: Micros,
     stage: Stage,
+    /// When the first message since the gateway was last heard left, and when its ACK is overdue.
+    unanswered: Option<(Instant, Instant)>,
 }
 
 impl Default for Pulse {
     fn default() -> Self {
-        Self { last_arrival: Instant::default(), gap: GAP_MAX, stage: Stage::Resting }
+        Self { last_arrival: Instant::default(), gap: GAP_MAX, stage: Stage::Resting, unanswered: None }
     }
 }
 
@@ -51,7 +56,20 @@ impl Pulse {
         }
     }
 
+    /// A message has left. The transport probes for it by itself, within `answer_time`.
+    pub fn on_sent(&mut self, now: Instant, last_heard: Instant, answer_time: Micros) {
+        if self.unanswered.is_none_or(|(sent, _)| sent <= last_heard) {
+            // A packet that came in this very turn is no answer.
+            let is_awake = now - last_heard < AWAKE;
+            self.unanswered = is_awake.then(|| (now + 1, now + answer_time.max(ANSWER_TIME_MIN)));
+        }
+    }
+
     pub fn deadline(&self) -> Instant {
+        self.unanswered.map_or(Instant::NEVER, |(_, due)| due).min(self.flow_deadline())
+    }
+
+    fn flow_deadline(&self) -> Instant {
         match self.stage {
             Stage::Listening => self.last_arrival + (GAPS * self.gap).max(PAUSE_MIN),
             Stage::Probed { due, .. } => due,
@@ -61,8 +79,11 @@ impl Pulse {
 
     /// There is one probe for each pause. `answer_time` is how long its ACK may take.
     pub fn poll(&mut self, now: Instant, answer_time: impl FnOnce() -> Micros) -> Option<Step> {
+        if let Some((sent, _)) = self.unanswered.take_if(|&mut (_, due)| due <= now) {
+            return Some(Step::Suspect(sent));
+        }
         let (step, stage) = match self.stage {
-            _ if now < self.deadline() => return None,
+            _ if now < self.flow_deadline() => return None,
             Stage::Probed { at, .. } => (Step::Suspect(at), Stage::Resting),
             _ => (Step::Probe, Stage::Probed { at: now, due: now + answer_time() }),
         };
@@ -89,6 +110,15 @@ mod tests {
         assert_eq!(pulse.poll(asked, || 100_000), Some(Step::Probe));
         assert_eq!(pulse.poll(asked + 100_000, || 100_000), Some(Step::Suspect(asked)));
         assert_eq!(pulse.deadline(), Instant::NEVER);
+    }
+
+    #[test]
+    fn only_a_radio_that_is_awake_expects_a_prompt_ack() {
+        let (mut pulse, heard) = (Pulse::default(), Instant(1));
+        pulse.on_sent(heard + AWAKE, heard, 0);
+        assert_eq!(pulse.deadline(), Instant::NEVER);
+        [1000, 2000].into_iter().for_each(|later| pulse.on_sent(heard + later, heard, 0));
+        assert_eq!(pulse.deadline(), heard + 1000 + ANSWER_TIME_MIN);
     }
 
     #[test]

@@ -226,7 +226,7 @@ impl Shared {
     pub fn settle(&self, now: Instant) {
         let is_overdue = self.update(|state| {
             state.forget_ended_rooms();
-            let deadline = state.close_deadline?;
+            let deadline = state.close_deadline.filter(|_| state.end.is_none())?;
             if state.is_settled() { Some(false) } else { (now >= deadline).then_some(true) }
         });
         is_overdue.into_iter().for_each(|is_overdue| self.finish(End::Closed, is_overdue));

@@ -52,6 +52,7 @@ pub(super) struct Streams {
     /// Those whose sending half has yet to report its end, which is not for the application to hear.
     sending: Vec<StreamId>,
     is_silent: bool,
+    has_sent: bool,
 }
 
 impl Streams {
@@ -65,6 +66,7 @@ impl Streams {
             requests: Vec::new(),
             sending: Vec::new(),
             is_silent: false,
+            has_sent: false,
         }
     }
 
@@ -73,6 +75,11 @@ impl Streams {
             || self.requests.iter().any(|request| request.stream == Some(stream))
             || matches!(self.login, LoginStage::AwaitsAnswer(login, _) if login == stream)
             || self.sending.contains(&stream)
+    }
+
+    /// Whether a room's stream has taken bytes since this was last asked.
+    pub fn take_has_sent(&mut self) -> bool {
+        std::mem::take(&mut self.has_sent)
     }
 
     pub fn set_token(&mut self, token: &[u8]) -> Result<(), End> {
@@ -191,7 +198,7 @@ impl Streams {
                     member.set_silent(self.is_silent);
                 });
             }
-            deadline = deadline.min(room.send(turn));
+            deadline = deadline.min(room.send(turn, &mut self.has_sent));
         }
         deadline
     }
@@ -316,7 +323,7 @@ impl RoomStream {
     }
 
     /// Returns when it next has something to send.
-    fn send(&mut self, turn: &mut Turn<'_>) -> Instant {
+    fn send(&mut self, turn: &mut Turn<'_>, has_sent: &mut bool) -> Instant {
         let (now, stream) = (turn.now(), self.stream);
         let (deadline, is_owed, is_reading) = self.slot.drive(|member| {
             let mut is_stopped = false;
@@ -325,6 +332,7 @@ impl RoomStream {
                 is_stopped = outcome.is_err();
                 let taken = outcome.unwrap_or(0);
                 member.advance(taken);
+                *has_sent |= taken > 0;
                 if taken < len {
                     break;
                 }

@@ -29,7 +29,7 @@ pub enum GapCause {
     HistoryGone,
     /// The room has begun again, since its log was lost, or forgotten when all had long left.
     LogLost,
-    /// The member was leaving, and too many events already waited for the application.
+    /// The member was leaving with its inbox full, and the application took no event for 3 s.
     Unread,
 }
 

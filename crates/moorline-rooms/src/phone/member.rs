@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// Messages are framed only as the stream takes them, so that a brief one can still expire while it waits.
 const BATCH: usize = 4 << 10;
+/// A member that is leaving must reach its fates and its END well within a close's time, even if nobody reads its events.
+const UNREAD_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A member's limits and waits. Start from `default()` and change fields.
 #[derive(Clone, Copy, Debug)]
@@ -24,7 +26,8 @@ pub struct RoomConfig {
     /// out, which is a gap. 1 MiB.
     pub inbox_max: usize,
     /// How long a confirmation may wait for another member's message to share its packet, before the member asks for it.
-    /// Zero asks with each message, which costs a quiet room more packets (journal/rooms-confirmations.md). 5 s.
+    /// Zero asks with each message, which costs a quiet room up to a third more packets (journal/rooms-confirmations.md).
+    /// 10 s, at which the question takes the place of a keep-alive.
     pub confirm_within: Duration,
     /// A stream that outlives a tunnel brings all that was sent on it, and only a resume skips stale brief messages. So after a
     /// silence this long the member resumes on a new stream. With `None`, the default, that is the lifetime of its own last brief
@@ -37,7 +40,7 @@ impl Default for RoomConfig {
         Self {
             outbox_max: 256 << 10,
             inbox_max: 1 << 20,
-            confirm_within: Duration::from_secs(5),
+            confirm_within: Duration::from_secs(10),
             resume_after_silence: None,
         }
     }
@@ -86,6 +89,8 @@ pub struct Member {
     is_away: bool,
     /// It is leaving, and has told the application that it keeps no more of the others' entries.
     is_skipping: bool,
+    /// When it begins to, unless the application takes an event first.
+    skips_at: Instant,
     unknown: u64,
 }
 
@@ -108,6 +113,7 @@ impl Member {
             is_silent: false,
             is_away: false,
             is_skipping: false,
+            skips_at: Instant::NEVER,
             unknown: 0,
         }
     }
@@ -172,6 +178,7 @@ impl Member {
 
     /// The oldest event that the application has not taken.
     pub fn next_event(&mut self) -> Option<Event> {
+        self.skips_at = Instant::NEVER;
         self.inbox.pop()
     }
 
@@ -249,6 +256,13 @@ impl Member {
 
     /// What is to be sent on the stream now. Say how much it took by [`Self::advance`], and ask again.
     pub fn output(&mut self, now: Instant) -> &[u8] {
+        if self.is_leaving && !self.is_reading() && self.ended().is_none() {
+            self.skips_at = self.skips_at.min(now + UNREAD_PATIENCE);
+            if self.skips_at <= now {
+                (self.is_skipping, self.skips_at) = (true, Instant::NEVER);
+                self.tell(Event::Gap { cause: GapCause::Unread, players: Vec::new() });
+            }
+        }
         if self.output.is_empty() && self.stage == Stage::Welcomed && !self.is_silent {
             self.write_batch(now);
         }
@@ -260,11 +274,11 @@ impl Member {
         self.output.drain(..len);
     }
 
-    /// When there will be output, even if nothing else happens.
+    /// When to call [`Self::output`] again, even if nothing else happens.
     pub fn deadline(&self) -> Instant {
         let can_write = self.output.is_empty() && self.stage == Stage::Welcomed && !self.is_silent;
         let unasked = self.outbox.unasked().filter(|_| can_write);
-        unasked.map_or(Instant::NEVER, |held| held.sent_at + self.config.confirm_within)
+        unasked.map_or(Instant::NEVER, |held| held.sent_at + self.config.confirm_within).min(self.skips_at)
     }
 
     /// Whether the gateway owes a prompt answer to a JOIN, an ASK or a LEAVE, and the member would read it.
@@ -279,7 +293,7 @@ impl Member {
 
     /// Whether [`Self::receive`] takes bytes. It stops until the application has taken events.
     pub fn is_reading(&self) -> bool {
-        self.is_leaving || !self.is_inbox_full()
+        self.is_skipping || !self.is_inbox_full()
     }
 
     /// Takes bytes of the stream, and returns how many. A gateway that breaks the protocol ends the room, since another
@@ -422,12 +436,9 @@ impl Member {
         self.tell(Event::Fate { ticket, fate, message });
     }
 
-    /// A member that is leaving must reach its fates and its END, even if its application reads no more.
     fn hear(&mut self, event: Event) {
-        if !(self.is_skipping || self.is_leaving && self.is_inbox_full()) {
+        if !self.is_skipping {
             self.tell(event);
-        } else if !std::mem::replace(&mut self.is_skipping, true) {
-            self.tell(Event::Gap { cause: GapCause::Unread, players: Vec::new() });
         }
     }
 
