@@ -57,8 +57,9 @@ async fn init(node: &Node, cluster: ClusterId, first_number: u16) -> Result<Outc
     }
     // Of two gateways that are told at once and have each other as seeds, at least one sees this.
     let _founding = node.search.begin_founding();
-    let (seeds, mut silent_seeds) = (node.host.seeds.by_name(), Vec::new());
     let names = node.host.mailbox.open().seeds.clone();
+    node.host.seeds.await_look_up(&names).await;
+    let (seeds, mut silent_seeds) = (node.host.seeds.by_name(), Vec::new());
     silent_seeds.extend(names.into_iter().filter(|name| seeds.get(name).is_none_or(Vec::is_empty)));
     let addresses = BTreeSet::from_iter(seeds.into_values().flatten().chain(node.search.inviter()));
     let greetings = join_all(addresses.iter().map(|&address| node.search.greet(node, address, false))).await;

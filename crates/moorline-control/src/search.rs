@@ -22,18 +22,19 @@ const GREET_EVERY: Duration = Duration::from_secs(1);
 const SEEDS_PER_ROUND: usize = 8;
 const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
 const LOOK_UP_WHILE_LOST_EVERY: Duration = Duration::from_secs(1);
+const FIRST_LOOK_UP_LIMIT: Duration = Duration::from_secs(3);
 const LOOK_UP_LIMIT: Duration = Duration::from_secs(5);
 
-/// Each seed's addresses, or `None` before the first look-up. A name that stops resolving keeps those that it had.
+/// Each seed's addresses, once it has been looked up. A name that stops resolving keeps those that it had.
 #[derive(Default)]
-pub struct Seeds(watch::Sender<Option<BTreeMap<String, Vec<SocketAddr>>>>);
+pub struct Seeds(watch::Sender<BTreeMap<String, Vec<SocketAddr>>>);
 
 impl Seeds {
     pub async fn look_up<Never>(&self, host: &Host) -> Never {
         let mut warned = BTreeSet::new();
         loop {
             let (names, began) = (host.mailbox.open().seeds.clone(), Instant::now());
-            self.0.send_modify(|seeds| seeds.iter_mut().for_each(|it| it.retain(|name, _| names.contains(name))));
+            self.0.send_modify(|seeds| seeds.retain(|name, _| names.contains(name)));
             let failures = join_all(names.iter().map(async |name| {
                 let found =
                     timeout(LOOK_UP_LIMIT, host.rpc.network.resolve(name)).await.unwrap_or_else(|it| Err(it.into()));
@@ -45,7 +46,7 @@ impl Seeds {
                     }
                 });
                 self.0.send_modify(|seeds| {
-                    let known = seeds.get_or_insert_default().entry(name.clone()).or_default();
+                    let known = seeds.entry(name.clone()).or_default();
                     found.iter().for_each(|addresses| known.clone_from(addresses));
                 });
                 found.err().map(|cause| (name.clone(), cause))
@@ -55,7 +56,6 @@ impl Seeds {
                 tracing::warn!("cannot look up the seed {name}, and will keep trying: {cause}");
             }
             warned = failures.into_keys().collect();
-            self.0.send_modify(|seeds| _ = seeds.get_or_insert_default());
             loop {
                 sleep(LOOK_UP_WHILE_LOST_EVERY).await;
                 let mail = host.mailbox.open();
@@ -66,8 +66,14 @@ impl Seeds {
         }
     }
 
+    /// Waits for a first answer about each of these names, but not for a resolver that hangs.
+    pub async fn await_look_up(&self, names: &[String]) {
+        let has_all = |seeds: &BTreeMap<_, _>| names.iter().all(|name| seeds.contains_key(name));
+        timeout(FIRST_LOOK_UP_LIMIT, self.0.subscribe().wait_for(has_all)).await.ok();
+    }
+
     pub fn by_name(&self) -> BTreeMap<String, Vec<SocketAddr>> {
-        self.0.borrow().clone().unwrap_or_default()
+        self.0.borrow().clone()
     }
 
     fn addresses(&self) -> Vec<SocketAddr> {
@@ -248,15 +254,16 @@ impl Search {
     }
 
     /// A disk that was restored from a backup has forgotten votes and entries, and only others can tell. So it takes no
-    /// part in Raft until all that can be reached have been asked, and most voters have answered.
+    /// part in Raft until most voters have answered it.
     pub async fn vet_disk(&self, node: &Node) {
         let (me, logged) = (node.peers.me.disk, node.store.voters());
-        timeout(HELLO_LIMIT, node.host.seeds.0.subscribe().wait_for(Option::is_some)).await.ok();
-        let mut all = BTreeSet::from_iter(node.host.seeds.addresses());
-        all.extend(Self::addresses_of(node, Self::members(node)));
         // Only a sole voter could go on without hearing from anybody.
         let is_alone = logged.as_ref().is_some_and(|it| it.1 == [me]);
-        join_all(all.into_iter().filter(|_| is_alone).map(|address| self.greet(node, address, false))).await;
+        if is_alone {
+            node.host.seeds.await_look_up(&node.host.settings.seeds).await;
+            let all = node.host.seeds.addresses().into_iter().chain(Self::addresses_of(node, Self::members(node)));
+            join_all(BTreeSet::from_iter(all).into_iter().map(|address| self.greet(node, address, false))).await;
+        }
         loop {
             let voters = self.voters();
             let has_vouched = |disk: &&DiskId| **disk == me || lock(&self.0).vouchers.contains(disk);

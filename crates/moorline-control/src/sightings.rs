@@ -45,7 +45,7 @@ impl Sightings {
         let new = || Sighting {
             process,
             beat: beat.clone(),
-            silence: 0,
+            silence: if beat.is_deaf { SILENT_AFTER } else { 0 },
             direct_silence: FORGOTTEN_AFTER,
             waited: 0,
             ended_for: 0,

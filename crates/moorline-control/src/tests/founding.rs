@@ -27,15 +27,11 @@ fn a_cluster_is_founded_only_once() {
     let refused = world.order(1, async |it| it.init(FIRST_NUMBER).await);
     assert!(matches!(refused, Err(Error::Refused(Refusal::AlreadyFounded(_)))));
 
-    // It is told before it has had time to join.
-    world.net.wires().delay_ms = 40;
+    // It is told before it has even looked its seeds up.
+    world.net.wires().look_up_ms = 1050;
     let late = world.add();
-    let order = world.begin_order(late, async |it| it.init(FIRST_NUMBER).await);
     world.start(late);
-    world.cut(&[late], &[0, 1]);
-    world.run(180);
-    world.heal();
-    let refused = world.finish_order(order);
+    let refused = world.order(late, async |it| it.init(FIRST_NUMBER).await);
     assert!(matches!(refused, Err(Error::Refused(Refusal::AlreadyFounded(it))) if it != world.address(late)));
 }
 

@@ -23,6 +23,7 @@ pub struct Datagram {
 pub struct Wires {
     pub now_ms: u64,
     pub delay_ms: u64,
+    pub look_up_ms: u64,
     pub loss: f64,
     /// From the first to the second.
     pub cuts: HashSet<(SocketAddr, SocketAddr)>,
@@ -41,8 +42,18 @@ impl Net {
     pub fn new(seed: u64) -> Self {
         let (cuts, names, in_flight, inboxes) = Default::default();
         let random = StdRng::seed_from_u64(seed);
-        let wires =
-            Wires { now_ms: 0, delay_ms: 0, loss: 0.0, cuts, names, recording: None, in_flight, inboxes, random };
+        let wires = Wires {
+            now_ms: 0,
+            delay_ms: 0,
+            look_up_ms: 0,
+            loss: 0.0,
+            cuts,
+            names,
+            recording: None,
+            in_flight,
+            inboxes,
+            random,
+        };
         Self(Arc::new(Mutex::new(wires)))
     }
 
@@ -98,6 +109,10 @@ impl Network for Socket {
 
     fn resolve<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
         let found = name.parse().ok().map(|it| vec![it]).or_else(|| self.0.wires().names.get(name).cloned());
-        Box::pin(std::future::ready(found.ok_or_else(|| io::ErrorKind::NotFound.into())))
+        let delay = std::time::Duration::from_millis(self.0.wires().look_up_ms);
+        Box::pin(async move {
+            tokio::time::sleep(delay).await;
+            found.ok_or_else(|| io::ErrorKind::NotFound.into())
+        })
     }
 }
