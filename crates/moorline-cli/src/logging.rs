@@ -97,5 +97,7 @@ fn parse_filter(text: &str) -> Result<Targets> {
         let is_known = word.contains('=') || word.parse::<LevelFilter>().is_ok() || word.starts_with("moorline");
         ensure!(is_known, "{word:?} is not a level: write off, error, warn, info, debug or trace, or MODULE=LEVEL");
     }
-    Ok(if directives.is_empty() { DEFAULT_FILTER.parse()? } else { directives.join(",").parse()? })
+    let directives = if directives.is_empty() { DEFAULT_FILTER.into() } else { directives.join(",") };
+    // Raft logs an error for each heartbeat that a stopped voter misses. A later directive can still ask for that.
+    Ok(format!("openraft=off,{directives}").parse()?)
 }

@@ -47,6 +47,9 @@ pub enum BindError {
         /// Why not.
         error: io::Error,
     },
+    /// The server cannot take its place in its cluster.
+    #[error("cannot join the cluster: {0}")]
+    Cluster(io::Error),
     /// A setting is unusable.
     #[error(transparent)]
     Config(#[from] ConfigError),

@@ -1,5 +1,6 @@
 //! What a supervisor or a balancer asks of a server.
 
+use crate::cluster::Readiness;
 use crate::driver::Signals;
 use moorline_core::Endpoint;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ const POLL: Duration = Duration::from_millis(1);
 pub struct Health {
     pub(crate) endpoint: Endpoint,
     pub(crate) workers: Vec<Arc<Signals>>,
+    pub(crate) rooms: Readiness,
 }
 
 impl Health {
@@ -40,9 +42,10 @@ impl Health {
 
     /// Whether new connections should be sent here: no longer after a stop, a drain, an evacuation or a shutdown has begun.
     ///
-    /// Load does not count, since a whole fleet under a surge would then leave its balancer at once.
+    /// A server that joins a cluster is not ready until its rooms first work. Load does not count, and nor does a later
+    /// loss of the cluster's majority, since a whole fleet would then leave its balancer at once.
     pub fn is_ready(&self) -> bool {
-        self.endpoint.is_accepting() && !self.endpoint.is_evacuating()
+        self.rooms.is_ready() && self.endpoint.is_accepting() && !self.endpoint.is_evacuating()
     }
 }
 

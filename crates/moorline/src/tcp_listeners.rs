@@ -29,6 +29,11 @@ impl TcpListeners {
     }
 }
 
+/// Binds as a server does, for a program that must answer before its server has started.
+pub fn bind_tcp_listener(address: SocketAddr) -> Result<TcpListener, BindError> {
+    TcpListeners::bind(&[address]).map(|mut listeners| listeners.take().remove(0))
+}
+
 pub(crate) fn is_in_use(error: &BindError) -> bool {
     matches!(error, BindError::TcpListener { error, .. } if error.kind() == io::ErrorKind::AddrInUse)
 }

@@ -1,6 +1,7 @@
 //! An endpoint's workers, which start and stop together.
 
 use crate::Health;
+use crate::cluster::Readiness;
 use crate::driver::{Driver, Signals};
 use crate::runtime::{self, Handover};
 use crate::sync::lock;
@@ -57,8 +58,8 @@ impl WorkerPool {
         &self.endpoint
     }
 
-    pub fn health(&self) -> Health {
-        Health { endpoint: self.endpoint.clone(), workers: self.signals.clone() }
+    pub fn health(&self, rooms: Readiness) -> Health {
+        Health { endpoint: self.endpoint.clone(), workers: self.signals.clone(), rooms }
     }
 
     /// Whether every partition has been drained or shut down, and is empty.

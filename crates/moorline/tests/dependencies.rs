@@ -22,14 +22,22 @@ fn no_library_allows_an_older_dependency_than_it_is_tested_with() {
     let workspace: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     let lock =
         std::fs::read_to_string(format!("{}/Cargo.lock", workspace["workspace_root"].as_str().unwrap())).unwrap();
-    let libraries = ["moorline", "moorline-core", "moorline-ferry", "moorline-heap", "moorline-io", "moorline-web"];
+    let libraries = [
+        "moorline",
+        "moorline-control",
+        "moorline-core",
+        "moorline-ferry",
+        "moorline-heap",
+        "moorline-io",
+        "moorline-web",
+    ];
     let packages = workspace["packages"].as_array().unwrap().iter();
     let needs = packages.filter(|it| libraries.iter().any(|name| it["name"] == *name));
     let needs =
         Vec::from_iter(needs.flat_map(|it| it["dependencies"].as_array().unwrap()).filter(|it| it["kind"].is_null()));
     assert!(needs.len() > 20);
     for need in needs {
-        let (name, least) = (&need["name"], need["req"].as_str().unwrap().trim_start_matches('^'));
+        let (name, least) = (&need["name"], need["req"].as_str().unwrap().trim_start_matches(['^', '=']));
         assert!(
             lock.contains(&format!("name = {name}\nversion = \"{least}\"")),
             "require the locked {name}, not {least}"
@@ -46,4 +54,14 @@ fn the_clock_is_found_through_the_c_library() {
     let tree =
         String::from_utf8(patience::output(Command::new(env!("CARGO")).args(arguments.split(' '))).stdout).unwrap();
     assert!(tree.lines().any(|line| line.starts_with("rustix v") && line.contains("use-libc-auxv")), "{tree}");
+}
+
+#[test]
+fn a_phones_build_links_neither_raft_nor_a_database() {
+    for package in ["moorline --no-default-features", "moorline-ffi"] {
+        let arguments = format!("tree --offline --locked -p {package} --edges normal --prefix none");
+        let tree =
+            String::from_utf8(patience::output(Command::new(env!("CARGO")).args(arguments.split(' '))).stdout).unwrap();
+        assert!(tree.contains("moorline-core") && !tree.contains("openraft") && !tree.contains("redb"), "{tree}");
+    }
 }

@@ -1,6 +1,6 @@
 //! The operators' port: the metrics page, and the checks of liveness and readiness.
 
-use super::{Settings, Standing};
+use super::{Arguments, Standing, joining};
 use crate::logging;
 use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
@@ -9,7 +9,8 @@ use axum::routing::get;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
-use moorline::{Endpoint, Health, files};
+use moorline::cluster::Monitor;
+use moorline::{Endpoint, Health, Server, files};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::{
     counter::{ConstCounter, Counter},
@@ -37,21 +38,34 @@ pub struct Report {
     registry: Registry,
     /// A secret that the gateway made for itself is not listed.
     has_keyring: bool,
+    pub cluster: Option<Monitor>,
     reloads: Counter,
     reloads_refused: Counter,
 }
 
 impl Report {
-    pub fn new(id: Option<u16>, settings: &Settings) -> Self {
+    pub fn new(arguments: &Arguments, server: &Server) -> Self {
         let gateway = Info::default();
         let (reloads, reloads_refused) = (Counter::default(), Counter::default());
-        let id = id.map(|id| id.to_string()).unwrap_or_default();
+        let id = server
+            .endpoint()
+            .cluster()
+            .map(|it| it.gateway())
+            .or(arguments.id)
+            .map(|id| id.to_string())
+            .unwrap_or_default();
         gateway.get_or_create(&[("id", id), ("version", env!("CARGO_PKG_VERSION").into())]).set(1);
         let mut registry = Registry::with_prefix("moorline");
         registry.register("gateway_info", "The gateway's number and version", gateway);
         registry.register("reloads", "Reloads that took effect", reloads.clone());
         registry.register("reloads_refused", "Reloads refused because of a bad file", reloads_refused.clone());
-        Self { registry, has_keyring: settings.keyring.is_some(), reloads, reloads_refused }
+        Self {
+            registry,
+            has_keyring: arguments.secret_file.is_some(),
+            cluster: server.cluster_monitor(),
+            reloads,
+            reloads_refused,
+        }
     }
 
     pub fn on_reloaded(&self) {
@@ -82,7 +96,8 @@ impl Report {
         let mut page = moorline::prometheus(endpoint);
         let (mut log, dropped) = (Registry::with_prefix("moorline"), ConstCounter::new(logging::lines_dropped()));
         log.register("log_lines_dropped", "Log lines dropped because their reader was behind", dropped);
-        for registry in [&self.registry, &self.secrets(endpoint), &log] {
+        let cluster = self.cluster.as_ref().map(|it| joining::metrics(it, endpoint));
+        for registry in [&self.registry, &self.secrets(endpoint), &log].into_iter().chain(&cluster) {
             prometheus_text::encode(&mut page, registry).expect("a string takes any text");
         }
         page
@@ -125,7 +140,7 @@ impl Listener for Scrapes {
 }
 
 pub async fn serve(listener: Scrapes, endpoint: Endpoint, health: Health, report: Arc<Report>) {
-    let standing = listener.standing.clone();
+    let (standing, accepting) = (listener.standing.clone(), endpoint.clone());
     let page = get(async move || {
         let page = report.page(&endpoint);
         // Asked afterwards, since the connections may have left while the page was written. A new TCP connection reaches the successor.
@@ -135,7 +150,10 @@ pub async fn serve(listener: Scrapes, endpoint: Endpoint, health: Health, report
         ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], page).into_response()
     });
     let for_readiness = health.clone();
-    let readiness = get(async move || verdict(for_readiness.is_ready(), "draining\n"));
+    let readiness = get(async move || {
+        let is_joining = accepting.is_accepting() && !accepting.is_evacuating();
+        verdict(for_readiness.is_ready(), if is_joining { "joining the cluster\n" } else { "draining\n" })
+    });
     let liveness = get(async move || {
         let is_live = spawn_blocking(move || health.is_live(LIVENESS_PATIENCE)).await;
         verdict(is_live.unwrap_or(false), "a worker is stuck\n")

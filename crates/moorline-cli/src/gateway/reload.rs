@@ -21,7 +21,9 @@ impl Reloader<'_> {
 
     /// SIGUSR2. It reloads first, since it may have overtaken a SIGHUP.
     pub async fn vouch(&self) {
-        if !Settings::can_be_read_again(self.arguments) || self.has_reloaded().await {
+        if self.arguments.joins() {
+            tracing::error!("SIGUSR2 does nothing in this cluster: use `moorline cluster remove` or `recover`");
+        } else if !Settings::can_be_read_again(self.arguments) || self.has_reloaded().await {
             self.endpoint.vouch_for_list();
             tracing::info!("taking the gateways that are off the list for stopped");
         }
@@ -34,8 +36,10 @@ impl Reloader<'_> {
             self.pass_on();
             return false;
         }
-        match settings.and_then(|settings| settings.apply(&self.endpoint)) {
-            Ok(()) => {
+        match settings.and_then(|settings| settings.apply(&self.endpoint).map(|()| settings)) {
+            Ok(settings) => {
+                let seeds = self.arguments.seeds(settings.siblings.as_ref());
+                self.report.cluster.as_ref().inspect(|cluster| cluster.set_seeds(seeds));
                 self.report.on_reloaded();
                 tracing::info!("reloaded");
                 true

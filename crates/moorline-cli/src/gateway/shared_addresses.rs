@@ -12,7 +12,8 @@ pub fn of(arguments: &Arguments, list: &HashMap<u16, SocketAddr>) -> Result<Vec<
         let held = if_addrs::get_if_addrs().context("cannot list this machine's addresses: give --shared-address")?;
         let on_loopback =
             held.iter().filter(|it| ["lo", "lo0"].contains(&it.name.split(':').next().unwrap_or_default()));
-        let is_own = |ip: &IpAddr| ip.is_loopback() || list.values().any(|listed| listed.ip().to_canonical() == *ip);
+        let own = || list.values().chain(&arguments.joining.advertise);
+        let is_own = |ip: &IpAddr| ip.is_loopback() || own().any(|listed| listed.ip().to_canonical() == *ip);
         shared.extend(on_loopback.filter(|it| !it.is_link_local()).map(|it| it.ip()).filter(|ip| !is_own(ip)));
     }
     if shared.is_empty() {

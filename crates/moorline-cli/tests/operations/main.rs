@@ -8,6 +8,7 @@ mod connect;
 mod detached_input;
 mod ferry;
 mod input;
+mod joining;
 mod keys;
 mod last_words;
 mod lifecycle;

@@ -50,11 +50,12 @@ pub struct ServerBuilder {
     pub(super) siblings: Option<HashMap<u16, SocketAddr>>,
     /// The cluster's users, if it is in one.
     pub(crate) cluster: Option<Vec<Arc<dyn ClusterUser>>>,
-    pub(super) shared_addresses: Vec<IpAddr>,
+    pub(crate) join: Option<crate::cluster::Join>,
+    pub(crate) shared_addresses: Vec<IpAddr>,
     pub(super) shared_port: Option<u16>,
     pub(super) datapath: Datapath,
     pub(super) restart_hints: bool,
-    pub(super) state_dir: Option<PathBuf>,
+    pub(crate) state_dir: Option<PathBuf>,
     pub(super) takes_over: bool,
     pub(crate) hooks: Hooks,
     pub(crate) tcp_addresses: Vec<SocketAddr>,
@@ -180,6 +181,8 @@ impl ServerBuilder {
 
     /// Where restart hints are kept: `/dev/shm/moorline-UID` on Linux, and under the temporary
     /// directory elsewhere. A disk that is slow, full or frozen only leaves them stale or missing.
+    ///
+    /// A server that joins a cluster keeps its number and its votes here too, and has no default.
     pub fn state_dir(mut self, path: impl Into<PathBuf>) -> Self {
         self.state_dir = Some(path.into());
         self

@@ -12,6 +12,7 @@ pub(crate) use exit::await_exit;
 pub(crate) use start::{Parts, refusal_in_cluster};
 
 use crate::bind::Settings;
+use crate::cluster::Control;
 use crate::hints::Hints;
 use crate::succession::{Parting, Succession};
 use crate::sys;
@@ -31,6 +32,8 @@ pub struct Server {
     // Dropped in this order: a take-over is called off first, and the hints go only once the peers have been told.
     pub(crate) bequest: Option<Box<Bequest>>,
     pub(crate) pool: WorkerPool,
+    /// It tells the cluster that this process has ended, once the workers have.
+    pub(crate) control: Option<Box<Control>>,
     local_addr: SocketAddr,
     pub(crate) tcp_listeners: TcpListeners,
     #[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "only a take-over reads it"))]
@@ -53,6 +56,7 @@ impl Server {
             gateway_id: None,
             siblings: None,
             cluster: None,
+            join: None,
             shared_addresses: Vec::new(),
             shared_port: None,
             datapath: Datapath::Udp,
@@ -89,7 +93,7 @@ impl Server {
 
     /// Its liveness and readiness, for a supervisor or a balancer to check.
     pub fn health(&self) -> crate::Health {
-        self.pool.health()
+        self.pool.health(self.control.as_deref().map(Control::readiness).unwrap_or_default())
     }
 
     /// Refuses new connections from now on. The established ones carry on.

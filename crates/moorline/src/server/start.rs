@@ -2,6 +2,7 @@
 
 use super::{Datapath, Server, ServerBuilder};
 use crate::bind::BindError;
+use crate::cluster::Control;
 use crate::driver::{Driver, Signals};
 use crate::hints::{Hints, Legacy};
 use crate::succession::Parting;
@@ -53,10 +54,10 @@ impl ServerBuilder {
 
     /// Checks the settings, and says what they need from the sockets.
     pub(crate) fn socket_options(&self, address: SocketAddr) -> Result<SocketOptions, ConfigError> {
-        if self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
+        if self.join.is_none() && self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
             return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()));
         }
-        let is_listed = |id| self.siblings.as_ref().is_some_and(|list| list.contains_key(id));
+        let is_listed = |id| self.join.is_some() || self.siblings.as_ref().is_some_and(|list| list.contains_key(id));
         if let Some(id) = self.gateway_id.as_ref().filter(|id| self.cluster.is_some() && !is_listed(id)) {
             return Err(ConfigError(format!("a cluster's list must have this gateway, number {id}").into()));
         }
@@ -70,6 +71,7 @@ impl ServerBuilder {
     pub(super) fn open(&mut self, local: Local, service: Arc<dyn Service>) -> Result<(Server, Vec<Driver>), BindError> {
         let (address, has_port_to_pass) = (local.address(), self.has_port_to_pass(&local)?);
         let (options, failed) = (self.socket_options(address)?, BindError::at(address));
+        self.join.iter().try_for_each(|join| join.check(self, matches!(local, Local::Supplied(_))))?;
         // A supplied socket may share its port, or be another network namespace's.
         let network = if let Local::Address(_) = local { sys::network_stack() } else { None };
         let (socket, open): (_, fn(_, _, _) -> _) = match local {
@@ -77,8 +79,15 @@ impl ServerBuilder {
             Local::Supplied(socket) => (socket.into(), sys::open_supplied),
         };
         let address = sys::local_addr(&socket).map_err(failed)?;
-        let (datapaths, steer) = open(socket, self.settings.workers, options).map_err(failed)?;
+        let (datapaths, steer, control) = match self.join {
+            Some(_) => {
+                sys::open_cluster_server(socket, self.settings.workers, options).map(|it| (it.0, it.1, Some(it.2)))
+            }
+            None => open(socket, self.settings.workers, options).map(|(datapaths, steer)| (datapaths, steer, None)),
+        }
+        .map_err(failed)?;
         let tcp_listeners = TcpListeners::bind(&self.tcp_addresses)?;
+        let mut control = control.map(|socket| Control::start(self, socket, address)).transpose()?;
         let hands_over = self.hooks.on_handed_over.is_some() && has_port_to_pass;
         let estate = hands_over.then(|| Estate::of(&datapaths, address, options));
         let (workers, idle_timeout) = (self.settings.workers, self.settings.config.transport.idle_timeout);
@@ -87,7 +96,11 @@ impl ServerBuilder {
         let (hints, legacy) = hints.transpose().map_err(failed)?.unzip();
 
         let parts = Parts { address, datapaths, hints, legacy: legacy.unwrap_or_default(), service: service.clone() };
-        let (mut server, drivers) = self.assemble(parts, |_| Ok(()))?;
+        let (mut server, drivers) = self.assemble(parts, |setup| {
+            control.iter_mut().for_each(|control| control.adjust(setup));
+            Ok(())
+        })?;
+        server.control = control.inspect(|control| control.follow(server.endpoint())).map(Box::new);
         steer(&server.endpoint().steering());
         server.tcp_listeners = tcp_listeners;
         if let Some(estate) = estate.transpose().map_err(failed)? {
@@ -172,6 +185,7 @@ impl ServerBuilder {
             Server {
                 bequest: None,
                 pool,
+                control: None,
                 local_addr: address,
                 tcp_listeners,
                 hints,

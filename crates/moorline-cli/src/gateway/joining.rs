@@ -1,0 +1,99 @@
+//! The flags of a cluster that runs itself, and what the gateway does for one.
+
+use super::{Arguments, metrics};
+use anyhow::{Context, Result, ensure};
+use axum::routing::get;
+use moorline::Endpoint;
+use moorline::cluster::{Join, Monitor, State};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use std::collections::HashMap;
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+use tokio::task::JoinSet;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Flags {
+    /// Find the cluster through this gateway. Repeat it, or give a DNS name that stands for many
+    #[arg(long, value_name = "HOST:PORT", requires = "cluster", help_heading = "Fleet")]
+    join: Vec<String>,
+    /// Gateways that may fail together have the same zone. Rooms' copies and the votes are spread over the zones
+    #[arg(long, value_name = "NAME", requires = "cluster", help_heading = "Fleet")]
+    zone: Option<String>,
+    /// Where the other gateways reach this one [default: its line of --gateways, or --listen, with a wildcard replaced by the IP that reaches a seed]
+    #[arg(long, value_name = "ADDRESS", requires = "cluster", help_heading = "Fleet")]
+    pub advertise: Option<SocketAddr>,
+}
+
+impl Arguments {
+    /// With only `--gateways`, the gateways of that list judge who is in.
+    pub fn joins(&self) -> bool {
+        let Flags { join, zone, advertise } = &self.joining;
+        self.cluster && (!join.is_empty() || zone.is_some() || advertise.is_some() || self.gateways.is_none())
+    }
+
+    pub fn seeds(&self, list: Option<&HashMap<u16, SocketAddr>>) -> Vec<String> {
+        let listed = list.into_iter().flat_map(HashMap::values).map(SocketAddr::to_string);
+        self.joining.join.iter().cloned().chain(listed).collect()
+    }
+
+    pub fn join(&self, list: Option<&HashMap<u16, SocketAddr>>) -> Result<Join> {
+        ensure!(
+            self.secret_file.is_some(),
+            "--cluster needs --secret-file, with the keyring that all its gateways have"
+        );
+        ensure!(
+            self.state_dir.is_some(),
+            "--cluster needs --state-dir, with a directory of this gateway's own that outlives it. Its number and its \
+             votes are kept there"
+        );
+        let Flags { zone, advertise, .. } = &self.joining;
+        let join = Join::seeds(self.seeds(list)).zone(zone.clone().unwrap_or_default());
+        Ok(advertise.or_else(|| list?.get(&self.id?).copied()).into_iter().fold(join, Join::advertise))
+    }
+}
+
+/// Answers a supervisor's probes while a first start waits for its number. Dropping the tasks ends that.
+pub fn answer_probes(address: SocketAddr) -> Result<(TcpListener, JoinSet<()>)> {
+    let listener =
+        moorline::bind_tcp_listener(address).with_context(|| format!("cannot serve metrics on {address}"))?;
+    let scrapes = metrics::Scrapes::new(listener.try_clone()?, Default::default())?;
+    let waiting = get(async || metrics::verdict(false, "joining the cluster\n"));
+    let routes = axum::Router::new().route("/healthz", get(async || metrics::verdict(true, ""))).fallback(waiting);
+    Ok((listener, JoinSet::from_iter([metrics::serve_routes(scrapes, routes)])))
+}
+
+pub async fn expelled(endpoint: &Endpoint) -> anyhow::Error {
+    let Some(cluster) = endpoint.cluster() else { return std::future::pending().await };
+    loop {
+        if let Some(reason) = cluster.expulsion() {
+            return reason.into();
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+pub fn metrics(monitor: &Monitor, endpoint: &Endpoint) -> Registry {
+    let (standing, plan) = (monitor.standing(), endpoint.cluster().and_then(|it| it.plan()));
+    let silent = plan.iter().flat_map(|it| it.members.values()).filter(|it| it.state != State::Up).count();
+    let is_up = |id: &&_| plan.as_ref().and_then(|it| it.member(**id)).is_some_and(|it| it.state == State::Up);
+    let copies_up = || plan.iter().flat_map(|it| &it.rows).map(|row| row.copies.iter().filter(is_up).count());
+    let mut registry = Registry::with_prefix("moorline_cluster");
+    for (name, help, value) in [
+        ("has_leader", "1 while a leader with most of the voters answers it", standing.has_leader.into()),
+        ("is_leader", "1 while it leads the Raft group", standing.is_leader.into()),
+        ("is_voter", "1 while it is one of the voters", standing.is_voter.into()),
+        ("can_vote", "1 while its state directory takes writes", standing.can_vote.into()),
+        ("voters", "Voters in the Raft group", standing.voters),
+        ("voters_heard", "Voters that have answered it in the last second", standing.voters_heard),
+        ("silent_members", "Gateways that are not heard, and have neither left nor been removed", silent),
+        ("shards_short", "Shards with fewer than three copies up", copies_up().filter(|&it| it < 3).count()),
+        ("shards_stranded", "Shards with no copy up, whose rooms wait", copies_up().filter(|&it| it == 0).count()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    registry
+}

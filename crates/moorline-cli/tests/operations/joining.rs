@@ -1,0 +1,200 @@
+//! `moorline gateway --cluster --join`, and `moorline cluster`.
+
+use crate::protocol::join;
+use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
+use moorline::{RecvStream, SendStream};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::net::SocketAddr;
+use std::thread;
+use std::time::{Duration, Instant};
+use tokio::io::AsyncReadExt;
+
+/// Each place has an address and a state directory. The first is everybody's seed.
+struct Cluster {
+    site: Site,
+    addresses: Vec<SocketAddr>,
+}
+
+impl Cluster {
+    fn new(places: usize) -> Self {
+        Self { site: Site::new(), addresses: Vec::from_iter((0..places).map(|_| patience::free_address())) }
+    }
+
+    fn founded<const PLACES: usize>() -> (Self, [Gateway; PLACES]) {
+        let cluster = Self::new(PLACES);
+        let mut gateways = std::array::from_fn(|place| cluster.spawn(place, &format!("--id {place}")));
+        gateways.iter_mut().for_each(Gateway::await_serving);
+        cluster.site.succeed(&cluster.order("init", 0));
+        gateways.iter().for_each(await_ready);
+        cluster.await_status(0, |it| it["shards_by_copies_up"][PLACES.min(3)] == 2048 && it["voters"] == PLACES);
+        (cluster, gateways)
+    }
+
+    fn spawn(&self, place: usize, flags: &str) -> Gateway {
+        let (listen, seed) = (self.addresses[place], self.addresses[0]);
+        let metrics = if flags.contains("--metrics") { "" } else { "--metrics 127.0.0.1:0" };
+        let cluster =
+            format!("--cluster --join {seed} --zone z{place} --state-dir state-{place} --secret-file keyring");
+        Gateway::spawn(
+            self.site.command(&format!("gateway --listen {listen} --workers 2 --no-pin {cluster} {metrics} {flags}")),
+        )
+    }
+
+    fn order(&self, verb: &str, place: usize) -> String {
+        format!("cluster {verb} {} --secret-file keyring", self.addresses[place])
+    }
+
+    #[track_caller]
+    fn await_status(&self, place: usize, holds: impl Fn(&Value) -> bool) {
+        until("the status is as expected", || {
+            let output = self.site.run(&self.order("status --json", place), b"");
+            output.status.success() && holds(&serde_json::from_slice(&output.stdout).unwrap())
+        });
+    }
+}
+
+#[track_caller]
+fn until(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + 3 * PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "never: {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn probe(metrics: SocketAddr, path: &str) -> Option<u16> {
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
+    let agent: ureq::Agent = config.build().into();
+    Some(agent.get(format!("http://{metrics}/{path}")).call().ok()?.status().as_u16())
+}
+
+fn await_ready(gateway: &Gateway) {
+    until("it is ready", || probe(gateway.metrics, "readyz") == Some(200));
+}
+
+async fn assert_heard(speaker: &mut SendStream, listener: &mut RecvStream) {
+    speaker.send_all(b"\0\x02hi").await.unwrap();
+    assert_eq!(&listener.read_u32().await.unwrap().to_be_bytes(), b"\0\x02hi");
+}
+
+#[test]
+fn a_gateway_without_a_number_is_live_but_not_ready_until_its_cluster_is_founded() {
+    let (cluster, metrics) = (Cluster::new(2), patience::free_address());
+    let mut gateways = [cluster.spawn(0, &format!("--metrics {metrics}")), cluster.spawn(1, "")];
+    gateways[0].await_log("moorline cluster init");
+    assert_eq!((probe(metrics, "healthz"), probe(metrics, "readyz")), (Some(200), Some(503)));
+    assert!(cluster.site.fail(&cluster.order("status", 0)).contains("has no cluster"));
+
+    assert!(cluster.site.succeed(&cluster.order("init --first-number 500", 0)).starts_with("founded cluster"));
+    gateways.iter_mut().for_each(Gateway::await_serving);
+    gateways.iter().for_each(await_ready);
+    assert!(gateways[1].page().contains("moorline_gateway_info{id=\"501\""));
+    assert!(cluster.site.fail(&cluster.order("init", 1)).contains("founded only once"));
+    let status = cluster.site.succeed(&cluster.order("status", 1));
+    let line = format!("501 {} z1 up no", cluster.addresses[1]);
+    assert!(status.split_whitespace().collect::<Vec<_>>().join(" ").contains(&line), "{status}");
+}
+
+#[test]
+fn a_gateway_that_waits_for_its_number_can_be_stopped() {
+    let cluster = Cluster::new(1);
+    let mut gateway = cluster.spawn(0, "");
+    gateway.await_log("moorline cluster init");
+    gateway.signal(Signal::TERM);
+    assert!(gateway.await_exit().code().is_some());
+}
+
+#[test]
+fn a_room_outlasts_rafts_leader_and_the_loss_of_the_majority_takes_nobody_off_the_balancer() {
+    let (cluster, gateways) = Cluster::founded::<3>();
+    let (mut gateways, client) = (Vec::from(gateways), cluster.site.client());
+    until("one leads", || gateways.iter().any(|it| it.metric("cluster_is_leader") == 1));
+    gateways.sort_by_cached_key(|it| it.metric("cluster_is_leader"));
+    block_on(async {
+        let connections = [gateways[0].connect(&client).await, gateways[1].connect(&client).await];
+        let (mut one, mut other) = (join(&connections[0], 7).await, join(&connections[1], 7).await);
+        assert_heard(&mut one.0, &mut other.1).await;
+        drop(gateways.pop());
+        assert_heard(&mut other.0, &mut one.1).await;
+
+        drop(gateways.pop());
+        until("it misses its leader", || gateways[0].metric("cluster_has_leader") == 0);
+        assert_eq!(probe(gateways[0].metrics, "readyz"), Some(200));
+        assert_echoes(&connections[0]).await;
+    });
+}
+
+#[test]
+fn gateways_that_stop_cleanly_leave_and_the_last_goes_on() {
+    let (cluster, mut gateways) = Cluster::founded::<3>();
+    for gateway in &mut gateways[..2] {
+        gateway.signal(Signal::TERM);
+        assert_eq!(gateway.await_exit().code(), Some(0));
+    }
+    cluster.await_status(2, |it| it["gateways"].as_array().unwrap().len() == 1 && it["shards_by_copies_up"][1] == 2048);
+}
+
+#[test]
+fn a_removed_gateway_and_one_with_anothers_number_exit_with_the_reason() {
+    let (mut cluster, [_first, _second, mut third]) = Cluster::founded::<3>();
+    cluster.addresses.push(patience::free_address());
+    let mut twin = cluster.spawn(3, "--id 1");
+    twin.await_log("error: a running gateway of the cluster already has this one's number");
+    assert_eq!(twin.await_exit().code(), Some(1));
+
+    let remove = cluster.order("remove", 0) + " 2";
+    assert!(cluster.site.fail(&remove).contains("gateway 2 is running"));
+    third.signal(Signal::STOP);
+    cluster.await_status(0, |it| it["gateways"][2]["state"] == "silent");
+    cluster.site.succeed(&remove);
+    third.signal(Signal::CONT);
+    third.await_log("error: an operator has removed this gateway");
+    assert_eq!(third.await_exit().code(), Some(1));
+}
+
+#[test]
+fn a_recovery_names_the_lost_voters_first_and_rooms_work_after_it() {
+    let (cluster, [survivor, second, third]) = Cluster::founded::<3>();
+    assert!(cluster.site.fail(&cluster.order("recover", 0)).contains("has had a leader"));
+    drop((second, third));
+    until("it lists them", || cluster.site.fail(&cluster.order("recover", 0)).contains("add --lost 1,2"));
+    assert!(cluster.site.fail(&cluster.order("status", 0)).contains("hears no leader"));
+    cluster.site.succeed(&cluster.order("recover --lost 2,1", 0));
+    cluster.await_status(0, |it| it["recoveries"] == 1 && it["shards_by_copies_up"][1] == 2048);
+    let client = cluster.site.client();
+    block_on(async {
+        let connection = survivor.connect(&client).await;
+        let (mut one, mut other) = (join(&connection, 7).await, join(&connection, 7).await);
+        assert_heard(&mut one.0, &mut other.1).await;
+    });
+}
+
+#[test]
+fn the_operators_commands_follow_the_keyring_through_its_rotation() {
+    let (cluster, [gateway]) = Cluster::founded::<1>();
+    for _ in 0..3 {
+        cluster.site.succeed("keys roll keyring");
+        gateway.signal(Signal::HUP);
+        gateway.await_log("reloaded");
+        cluster.await_status(0, |it| it["leader"] == 0);
+    }
+}
+
+#[test]
+fn a_cluster_is_refused_without_a_state_directory_of_its_own_or_a_keyring() {
+    let (cluster, _gateway) = Cluster::founded::<1>();
+    let refusal =
+        |flags: &str| cluster.site.fail(&format!("gateway --listen 127.0.0.1:0 --cluster --join localhost:1 {flags}"));
+    assert!(refusal("--secret-file keyring").contains("--cluster needs --state-dir"));
+    assert!(refusal("--state-dir other").contains("--cluster needs --secret-file"));
+    assert!(refusal("--secret-file keyring --state-dir state-0").contains("another gateway uses it"));
+}
+
+#[test]
+fn a_gateway_that_has_not_joined_leaves_an_operator_with_the_step_to_take() {
+    let site = Site::new();
+    let gateway = site.gateway("");
+    let error = site.fail(&format!("cluster init {} --secret-file keyring", gateway.address));
+    assert!(error.contains("start a second cluster"), "{error}");
+}
