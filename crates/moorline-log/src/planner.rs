@@ -53,6 +53,7 @@ impl Planner {
 
         self.benches.update(&heard, now);
         let fitness = |(&id, report): (&Id, &&Report)| match (report.is_leaving, self.benches.has(id, now)) {
+            (_, true) if self.benches.is_unreachable(id, now) => (id, Fitness::Unreachable),
             (_, true) => (id, if report.is_leaving { Fitness::LeavingAndBenched } else { Fitness::Benched }),
             (true, false) => (id, Fitness::Leaving),
             (false, false) => (id, Fitness::Sound),

@@ -48,7 +48,7 @@ impl Cluster {
             if let Some(change) = self.planner.plan(&self.plan, self.now, &sightings) {
                 self.plan.apply(self.plan.version + 1, &change);
                 self.rows_changed += change.rows.len();
-                assert!(self.plan.rows.iter().all(|row| row.copies.len() >= 2), "{change:?}");
+                assert_eq!(self.plan.rows.iter().find(|row| row.copies.len() < 2), None);
             }
         }
         self.rows_changed

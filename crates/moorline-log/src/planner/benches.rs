@@ -32,20 +32,29 @@ impl Benches {
         self.benches.get(&id).is_some_and(|bench| now < bench.blamed_at + bench.lasts)
     }
 
+    /// A witness has had no answer from it at all for over a second.
+    pub fn is_unreachable(&self, id: Id, now: Micros) -> bool {
+        self.accusations.iter().any(|(link, since)| link.1 == id && since + INSISTED < now)
+    }
+
     /// So many are slow that moving copies would only add to the work.
     pub fn is_overloaded(&self, now: Micros) -> bool {
         now < self.truce_until
     }
 
     pub fn update(&mut self, heard: &BTreeMap<Id, &Report>, now: Micros) {
-        let links = heard.iter().flat_map(|(&id, report)| report.late.iter().map(move |&peer| (id, peer)));
-        let links = links.filter(|link| link.0 != link.1 && heard.contains_key(&link.1));
+        let late = |id: Id| heard[&id].late.iter().filter(move |&&peer| peer != id && heard.contains_key(&peer));
+        // One that is slow itself, or finds most others late, is no witness.
+        let is_witness = |&id: &Id| !heard[&id].is_slow && 2 * late(id).count() < heard.len();
+        let witnesses: Vec<Id> = heard.keys().copied().filter(is_witness).collect();
+        let links = witnesses.iter().flat_map(|&id| late(id).map(move |&peer| (id, peer)));
         self.accusations = links.map(|link| (link, *self.accusations.get(&link).unwrap_or(&now))).collect();
         self.benches.retain(|_, bench| now < bench.blamed_at + bench.lasts + BENCH_MAX);
 
         let blamed = self.blame(now);
-        let most = heard.len() / 3;
-        if blamed.len().max(heard.values().filter(|report| report.is_slow).count()) > most {
+        // As many as one zone of three may have, but never half.
+        let most = heard.len().div_ceil(3).min(heard.len().saturating_sub(1) / 2);
+        if blamed.len().max(heard.len() - witnesses.len()) > most {
             self.truce_until = now + TRUCE;
         }
         for id in blamed.into_iter().filter(|_| now >= self.truce_until) {

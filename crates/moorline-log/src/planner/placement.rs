@@ -18,13 +18,15 @@ pub(super) enum Fitness {
     Benched,
     Leaving,
     LeavingAndBenched,
+    /// It is benched, and its links seem dead, so it could not even bring a recruit up to date.
+    Unreachable,
     /// It is silent, or has ended.
     Unheard,
 }
 
 impl Fitness {
     fn is_slow(self) -> bool {
-        matches!(self, Self::Benched | Self::LeavingAndBenched)
+        matches!(self, Self::Benched | Self::LeavingAndBenched | Self::Unreachable)
     }
 }
 
@@ -50,10 +52,11 @@ pub(super) struct Placement<'a> {
 impl<'a> Placement<'a> {
     pub fn new(plan: &'a Plan, heard: &BTreeMap<Id, Fitness>, is_overloaded: bool) -> Self {
         let count = |worst| heard.values().filter(|&&fitness| fitness <= worst).count();
+        let unreachable = heard.len() - count(Fitness::LeavingAndBenched);
         let (worst, wanted) = match (count(Fitness::Sound), count(Fitness::Benched)) {
             (sound @ 2.., _) => (Fitness::Sound, sound.min(COPIES)),
             // Slowness alone never takes a shard below two copies.
-            (_, staying @ 1..) => (Fitness::Benched, staying.min(2)),
+            (_, staying @ 1..) => (Fitness::Benched, (staying + unreachable).min(2)),
             // If all are leaving, their last messages still need a log.
             _ => (Fitness::LeavingAndBenched, heard.len().min(2)),
         };
@@ -117,8 +120,9 @@ impl<'a> Placement<'a> {
     /// A copy to drop. A slow one goes before it is replaced, and a leaver only after.
     fn spare(&self, copies: &[Id]) -> Option<usize> {
         let (fit, last) = (self.fit(copies), self.least_wanted(copies));
-        let is_hindrance = |&id: &Id| self.fitness(id).is_slow() && (!self.is_fit(id) || fit > self.wanted);
-        let slow = copies.iter().position(is_hindrance).filter(|_| copies.len() > 2);
+        let is_hindrance =
+            |id| copies.len() > 2 && self.fitness(id).is_slow() && (!self.is_fit(id) || fit > self.wanted);
+        let slow = (0..copies.len()).filter(|&it| is_hindrance(copies[it])).max_by_key(|&it| self.fitness(copies[it]));
         slow.or((copies.len() > COPIES || (fit >= self.wanted && !self.is_fit(copies[last]))).then_some(last))
     }
 
@@ -196,8 +200,10 @@ impl<'a> Placement<'a> {
 
     fn new_log(&self, shard: u16, random: &mut u64) -> Option<Row> {
         let mut copies = Copies::new();
-        while copies.len() < self.wanted {
-            copies.push(self.best(shard, &copies, &copies, usize::MAX)?);
+        while copies.len() < self.wanted
+            && let Some(best) = self.best(shard, &copies, &copies, usize::MAX)
+        {
+            copies.push(best);
         }
         let leader =
             (0..copies.len()).min_by_key(|&place| (self.fitness(copies[place]), self.heard[&copies[place]].leads))?;

@@ -60,7 +60,9 @@ impl Control {
         random: &mut Random,
         now: Micros,
     ) {
-        let is_awake = |number: &u16| gateways.get(number).is_some_and(|it| it.paused_until <= now);
+        let is_awake = |number: &u16| {
+            gateways.get(number).is_some_and(|it| it.paused_until <= now) && !network.deaf.contains(number)
+        };
         // A leaver passes its vote on before it exits.
         let staying = || self.plan.members.values().filter(|it| !self.ended.contains(&it.id)).map(|it| it.id.number);
         let count = staying().count();
@@ -115,7 +117,7 @@ impl Control {
             }
         }
         for gateway in gateways.values_mut().filter(|it| it.plan_sent < self.plan.version) {
-            if network.connects(hub, gateway.id.number) {
+            if network.connects(hub, gateway.id.number) && !network.deaf.contains(&gateway.id.number) {
                 gateway.plan_sent = self.plan.version;
                 gateway.plans.push_back((now + random.below(self.spread), self.plan.clone()));
             }

@@ -70,7 +70,8 @@ macro_rules! sweeps {
 sweeps! {
     one: 0..40,
     two: 0..20,
-    zone: 0..10,
+    late: 0..10,
+zone: 0..10,
     split: 0..5,
     rolling: 0..5,
     overload: 0..10,

@@ -10,9 +10,10 @@ pub type Wait = (&'static str, Micros);
 
 pub type Mode = fn(u64) -> Result<Wait, Failure>;
 
-pub const MODES: [(&str, Mode); 10] = [
+pub const MODES: [(&str, Mode); 11] = [
     ("one", one),
     ("two", two),
+    ("late", late),
     ("zone", zone),
     ("split", split),
     ("rolling", rolling),
@@ -31,6 +32,7 @@ enum Fault {
     Cut,
     Slow,
     Lossy,
+    Deaf,
     Leave,
     Add,
     /// From one other gateway.
@@ -64,6 +66,7 @@ fn inflict(world: &mut World, fault: Fault, number: u16, lasts: Micros) {
         Cut => _ = world.network.sides.insert(number, number + 1),
         Slow => gateway.round = world.random.between(300 * MS, 700 * MS),
         Lossy => _ = world.network.lags.insert(number, world.random.between(200 * MS, 500 * MS)),
+        Deaf => _ = world.network.deaf.insert(number),
         Leave => gateway.is_leaving = true,
         Add => {
             let last = world.control.plan.members.keys().chain(world.gateways.keys()).max();
@@ -126,6 +129,18 @@ fn two(seed: u64) -> Result<Wait, Failure> {
         world.run(pause)?;
     }
     unharmed(world, "two", &victims, 1500 * MS)
+}
+
+/// Two gateways whose beats are heard, and whose links are slow or dead.
+fn late(seed: u64) -> Result<Wait, Failure> {
+    let mut world = settled(seed, 5, 7, 1 + 2 * (seed % 2) as u16)?;
+    let victims: Vec<u16> = world.control.plan.rows[0].copies[..2].iter().map(|id| id.number).collect();
+    for &victim in &victims {
+        let fault = world.random.pick(&[Deaf, Deaf, Lossy, Slow]);
+        inflict(&mut world, fault, victim, 0);
+    }
+    world.run(7000 * MS)?;
+    unharmed(world, "two late", &victims, 2500 * MS)
 }
 
 fn zone(seed: u64) -> Result<Wait, Failure> {
@@ -229,8 +244,9 @@ fn chaos(seed: u64) -> Result<Wait, Failure> {
     let mut world = settled(seed, 3, 8, 1 + (seed % 4) as u16)?;
     world.long_one_in = world.random.pick(&[30, 300, u64::MAX]);
     world.control.spread = world.random.pick(&[5 * MS, 100 * MS, 1500 * MS]);
-    let faults =
-        [Kill, Restart, Restart, Pause, Pause, Cut, Cut, Slow, Lossy, Leave, Add, CutPair, BreakLinks, BreakLinks];
+    let faults = [
+        Kill, Restart, Restart, Pause, Pause, Cut, Cut, Slow, Lossy, Deaf, Leave, Add, CutPair, BreakLinks, BreakLinks,
+    ];
     let mut numbers: Vec<u16> = world.gateways.keys().copied().collect();
     for _ in 0..40 {
         numbers.extend(world.gateways.keys().filter(|it| !numbers.contains(it)).collect::<Vec<_>>());
@@ -250,6 +266,7 @@ fn chaos(seed: u64) -> Result<Wait, Failure> {
                     gateway.round = 0;
                     world.network.sides.remove(&number);
                     world.network.lags.remove(&number);
+                    world.network.deaf.remove(&number);
                     world.network.cut_pairs.retain(|pair| pair.0 != number);
                 }
                 (3, Some(gateway)) => {

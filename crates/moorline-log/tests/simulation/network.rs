@@ -26,6 +26,8 @@ pub struct Network {
     /// Machines reach only those on their own side. Most are on side 0.
     pub sides: BTreeMap<u16, u16>,
     pub cut_pairs: BTreeSet<(u16, u16)>,
+    /// Machines whose beats get out, and which nothing reaches.
+    pub deaf: BTreeSet<u16>,
     /// Added to all that a machine's links carry.
     pub lags: BTreeMap<u16, Micros>,
     /// How many bytes a link has in flight.
@@ -67,6 +69,9 @@ impl Network {
     }
 
     pub fn arrivals(&mut self, to: Id, now: Micros) -> Vec<(Id, Packet)> {
+        if self.deaf.contains(&to.number) {
+            return Vec::new();
+        }
         let range = (to, Id::default())..=(to, Id { number: u16::MAX, process: u64::MAX });
         let is_due = |pipe: &Pipe| pipe.packets.front().is_some_and(|packet| packet.at <= now);
         let senders = self.pipes.range(range).filter(|(_, pipe)| is_due(pipe)).map(|(key, _)| key.1);

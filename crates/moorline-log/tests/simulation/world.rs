@@ -114,7 +114,7 @@ impl World {
 
     /// Ends every fault, and removes the machines that are gone.
     pub fn heal(&mut self) {
-        (self.network.sides, self.network.cut_pairs, self.network.lags) = Default::default();
+        (self.network.sides, self.network.cut_pairs, self.network.lags, self.network.deaf) = Default::default();
         self.control.spread = 5 * MS;
         for gateway in self.gateways.values_mut() {
             (gateway.paused_until, gateway.round) = (0, 0);
