@@ -51,3 +51,7 @@ After the fixes of ledges-1 to 11, two runs of that tester's soak, with 96 proce
 - A successor's own posts can still pass late ones. Only endings read on.
 - Two old processes in different time namespaces are ordered only to within their clocks' difference, which a take-over allows to be 50 ms.
 - Over 16 MiB of late posts for one connection can overflow its queue, and reset the stream ([ledges-10](bugs/ledges-10-late-backlog-resets.md)).
+
+## Since then
+
+Nothing goes by the line any more, and a failed write refuses the call. [The seal's entry](the-seal.md) has that and three other cures.

@@ -1,4 +1,4 @@
-# batons-4 (open): a member that an old process has finished hears the successor's next message
+# batons-4: a member that an old process has finished hears the successor's next message
 
 **Found by** a model that tested the take-over fixes on real processes.
 
@@ -11,3 +11,5 @@
 a slow group at each turn, as in [relays-1](relays-1-full-group-holds-other-logs.md). It would also put one lock around all publications while an old process lives.
 
 **Test.** `a_member_does_not_hear_what_the_successor_publishes_after_its_late_finish` is expected to fail.
+
+**Fixed since.** The log marks its last finish, and a publication reads on only if that is unread ([the cures](../the-seal.md#what-was-done-instead)). The test passes.

@@ -19,3 +19,5 @@ and still fails. The bytes are only in that process, as in any server that is ki
 **The log does not help with that.** Its lock tells the successor that the old process has died, but no call was ever made for those bytes, and only the application knows where they would
 have gone. Resetting the groups of the connections that stayed behind would miss every relay by a post or through another group. Resetting every stream would end all phones' work whenever
 an old process is killed. Either would still come too late for a receiver whose stream had ended before the kill. Neither was built.
+
+**Since then** `publish_or_wait` gives an error, and the rest is argued to be [a limit](../limits-of-take-overs.md).

@@ -13,3 +13,5 @@ reader hold the whole budget, since nothing tells a burst from a steady relay by
 
 **Tests.** `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` is expected to fail. Its control, in which the log is read as it grows, passes.
 `late_posts_past_half_of_the_memory_budget_reset_their_stream_through_a_log_too` demands the old process's bound with a log, and passes.
+
+**Since then** it is argued to be [a limit](../limits-of-take-overs.md).

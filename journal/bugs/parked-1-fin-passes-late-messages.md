@@ -25,3 +25,6 @@ the kernel has refused for want of memory. With 0.2.0, each cure is worse:
 **The cost.** See the log's entry. A server without `memfd_create` or `/proc`, or with a limit on the size of files, must be drained or have the limit lifted.
 
 **With 0.2.0** it stays open. `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log` and `a_successors_fin_follows_an_earlier_post_in_version_3` are expected to fail.
+
+**Fixed since.** Version 3 is gone with those two tests, and a failed write refuses the call ([the cures](../the-seal.md#what-was-done-instead)).
+`a_call_that_the_log_cannot_take_is_refused_and_so_is_every_later_one` shows it.

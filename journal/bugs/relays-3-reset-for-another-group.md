@@ -15,3 +15,5 @@ The successor would have to give it a seat from the `Left` alone. That was not t
 `a_member_that_is_not_brought_back_gets_its_own_groups_late_message_and_its_fin` is one. The tester's script was not kept.
 
 **Cost.** Two more `pread`s for each item that comes during such a freeze, if a member finishes in it. Not timed.
+
+**Fixed since.** The finish names its group, and the successor seats the member ([the cures](../the-seal.md#what-was-done-instead)). The expected failure passes, and plays four cases.

@@ -17,3 +17,5 @@ is saved, or just after the take-over is abandoned. Closing the group at the cal
 `a_member_whose_finish_waits_for_an_older_publication_does_not_hear_its_own_processs_next` is expected to fail. The tester's script was not kept.
 
 **Cost.** The freeze looks up the seats of each connection with such a call. Not timed.
+
+**Fixed since.** A finish that waits closes its group until the outcome ([the cures](../the-seal.md#what-was-done-instead)). Its expected failure passes.

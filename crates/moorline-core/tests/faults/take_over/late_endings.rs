@@ -357,6 +357,24 @@ fn a_writers_join_follows_what_an_earlier_process_has_posted() {
     Ending::Finish.check(&mut scene, &phone);
 }
 
+/// The bound on late posts is that of any others (journal/limits-of-take-overs.md).
+#[test]
+fn a_backlog_of_20_mb_of_late_posts_resets_its_stream_as_it_does_without_a_deploy() {
+    for (deploys, megabytes) in [(true, 16), (false, 20), (true, 20)] {
+        let (mut scene, host, phone) = Ending::Finish.scene();
+        let first = host.latest();
+        deploys.then(|| scene.deploy());
+        scene.world.recording = false;
+        (0..100 * megabytes).for_each(|_| first.post(STREAM, vec![7; 10_000].into()).unwrap());
+        host.latest().run(|turn| _ = turn.finish(STREAM)).unwrap();
+        scene.world.run_for(30 * SECOND);
+        let (Reading { data, end }, endpoint) = (phone.read(STREAM), &scene.world[scene.gateway].endpoint);
+        let is_reset = matches!(end, Some(Err(_))) && endpoint.total(Metric::StreamOverflows) > 0;
+        let is_whole = (data.len(), end) == (megabytes * 1_000_000, Some(Ok(())));
+        assert!(if megabytes == 20 { is_reset } else { is_whole }, "{megabytes} MB, {deploys}");
+    }
+}
+
 /// A known issue: a log is read into the queue with no regard for its bound.
 #[test]
 #[should_panic(expected = "a reader that keeps up was reset")]
