@@ -30,6 +30,16 @@ It was given the secrets if it was in the same PID namespace. Now a successor mu
 Nine tests that stand between two real gateways failed at first, and three more hung. Their relay had passed on proofs that hold only on their own line, and the namespace had let it in.
 It now makes its own from the keyring. Tests: `so_does_a_process_beside_the_gateway` and `a_gateway_without_a_keyring_is_not_taken_over_from_another_container`.
 
+### A successor without `amend` confirmed the amendment
+
+The default `Service::amend` did nothing, and the old process was told that all had arrived. So was it by a listener without `carry_over`. Both now refuse, so `is_complete` is false
+and the log says why. A panic would have done that with no new code, but ends a successor that aborts on panics. Test: `a_hand_over_says_so_if_the_successor_has_no_amend`.
+
+### A close that came too late claimed to have closed
+
+After the commit, `close_reason` gave `Closed` for a connection that lived on, until its tasks were told `Moved`. That can take seconds. It now gives nothing until then.
+Test: `a_close_or_abort_after_the_commit_does_not_claim_to_have_closed`.
+
 ## Safe as they are
 
 **`reset` and `stop` on the handles.** They need the stream, and a connection passes only while all of its streams are parked. `resume` gives `Moved` in place of the stream.

@@ -4,6 +4,7 @@
 //! those that have changed. Only the last changes are copied in a freeze. A [`Sorter`] shares the records out among the
 //! new workers, which stand still until the commit. A later record of a slot replaces an earlier one.
 
+mod amendment;
 mod handles;
 mod heritage;
 pub(crate) mod record;
@@ -13,6 +14,7 @@ mod terms;
 pub use crate::connection::Consent;
 pub use crate::endpoint::{Late, LateLog, LateMarks};
 pub use crate::partition::worker::Owed;
+pub use amendment::{offer_amendment, refuse_amendment};
 pub use handles::{Handles, HandlesStream, Unread};
 pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};

@@ -171,6 +171,14 @@ async fn a_hand_over_says_so_if_the_successor_has_ended_before_it_had_everything
 }
 
 #[tokio::test]
+async fn a_hand_over_says_so_if_the_successor_has_no_amend() {
+    let (old, client) = (Process::start(ANY_PORT), client().bind(ANY_PORT).unwrap());
+    let _phones = (old.join(&client).await, old.say_last(&client, b"last").await);
+    let _new = server().take_over(true).serve(old.server.local_addr(), echo).unwrap();
+    assert!(!old.await_hand_over().is_complete);
+}
+
+#[tokio::test]
 async fn late_publishers_wait_for_room_in_the_successors_group_and_lose_nothing() {
     // So the member is not reset for being behind, and the log is full at twice as much.
     const BOUND: usize = 12 << 20;

@@ -101,8 +101,9 @@ impl Service for Door {
     }
 
     fn amend(&self, mut amendment: &[u8]) {
-        if let (Some(state), Ok(before)) = (&self.options.carried, take_bytes(&mut amendment)) {
-            state.amend(before, amendment);
+        match (&self.options.carried, take_bytes(&mut amendment)) {
+            (Some(state), Ok(before)) => state.amend(before, amendment),
+            _ => moorline_core::take_over::refuse_amendment(),
         }
     }
 

@@ -10,15 +10,30 @@ async fn a_save_that_waits_for_a_task_at_a_gate_does_not_keep_the_gates_shut() {
     scene.deploy().await;
 }
 
+/// Only the queues learn of it.
+fn commit(endpoint: &Endpoint) {
+    let (terms, log) = (moorline_core::take_over::Terms::new(endpoint.steering()), moorline_io::LateFile::create());
+    endpoint
+        .begin_late_log(&terms, std::task::Waker::noop().clone(), Arc::new(log.unwrap().0), &mut Vec::new())
+        .unwrap();
+    endpoint.keep_late();
+}
+
+#[tokio::test]
+async fn a_close_or_abort_after_the_commit_does_not_claim_to_have_closed() {
+    let (scene, connection) = Scene::new().await;
+    commit(scene.listeners[0].endpoint());
+    drop(connection.close(1, "kicked"));
+    connection.abort(1, "kicked");
+    assert_eq!(connection.close_reason(), None);
+}
+
 #[tokio::test]
 async fn a_send_between_the_commit_and_its_connections_end_says_that_the_server_was_replaced() {
     let (scene, connection) = Scene::new().await;
     let mut send = connection.open_uni().await.unwrap();
     flush(&connection).await;
-    let (endpoint, log) = (scene.listeners[0].endpoint(), Arc::new(moorline_io::LateFile::create().unwrap().0));
-    let terms = moorline_core::take_over::Terms::new(endpoint.steering());
-    endpoint.begin_late_log(&terms, std::task::Waker::noop().clone(), log, &mut Vec::new()).unwrap();
-    endpoint.keep_late();
+    commit(scene.listeners[0].endpoint());
     assert_eq!(send.try_send(b"tick"), Err(SendError::Connection(replaced())));
 }
 
