@@ -104,7 +104,9 @@ impl Leader {
     /// Does a bounded amount of work, and says whether more can be done at once.
     pub fn turn<R: Room>(&mut self, copy: &mut Copy<R>, cx: &mut Context<R>) -> bool {
         let acked = self.followers.iter().filter(|it| it.is_awaited()).map(|it| it.acked).min();
-        let mut has_more = copy.apply(acked.unwrap_or(copy.log.end()).max(copy.commit), cx.now, cx.space);
+        let mut owed = copy.machine.owed.iter().filter_map(|source| copy.machine.gateways.get(source));
+        let is_held = owed.any(|it| it.reader.as_ref().is_some_and(|reader| reader.holds_back(&it.feed, cx.now)));
+        let mut has_more = !is_held && copy.apply(acked.unwrap_or(copy.log.end()).max(copy.commit), cx.now, cx.space);
         for follower in &mut self.followers {
             has_more |= follower.send(copy, self.epoch, false, cx);
         }

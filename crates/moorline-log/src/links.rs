@@ -8,7 +8,7 @@ use crate::{Id, Map, Micros};
 const FULL: usize = 64 << 10;
 
 /// A peer that takes this long to answer is reported to the planner.
-const LATE_AFTER: Micros = 250_000;
+pub(crate) const LATE_AFTER: Micros = 250_000;
 
 /// A peer that speaks and is not in the plan may be newer than the plan.
 const STRANGER_KEPT: Micros = 600_000_000;

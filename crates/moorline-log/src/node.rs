@@ -322,6 +322,8 @@ impl<R: Room> Node<R> {
         }
         if has_ticked {
             self.common.links.ping(now);
+            // A shard that waits for a reader must notice when that has stopped.
+            self.unblock(true);
         }
     }
 

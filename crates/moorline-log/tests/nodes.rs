@@ -229,6 +229,37 @@ fn a_long_message_fills_its_own_queue_and_shares_the_link() {
 }
 
 #[test]
+fn a_flood_goes_at_the_pace_of_a_slower_reader_but_not_of_a_dead_one() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    cluster.nodes[0].set_settings(0);
+    cluster.settle(&[0, 1]);
+    // Returns how many were answered in a second, in which the link takes so many bytes each 10 ms.
+    let flood = |cluster: &mut Cluster, link_bytes: usize| {
+        cluster.heard[0].clear();
+        for _ in 0..100 {
+            cluster.now += 10_000;
+            while cluster.nodes[0].has_room(ROOM) {
+                submit(&mut cluster.nodes[0], ROOM, 2, Act::Say, 10_000);
+            }
+            let [leader, reader] = &mut cluster.nodes[..] else { unreachable!() };
+            flush(leader, cluster.now, &mut cluster.heard[0]);
+            leader.drain(|_, bytes| {
+                reader.receive(id(0), &bytes[..bytes.len().min(link_bytes)]);
+                bytes.len().min(link_bytes)
+            });
+            cluster.pass(1, 0);
+        }
+        cluster.heard[0].len()
+    };
+    let answered = [(); 30].map(|()| flood(&mut cluster, 10_000));
+    assert!(!cluster.heard[1].contains(&Heard::Gap));
+    assert!((90..110).contains(&answered[29]), "{answered:?}");
+    assert!(cluster.nodes[0].bytes_held() < 20 << 20);
+    assert!(flood(&mut cluster, 0) > 500);
+}
+
+#[test]
 fn a_snapshot_comes_in_short_steps_while_its_rooms_change() {
     let (mut cluster, rooms) = (Cluster::new(2, 1, &[0]), || (0..2000).map(RoomId::Players));
     for room in rooms() {
