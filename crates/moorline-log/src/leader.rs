@@ -146,7 +146,7 @@ impl Leader {
             {
                 self.trim(source, feed, count, cx);
             }
-            if !feed.tape.is_empty() {
+            if feed.start() < feed.end() {
                 gateway.mark.get_or_insert((feed.count(), cx.now));
                 is_busy = true;
             }

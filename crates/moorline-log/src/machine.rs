@@ -137,9 +137,9 @@ impl<R: Room> Machine<R> {
         } else {
             self.room_bytes += room.bytes_held();
         }
-        effects.deal(source, scratch, |reader, item| {
+        effects.deal(source, scratch, |reader, item, shared| {
             if let Some(gateway) = self.gateways.get_mut(&reader) {
-                gateway.feed.push((Some(reader) != source).then_some(id), item);
+                gateway.feed.push((Some(reader) != source).then_some(id), item, shared);
                 gateway.owe(reader, &mut self.owed);
             }
         });
@@ -160,7 +160,7 @@ impl<R: Room> Machine<R> {
         if self.rooms.capacity() > 4 * self.rooms.len() + 4 {
             self.rooms.shrink_to(2 * self.rooms.len());
         }
-        let gateways = self.gateways.values_mut().map(|it| it.feed.tape.shrink() + it.intake.partial.capacity());
+        let gateways = self.gateways.values_mut().map(|it| it.feed.shrink() + it.intake.partial.capacity());
         gateways.sum::<usize>()
             + self.gateways.capacity() * size_of::<(Source, Gateway, [usize; 2])>()
             + self.rooms.capacity() * size_of::<(RoomId, R, [usize; 2])>()

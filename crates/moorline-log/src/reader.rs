@@ -14,7 +14,7 @@ const BEHIND_MAX: u64 = 4 << 20;
 pub(crate) struct Reader {
     pub id: Id,
     attempt: u32,
-    /// An offset in the feed's tape, or `None` while it must be told of a gap.
+    /// An offset in the feed, or `None` while it must be told of a gap.
     sent: Option<u64>,
     sent_at: Micros,
     /// It is in its machine's `owed`.
@@ -24,15 +24,15 @@ pub(crate) struct Reader {
 impl Reader {
     /// `feed` must have been trimmed to `cursor`.
     pub fn new(id: Id, attempt: u32, cursor: u64, feed: &Feed) -> Self {
-        Self { id, attempt, sent: (feed.floor() == cursor).then(|| feed.tape.start()), sent_at: 0, is_owed: false }
+        Self { id, attempt, sent: (feed.floor() == cursor).then(|| feed.start()), sent_at: 0, is_owed: false }
     }
 
     pub fn has_all(&self, feed: &Feed) -> bool {
-        self.sent == Some(feed.tape.end())
+        self.sent == Some(feed.end())
     }
 
     pub fn holds_back(&self, feed: &Feed, now: Micros) -> bool {
-        self.sent.is_some_and(|sent| feed.tape.end() - sent >= BEHIND_MAX) && now < self.sent_at + LATE_AFTER
+        self.sent.is_some_and(|sent| feed.end() - sent >= BEHIND_MAX) && now < self.sent_at + LATE_AFTER
     }
 
     /// Sends a frame, and says whether more could go at once.
@@ -41,14 +41,14 @@ impl Reader {
         if self.has_all(feed) || !cx.links.has_room(id) {
             return false;
         }
-        if let Some(sent) = self.sent.filter(|&sent| sent >= feed.tape.start()) {
-            let bytes = Bytes::new(feed.tape.piece(sent));
+        if let Some(sent) = self.sent.filter(|&sent| sent >= feed.start()) {
+            let bytes = Bytes::new(feed.piece(sent));
             cx.send(id, &Frame::Feed { attempt, bytes });
             self.sent = Some(sent + bytes.len() as u64);
         } else {
             let Some(own) = feed.own_dropped() else { return false };
             cx.send(id, &Frame::Skip { attempt, cursor: feed.floor(), own });
-            self.sent = Some(feed.tape.start());
+            self.sent = Some(feed.start());
         }
         self.sent_at = cx.now;
         !self.has_all(feed)

@@ -86,22 +86,30 @@ impl Effects {
         parts.map(|(_, bytes)| out.extend_from_slice(&self.bytes[bytes.clone()])).count() > 0
     }
 
-    /// Gives each gateway its one item.
-    pub(crate) fn deal(&self, source: Option<Source>, scratch: &mut Vec<u8>, mut give: impl FnMut(Source, &[u8])) {
+    /// Gives each gateway its one item. Other gateways than the source share a `T` while they get the same.
+    pub(crate) fn deal<T: Default>(
+        &self,
+        source: Option<Source>,
+        scratch: &mut Vec<u8>,
+        mut give: impl FnMut(Source, &[u8], &mut T),
+    ) {
         for (readers, bytes) in &self.parts {
             let (earlier, later) = (&self.readers[..readers.start], &self.readers[readers.end..]);
+            let mut shared = T::default();
             for &reader in self.readers[readers.clone()].iter().filter(|it| !earlier.contains(it)) {
                 if later.contains(&reader) {
                     scratch.clear();
                     self.item(reader, scratch);
-                    give(reader, scratch);
+                    give(reader, scratch, &mut T::default());
+                } else if Some(reader) == source {
+                    give(reader, &self.bytes[bytes.clone()], &mut T::default());
                 } else {
-                    give(reader, &self.bytes[bytes.clone()]);
+                    give(reader, &self.bytes[bytes.clone()], &mut shared);
                 }
             }
         }
         if let Some(source) = source.filter(|source| !self.readers.contains(source)) {
-            give(source, &[]);
+            give(source, &[], &mut T::default());
         }
     }
 

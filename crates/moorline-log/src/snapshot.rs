@@ -4,7 +4,7 @@
 //! as it then is, and after them the feeds. So no step is longer than one room, and nothing is frozen or cloned.
 
 use crate::copy::Copy;
-use crate::feed::Feed;
+use crate::feed::{Counts, Feed};
 use crate::machine::{Gateway, Intake, Machine, Workspace};
 use crate::tape::Tape;
 use crate::wire::{self, PIECE};
@@ -14,7 +14,7 @@ use serde_bytes::Bytes;
 
 /// Each follows the offset in the log that it is as of.
 #[derive(Serialize, Deserialize)]
-enum Part<'a, F> {
+enum Part<'a> {
     Begin {
         index: u64,
         now: Millis,
@@ -24,7 +24,7 @@ enum Part<'a, F> {
     },
     /// `None` if it has been forgotten meanwhile.
     Room(RoomId, #[serde(borrow)] Option<&'a Bytes>),
-    Feed(Source, F),
+    Feed(Source, Counts, #[serde(borrow)] &'a Bytes),
     End,
 }
 
@@ -52,7 +52,7 @@ impl Sender {
         sender
     }
 
-    fn put<R>(&mut self, copy: &Copy<R>, part: Part<&Feed>) {
+    fn put<R>(&mut self, copy: &Copy<R>, part: Part) {
         wire::put(&(copy.applied, part), self.unsent.writer());
     }
 
@@ -71,7 +71,9 @@ impl Sender {
                 Rest::Feeds(sources) => match sources.pop() {
                     Some(source) => {
                         if let Some(gateway) = copy.machine.gateways.get(&source) {
-                            self.put(copy, Part::Feed(source, &gateway.feed));
+                            scratch.clear();
+                            let counts = gateway.feed.save(scratch);
+                            self.put(copy, Part::Feed(source, counts, Bytes::new(scratch)));
                         }
                     }
                     None => {
@@ -106,7 +108,7 @@ impl Receiver {
     ) -> Option<bool> {
         self.unread.writer().extend_from_slice(bytes);
         let mut rest = self.unread.all();
-        while let Some((offset, part)) = wire::take::<(u64, Part<Feed>)>(&mut rest) {
+        while let Some((offset, part)) = wire::take::<(u64, Part)>(&mut rest) {
             if !matches!(part, Part::Begin { .. }) {
                 while copy.apply(offset.min(copy.log.end()), now, space) {}
                 (copy.applied == offset).then_some(())?;
@@ -126,7 +128,9 @@ impl Receiver {
                         copy.machine.install(id, R::restore(saved)?);
                     }
                 }
-                Part::Feed(source, feed) => copy.machine.gateways.entry(source).or_default().feed = feed,
+                Part::Feed(source, counts, items) => {
+                    copy.machine.gateways.entry(source).or_default().feed = Feed::restore(counts, items)
+                }
                 Part::End => {
                     return std::mem::take(&mut copy.machine.missing).is_empty().then_some(true);
                 }

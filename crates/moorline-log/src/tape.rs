@@ -1,7 +1,5 @@
 //! A stream of bytes that is written at its end and forgotten from its start.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
 /// A tape this small is never shrunk, or a quiet shard would allocate for each message.
 const KEPT: usize = 512;
 
@@ -50,8 +48,7 @@ impl Tape {
 
     /// As much from `offset` as one frame takes.
     pub fn piece(&self, offset: u64) -> &[u8] {
-        let rest = self.from(offset);
-        &rest[..rest.len().min(crate::wire::PIECE)]
+        crate::wire::piece(self.from(offset))
     }
 
     /// For appending only.
@@ -88,18 +85,5 @@ impl Tape {
 
     pub fn bytes_held(&self) -> usize {
         self.bytes.capacity()
-    }
-}
-
-/// Only the bytes that it has not forgotten. Their offsets begin again at 0.
-impl Serialize for Tape {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.all())
-    }
-}
-
-impl<'de> Deserialize<'de> for Tape {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self { bytes: serde_bytes::deserialize(deserializer)?, ..Self::default() })
     }
 }

@@ -116,6 +116,11 @@ pub(crate) struct Item<'a> {
     pub bytes: &'a Bytes,
 }
 
+/// As much of `bytes` as one frame takes.
+pub(crate) fn piece(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.len().min(PIECE)]
+}
+
 pub(crate) fn put(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(out)).expect("a vector takes any bytes");
 }

@@ -229,6 +229,20 @@ fn a_long_message_fills_its_own_queue_and_shares_the_link() {
 }
 
 #[test]
+fn a_long_message_is_held_once_for_all_its_readers() {
+    let (mut cluster, all) = (Cluster::new(20, 1, &[0]), Vec::from_iter(0..20));
+    all.iter().for_each(|&number| cluster.submit(number, 1, Act::Join));
+    cluster.nodes[0].set_settings(0);
+    cluster.settle(&all);
+    submit(&mut cluster.nodes[1], ROOM, 2, Act::Say, 1 << 20);
+    cluster.submit(1, 3, Act::Say);
+    cluster.run(&[0, 1], 4 * SECOND);
+    assert!(cluster.nodes[0].bytes_held() < 4 << 20, "{}", cluster.nodes[0].bytes_held());
+    cluster.settle(&all);
+    assert!(cluster.heard.iter().all(|heard| heard.ends_with(&[Heard::Item(2, 21), Heard::Item(3, 22)])));
+}
+
+#[test]
 fn a_flood_goes_at_the_pace_of_a_slower_reader_but_not_of_a_dead_one() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);
