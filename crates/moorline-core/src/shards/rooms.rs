@@ -216,6 +216,11 @@ impl Seat {
         with(&self.group, submit).unwrap_or(Ok(()))
     }
 
+    /// Has the unread bytes of its stream offered again within 100 ms, for a layer that limits the member's rate.
+    pub fn postpone_reading(&self) {
+        with(&self.group, |stripe| stripe.rooms.postponed.insert(self.index));
+    }
+
     /// Has the fates of its messages so far sent as soon as they are known.
     pub fn ask(&self) {
         with(&self.group, |stripe| stripe.seat(self.index).ask());

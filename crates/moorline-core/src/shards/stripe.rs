@@ -102,6 +102,8 @@ pub(super) struct Rooms {
     to_detach: Vec<SeatIndex>,
     /// Seats that need a look at each tick: those that have finished, and the rooms' own.
     lingering: Vec<SeatIndex>,
+    /// Seats whose streams are to be read again at the next tick.
+    pub postponed: BTreeSet<SeatIndex>,
     /// The rooms that have a line, or are backed up.
     crowded: BTreeSet<RoomId>,
     /// Starts at random, so that no two processes are likely to use one number.
@@ -167,6 +169,7 @@ impl Rooms {
             self.shard(id).rooms.remove(&id);
             self.figures.rooms -= 1;
         }
+        self.postponed.remove(&index);
         self.seats.remove(index as usize);
         stream.into_iter().for_each(|(connection, _)| self.by_connection.remove(connection, self.stripe, index));
     }
@@ -210,6 +213,7 @@ impl Stripe {
             unconfirmed: 0,
             to_detach: Vec::new(),
             lingering: Vec::new(),
+            postponed: BTreeSet::new(),
             crowded: BTreeSet::new(),
             unique,
             oldest_since: (u64::MAX, Instant::default()),

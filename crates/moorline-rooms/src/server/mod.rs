@@ -40,11 +40,15 @@ pub struct Limits {
     /// How many joins a second it may make, after a first twice `rooms`, since each can cost a replay. A further one is
     /// reset, and the phone repeats it. 8.
     pub joins_per_second: u32,
+    /// How many bytes a second it may publish, after a first second's worth. Each message counts with its sender's name and
+    /// 64 more. Past it the phone is slowed, and loses nothing. 256 KiB, with which one player cannot push the last 10 s out
+    /// of a room's history.
+    pub bytes_per_second: u32,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { rooms: 64, calls: 128, joins_per_second: 8 }
+        Self { rooms: 64, calls: 128, joins_per_second: 8, bytes_per_second: 256 << 10 }
     }
 }
 

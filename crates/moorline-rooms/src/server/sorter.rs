@@ -46,6 +46,7 @@ pub(super) struct Sorter {
     inner: Box<dyn Handler>,
     /// Made at the first marked stream, so that a connection with none pays little.
     session: Option<Box<Session>>,
+    /// In the order of their opening, which is that of their IDs.
     unsorted: SmallVec<[Unsorted; 1]>,
     shared: Arc<Shared>,
 }
@@ -76,7 +77,7 @@ impl Sorter {
     }
 
     fn unsorted_at(&self, stream: StreamId) -> Option<usize> {
-        self.unsorted.iter().position(|unsorted| unsorted.stream == stream.0)
+        self.unsorted.binary_search_by_key(&stream.0, |unsorted| unsorted.stream).ok()
     }
 
     fn take_unsorted(&mut self, at: usize) -> Unsorted {

@@ -45,6 +45,15 @@ async fn a_player_that_stops_reading_holds_nobody_up_and_is_told_of_its_gap() {
 }
 
 #[tokio::test]
+async fn a_player_past_its_rate_is_slowed_in_all_of_its_rooms_together_and_loses_nothing() {
+    let (scene, server) = limited(|limits| limits.bytes_per_second = 100_000);
+    let (session, began) = (scene.session(server.local_addr(), "ada"), std::time::Instant::now());
+    let rooms = [[entered(session.join(1)).await], [entered(session.join(2)).await]];
+    tokio::join!(converse(&rooms[0], 100, 928, Duration::ZERO), converse(&rooms[1], 100, 928, Duration::ZERO));
+    assert!(began.elapsed() > Duration::from_millis(950), "200,000 bytes took {:?}", began.elapsed());
+}
+
+#[tokio::test]
 async fn one_room_too_many_is_refused_and_a_leave_makes_space() {
     let (scene, server) = limited(|limits| limits.rooms = 2);
     let session = scene.session(server.local_addr(), "ada");

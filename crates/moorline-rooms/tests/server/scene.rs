@@ -3,7 +3,7 @@
 use moorline::{Bytes, Client, ClientTls, Connection, RecvStream, SendStream, Server, ServerBuilder, ServerTls};
 use moorline_rooms::wire::{self, Down, MARK, Up};
 use moorline_rooms::{
-    Event, Fate, Refusal, Reply, RequestId, Room, RoomHandler, Rooms, Session, Start, Terms, Verdict,
+    Event, Fate, Limits, Refusal, Reply, RequestId, Room, RoomHandler, Rooms, Session, Start, Terms, Verdict,
 };
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::{Arc, Mutex};
@@ -107,7 +107,10 @@ impl Scene {
     }
 
     pub fn rooms(&self) -> Rooms {
-        Rooms::with_handler(self.rules.clone())
+        let mut limits = Limits::default();
+        // Or no phone could fill the queues behind it.
+        limits.bytes_per_second = u32::MAX;
+        Rooms::with_handler(self.rules.clone()).limits(limits)
     }
 
     pub fn session(&self, at: SocketAddr, player: &str) -> Session {

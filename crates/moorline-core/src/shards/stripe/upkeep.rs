@@ -1,6 +1,7 @@
 //! What a stripe does as time passes: it notices shards that have stalled, frees idle seats and counts its memory.
 
 use super::{Rooms, Stripe};
+use crate::endpoint::Operation;
 use crate::memory::budget::Mark;
 use crate::shards::STRIPES;
 use crate::shards::rooms::Loss;
@@ -37,6 +38,10 @@ impl Stripe {
         slack.into_iter().for_each(|slack| self.watch_shards((slack / TICK) as u32));
         self.rooms.oldest_wait(self.now);
         self.rooms.review_lines();
+        for index in std::mem::take(&mut self.rooms.postponed) {
+            let (seat, room) = self.rooms.seat_and_room(index);
+            seat.tell(&room.group, Operation::ResumeReading);
+        }
         self.rooms.free_idle_seats();
     }
 

@@ -1,12 +1,14 @@
 //! One connection's login, requests and seats.
 
+mod rate;
 mod seated;
 
 use super::reply::{Calls, Pending};
-use super::{Limits, NO_ROOMS, Refusal, RequestId, Shared, Terms};
+use super::{NO_ROOMS, Refusal, RequestId, Shared, Terms};
 use crate::wire::{self, Broken, CODE_AGAIN, CODE_BROKEN, Cause, DOWN_BODY_MAX, Down, Join, PLAYER_MAX, Up};
 use bytes::Bytes;
-use moorline::{Instant, Micros, SendError, StreamId, Turn};
+use moorline::{SendError, StreamId, Turn};
+use rate::Rate;
 use seated::Seated;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -85,8 +87,9 @@ pub(super) struct Session {
     streams: SmallVec<[(StreamId, Role); 2]>,
     login: Login,
     calls: Calls,
-    /// When the joins so far would all have been due, at the allowed rate.
-    joins_paid_at: Option<Instant>,
+    joins: Rate,
+    /// For all of its rooms, so that joining again earns nothing.
+    published: Rate,
     askers: Vec<oneshot::Sender<Bytes>>,
 }
 
@@ -167,7 +170,7 @@ impl Session {
                 return Ok(());
             };
             if let (Role::Seated(seated), Login::Passed { player, .. }) = (&mut self.streams[at].1, &self.login) {
-                if seated.on_frame(&*shared.hooks, player, frame)?.is_err() {
+                if seated.on_frame(shared, turn, player, &mut self.published, frame)?.is_err() {
                     return Ok(());
                 }
                 *unread = rest;
@@ -246,9 +249,14 @@ impl Session {
                 };
                 if self.roles().filter(is_in_room).count() >= limits.rooms {
                     Step::end(Cause::Full, &format!("a connection may be in {} rooms", limits.rooms))
-                } else if !pay_for_join(&mut self.joins_paid_at, limits, turn.now()) {
+                } else if !self.joins.allows(
+                    turn.now(),
+                    limits.joins_per_second,
+                    (limits.rooms as u64).saturating_mul(2),
+                ) {
                     Step::TryAgain
                 } else {
+                    self.joins.charge(turn.now(), limits.joins_per_second, 1);
                     Step::Become(Role::Join(Pending::ask(&self.calls, |reply| hooks.on_join(player, join.room, reply))))
                 }
             }
@@ -357,15 +365,4 @@ impl Session {
         }
         session
     }
-}
-
-/// Returns false if a join now would pass the connection's rate.
-fn pay_for_join(paid_at: &mut Option<Instant>, limits: &Limits, now: Instant) -> bool {
-    let cost = 1_000_000 / Micros::from(limits.joins_per_second.max(1));
-    let owed_until = paid_at.map_or(now, |paid_at| paid_at.max(now));
-    let may_join = (owed_until - now) / cost.max(1) < (limits.rooms as u64).saturating_mul(2);
-    if may_join {
-        *paid_at = Some(owed_until + cost);
-    }
-    may_join
 }

@@ -1,7 +1,8 @@
 //! A room's stream, once the application has admitted it.
 
+use super::rate::Rate;
 use crate::server::frames::{self, ForStream, Frames, News};
-use crate::server::{RoomHandler, Terms, Verdict};
+use crate::server::{RoomHandler, Shared, Terms, Verdict};
 use crate::wire::{self, Broken, CODE_AGAIN, MESSAGE_MAX, Up};
 use bytes::Bytes;
 use moorline::{Full, StreamId, Turn};
@@ -9,6 +10,9 @@ use moorline_core::rooms::Seat;
 use moorline_log::ledger::Join;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
+
+/// What a message counts for beside its bytes, so that short ones are limited too.
+const MESSAGE_COST: u64 = 64;
 
 pub(super) struct Seated {
     seat: Seat,
@@ -68,15 +72,27 @@ impl Seated {
     /// After [`Full`] the frame must stay unread, and is offered again.
     pub fn on_frame(
         &mut self,
-        hooks: &dyn RoomHandler,
+        Shared { hooks, limits }: &Shared,
+        turn: &Turn<'_>,
         player: &Bytes,
+        rate: &mut Rate,
         frame: Up<'_>,
     ) -> Result<Result<(), Full>, Broken> {
         self.is_welcomed = self.is_welcomed || self.news.is_welcomed.load(Acquire);
         match frame {
             _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
             _ if self.is_leaving => return Err(Broken("a frame came after LEAVE")),
-            Up::Publish { lifetime_ms, message } => return Ok(self.publish(hooks, player, message, lifetime_ms)),
+            Up::Publish { lifetime_ms, message } => {
+                let (now, per_second) = (turn.now(), limits.bytes_per_second);
+                // What has arrived when the connection ends is offered no more.
+                if !rate.allows(now, per_second, per_second.into()) && !turn.is_closing() {
+                    self.seat.postpone_reading();
+                    return Ok(Err(Full));
+                }
+                let cost = (message.len() + player.len()) as u64 + MESSAGE_COST;
+                let published = self.publish(&**hooks, player, message, lifetime_ms);
+                return Ok(published.inspect(|()| rate.charge(now, per_second, cost)));
+            }
             Up::Ask => self.seat.ask(),
             Up::Leave => {
                 self.is_leaving = true;
