@@ -7,6 +7,7 @@ mod cluster_keepers;
 mod connect;
 mod detached_input;
 mod ferry;
+mod gateway_rooms;
 mod input;
 mod joining;
 mod keys;
