@@ -2,6 +2,8 @@
 
 mod beside;
 mod browsers;
+#[cfg(target_os = "linux")]
+mod cluster;
 mod deploys;
 mod game_server;
 mod guide;
