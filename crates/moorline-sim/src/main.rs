@@ -7,8 +7,8 @@ use moorline_sim::cluster::groups::{
 use moorline_sim::cluster::moves::run_moves_on;
 use moorline_sim::cluster::{Layer, run_cluster_on};
 use moorline_sim::{
-    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
-    run_seed,
+    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves,
+    run_resume, run_resume_in_cluster, run_room, run_seed,
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 /// Moorline's deterministic simulator. It exits with 1 if a promise is broken.
 #[derive(Parser)]
-#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("clustered").args(["cluster", "moves", "groups"])))]
+#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("clustered").args(["cluster", "moves", "groups", "resume"])))]
 struct Arguments {
     /// Replays one seed and prints its trace
     #[arg(long, group = "what", value_name = "N")]
@@ -72,6 +72,9 @@ struct Arguments {
     /// Plays knots: last calls in any order, to a peer that reads only once it can write or has an outcome
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves", "groups", "ferry"])]
     knots: bool,
+    /// Plays sessions and rooms that resume, on a lone gateway, or with --control on a cluster
+    #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves", "groups", "ferry", "knots"])]
+    resume: bool,
     /// Has a simulated Raft group say who is in the cluster, in place of judges
     #[arg(long, requires = "clustered")]
     control: bool,
@@ -94,6 +97,8 @@ fn main() -> ExitCode {
     let run: Run = match arguments {
         Arguments { crowd: true, .. } => |seed, _| run_crowd(seed),
         Arguments { room: true, .. } => |seed, _| run_room(seed),
+        Arguments { resume: true, control: true, .. } => run_resume_in_cluster,
+        Arguments { resume: true, .. } => run_resume,
         Arguments { cluster: true, control: true, .. } => |seed, _| run_cluster_on(Layer::Control, seed),
         Arguments { moves: true, control: true, .. } => |seed, _| run_moves_on(Layer::Control, seed),
         Arguments { one_fault: true, control: true, .. } => {

@@ -419,7 +419,7 @@ impl Member {
         }
         self.set_away(self.is_silent);
         if let Some(cause) = gap {
-            self.hear(Event::Gap { cause, players: players() });
+            self.tell(Event::Gap { cause, players: players() });
         }
         Ok(())
     }
