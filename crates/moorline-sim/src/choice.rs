@@ -4,13 +4,14 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-pub(crate) fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
+/// One of `choices`, each as likely.
+pub fn pick<T: Clone>(rng: &mut StdRng, choices: &[T]) -> T {
     choices.choose(rng).expect("there is a choice").clone()
 }
 
 /// Choices, each with its weight.
 #[derive(Clone, Debug)]
-pub(crate) struct Weighted<T>(pub Vec<(T, usize)>);
+pub struct Weighted<T>(pub Vec<(T, usize)>);
 
 impl<T: Copy> Weighted<T> {
     /// Keeps each of `all` with probability `share`, and varies its weight.

@@ -11,7 +11,6 @@
 //! - [`run_cluster`] puts a [`cluster`] of gateways through faults, and judges who is in and their links.
 //! - [`run_moves`] moves phones between a cluster's gateways, and judges their bytes, packet numbers and resets.
 //! - [`run_groups`] plays rooms that span a cluster, and judges what each member hears.
-//! - [`run_resume`] and [`run_resume_in_cluster`] play sessions and rooms that [`resume`], and judge what applications said and heard.
 //! - [`run_ferry`] carries phones over ordered links to a cluster's ferries, and judges the promises and their addresses.
 
 #![forbid(unsafe_code)]
@@ -27,7 +26,6 @@ mod ferry;
 pub mod grid;
 mod knots;
 mod panics;
-pub mod resume;
 mod room;
 mod run;
 pub mod script;
@@ -40,6 +38,13 @@ pub use cluster::run_cluster;
 pub use crowd::run_crowd;
 pub use ferry::run_ferry;
 pub use knots::run_knot;
-pub use resume::{run_resume, run_resume_in_cluster};
 pub use room::run_room;
 pub use run::{Report, run_seed};
+
+/// For the mode that the program holds itself.
+#[doc(hidden)]
+pub mod kit {
+    pub use crate::check::Verdict;
+    pub use crate::choice::{Weighted, pick};
+    pub use crate::run::panics::watch;
+}

@@ -1,5 +1,8 @@
 //! `moorline-sim`: runs seeds, and replays one with its trace.
 
+// Outside the library, or every test of the core would link the rooms and all that they depend on.
+mod resume;
+
 use clap::{ArgGroup, Parser};
 use moorline_sim::cluster::groups::{
     Mode, run_groups_on, run_one_fault, run_orphans, run_split, run_succession, run_unkept,
@@ -7,10 +10,11 @@ use moorline_sim::cluster::groups::{
 use moorline_sim::cluster::moves::run_moves_on;
 use moorline_sim::cluster::{Layer, run_cluster_on};
 use moorline_sim::{
-    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves,
-    run_resume, run_resume_in_cluster, run_room, run_seed,
+    Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
+    run_seed,
 };
 use rayon::prelude::*;
+use resume::{run_resume, run_resume_in_cluster};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;

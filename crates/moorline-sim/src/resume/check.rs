@@ -1,11 +1,12 @@
 //! Judges a run from what the applications said and heard. It knows nothing of positions, seats or streams.
 
 use super::record::{Judgement, MessageId, Record, Said, Stay};
-use crate::check::{Verdict, Violation, demand};
-use crate::world::SECOND;
 use bytes::Bytes;
 use moorline_core::{Instant, Micros};
 use moorline_rooms::{End, Event, Fate, GapCause};
+use moorline_sim::kit::Verdict;
+use moorline_sim::world::SECOND;
+use moorline_sim::{Violation, demand};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// docs/rooms.md promises these: a history of any size, a longer one within a size, and a seat.

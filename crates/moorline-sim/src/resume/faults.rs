@@ -1,11 +1,11 @@
 //! What happens to phones and gateways in a seed, and what their applications do besides talking.
 
 use super::{Run, Said, Tunnel};
-use crate::check::Verdict;
-use crate::choice::pick;
-use crate::world::{HostId, MS, SECOND};
 use moorline_core::Micros;
 use moorline_rooms::{Event, Start};
+use moorline_sim::kit::Verdict;
+use moorline_sim::kit::pick;
+use moorline_sim::world::{HostId, MS, SECOND};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::time::Duration;

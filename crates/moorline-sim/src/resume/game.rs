@@ -1,10 +1,10 @@
 //! The server's application: its rules for rooms, and an echo on raw streams.
 
 use super::record::{Journal, Judgement, Said};
-use crate::world::{MS, Threads};
 use bytes::Bytes;
 use moorline_core::{ConnectionRef, Handler, Restore, Service, StreamId, Turn};
 use moorline_rooms::{Refusal, Reply, RequestId, RoomHandler, Terms, Verdict};
+use moorline_sim::world::{MS, Threads};
 use rand::Rng;
 use rand::rngs::StdRng;
 use std::sync::{Arc, Mutex};

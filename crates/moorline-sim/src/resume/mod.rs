@@ -9,21 +9,22 @@ mod radio;
 mod record;
 mod scene;
 mod take_over;
+#[cfg(test)]
+mod tests;
 
-pub use radio::{Radio, Tunnel, public_address};
-pub use record::{Asked, Judgement, MessageId, Record, Said, Stay};
-pub use scene::{Phone, Scene};
-
-use crate::Report;
-use crate::check::{Verdict, demand};
-use crate::choice::{Weighted, pick};
-use crate::run::panics;
-use crate::world::{HostId, MS, SECOND};
 use faults::{Fault, OF_A_CLUSTER, OF_A_LONE_GATEWAY, OF_PHONES};
 use moorline_core::{Instant, Micros};
 use moorline_rooms::{Event, SessionConfig, Start};
+use moorline_sim::Report;
+use moorline_sim::demand;
+use moorline_sim::kit::Verdict;
+use moorline_sim::kit::{Weighted, pick};
+use moorline_sim::world::{HostId, MS, SECOND};
+use radio::Tunnel;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use record::{Judgement, MessageId, Record, Said, Stay};
+use scene::Scene;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
@@ -48,7 +49,7 @@ pub fn run_resume_in_cluster(seed: u64, is_traced: bool) -> Report {
 
 fn run(seed: u64, is_cluster: bool, is_traced: bool) -> Report {
     let mut run = Run::new(seed, is_cluster);
-    let (verdict, panic) = panics::watch(|| run.play());
+    let (verdict, panic) = moorline_sim::kit::watch(|| run.play());
     let (mut record, mut trace) = (run.scene.record(), run.trace.clone());
     for (index, stay) in record.stays.iter().enumerate().filter(|_| is_traced) {
         let Stay { phone, player, room, began, follows, left, .. } = stay;

@@ -1,8 +1,8 @@
 //! The way between phones and gateways.
 
-use crate::cluster::Wires;
-use crate::world::{Datagram, HostId, MS, Network};
 use moorline_core::{Instant, Micros};
+use moorline_sim::cluster::Wires;
+use moorline_sim::world::{Datagram, HostId, MS, Network};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::cell::RefCell;

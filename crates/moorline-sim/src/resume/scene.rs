@@ -3,14 +3,15 @@
 use super::game::{Echoing, Game, answer_to, token_of};
 use super::radio::{Radio, public_address};
 use super::record::{Asked, Journal, Judgement, Record, Said, Stay};
-use crate::check::{Verdict, demand};
-use crate::cluster::{Layer, Site};
-use crate::world::{Credentials, HostId, SECOND, Threads};
 use bytes::Bytes;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{ConnectionRef, Dial, Instant, Metric, Micros};
 use moorline_rooms::{Login, Room, Session, SessionConfig, Start};
 use moorline_rooms::{RoomControl, Rooms};
+use moorline_sim::cluster::{Layer, Site};
+use moorline_sim::demand;
+use moorline_sim::kit::Verdict;
+use moorline_sim::world::{Credentials, HostId, SECOND, Threads};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use std::cell::RefCell;

@@ -1,11 +1,11 @@
 //! A lone gateway's take-over, while its phones go on sending.
 
 use super::Scene;
-use crate::check::Verdict;
-use crate::world::{HostId, MS};
 use moorline_core::driver::{Clock, Datapath, Worker};
 use moorline_core::take_over::{Sorter, Terms};
 use moorline_core::{Instant, Micros};
+use moorline_sim::kit::Verdict;
+use moorline_sim::world::{HostId, MS};
 
 impl Scene {
     /// Starts the lone gateway's successor, which takes over after a `freeze` so long, or else dies just before the commit.

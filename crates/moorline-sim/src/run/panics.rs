@@ -11,7 +11,7 @@ thread_local! {
 
 /// Returns the result of `play` unless that unwinds, and the first panic on this thread, caught or not. An injected
 /// panic does not call the hook, and so does not count.
-pub(crate) fn watch<T>(play: impl FnOnce() -> T) -> (Option<T>, Option<Violation>) {
+pub fn watch<T>(play: impl FnOnce() -> T) -> (Option<T>, Option<Violation>) {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let print = panic::take_hook();

@@ -10,7 +10,7 @@ use moorline_core::{Endpoint, Instant, Metric, Micros};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 /// Something that a worker's thread does between two steps.
-pub(crate) type Job<'a> = &'a mut dyn FnMut(&mut driver::Worker, &mut dyn Datapath, &mut dyn Clock);
+pub type Job<'a> = &'a mut dyn FnMut(&mut driver::Worker, &mut dyn Datapath, &mut dyn Clock);
 
 /// A machine, numbered in the order of their starting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

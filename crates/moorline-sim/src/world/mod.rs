@@ -301,7 +301,8 @@ impl<H: BorrowMut<Host>> World<H> {
         }
     }
 
-    pub(crate) fn step(&mut self, id: HostId, index: usize, network: &mut dyn Network, job: Option<Job<'_>>) {
+    /// Plays a step of one worker now, or has its thread do `job` in place of that.
+    pub fn step(&mut self, id: HostId, index: usize, network: &mut dyn Network, job: Option<Job<'_>>) {
         let (mut effects, latency) = (std::mem::take(&mut self.effects), self.latency());
         let host: &mut Host = self.hosts[usize::from(id.0)].borrow_mut();
         self.threads.set_running(Some((id, index)));

@@ -1,11 +1,12 @@
-//! Sessions and rooms that resume, on virtual time.
+//! Fixed seeds, and scripted scenes on virtual time.
 
+use super::radio::public_address;
+use super::{Judgement, Said, Scene, Tunnel, run_resume, run_resume_in_cluster};
 use moorline_core::{Dial, Direction, Handler, Member, Micros, StreamId, Turn};
 use moorline_rooms::{End, Event, Fate, SessionConfig, Start};
+use moorline_sim::Report;
 use moorline_sim::cluster::Site;
-use moorline_sim::resume::{Judgement, Said, Scene, Tunnel, public_address};
 use moorline_sim::world::{Credentials, MS, SECOND};
-use moorline_sim::{Report, run_resume, run_resume_in_cluster};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -173,7 +174,7 @@ fn quiet_rooms_take_at_most_a_tenth_more_datagrams_than_raw_groups() {
     }
 }
 
-/// The journal's tables: `cargo test -p moorline-sim --test resume figures -- --ignored --nocapture`.
+/// The journal's tables: `cargo test -p moorline-sim --bin moorline-sim figures -- --ignored --nocapture`.
 #[test]
 #[ignore = "it only prints"]
 fn figures() {
