@@ -148,7 +148,10 @@ impl Group {
             if roster.log.len() > self.bound() && roster.is_small() {
                 super::slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
-            let lag_max = (3 * LOG_LEN_MAX).max(self.0.endpoint.config().memory_budget / 4);
+            let lag_max = match roster.log.len() > 2 * self.bound() && !self.limits().has_room {
+                true => 2 * self.bound(),
+                false => (3 * LOG_LEN_MAX).max(self.0.endpoint.config().memory_budget / 4),
+            };
             if roster.log.len() > lag_max {
                 let head = roster.log.head();
                 for index in 0..roster.entries.len() as u32 {

@@ -7,6 +7,7 @@ use moorline_core::cluster::{Cluster, ClusterSetup, LinkError, Peer, Purpose, Vi
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Identity, Keyring};
 use moorline_core::{Handler, Instant, Metric, Micros, StreamId, Turn};
+use moorline_log::{RoomId, Row};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
@@ -137,6 +138,12 @@ impl Site {
     /// The same, to give it faults and an operator's commands.
     pub fn raft_mut(&mut self) -> &mut Raft {
         self.raft.as_mut().expect("the site has a control")
+    }
+
+    /// With a control: the committed row of that group's shard.
+    pub fn row(&self, name: u64) -> &Row {
+        let rows = &self.raft().plan().rows;
+        &rows[usize::from(RoomId::Group(name).shard(rows.len() as u16))]
     }
 
     /// Ends the faults of its control plane, if it has one.

@@ -1,7 +1,9 @@
 //! What a member finds at its next gateway.
 
+use crate::LAYER;
 use crate::stage::{Player, Stage};
 use moorline_core::{Metric, ReadError};
+use moorline_sim::cluster::Layer;
 use moorline_sim::world::{MS, SECOND};
 
 #[test]
@@ -15,7 +17,7 @@ fn a_member_that_moves_after_it_has_finished_gets_its_rest_and_its_fin_and_nothi
         player.finish();
         player.cue(|turn, _| turn.move_to_gateway(2));
         stage.run(300 * MS);
-        assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+        stage.check_move_behind_unconfirmed();
         stage.endpoint(2).group(stage.room).publish(b"local").unwrap();
         player.ends().member.take_if(|_| is_dropped);
         stage.run(50 * MS);
@@ -23,29 +25,6 @@ fn a_member_that_moves_after_it_has_finished_gets_its_rest_and_its_fin_and_nothi
         stage.run(SECOND);
         assert_eq!((&*player.heard(), player.ending()), ("last", Some(Ok(()))));
     }
-}
-
-#[test]
-fn a_member_that_moves_to_a_newcomers_gateway_goes_on_hearing_its_rooms_backlog() {
-    let mut stage = Stage::new();
-    let (mover, _far) = (stage.member(0), stage.member(2));
-    assert!(stage.site.cluster(stage.gateways[2]).logs_kept().is_empty(), "a keeper would hold up the first too");
-    // The room goes at the pace of gateway 2, whose acks are late, and one message at a time.
-    stage.occupy(0, 55);
-    stage.site.wires.borrow_mut().faults.insert((stage.gateways[2], stage.gateways[0]), Some(600 * MS));
-    (0..10).for_each(|_| stage.group(0).publisher().publish(&[b'.'; 60_000]).unwrap());
-    stage.run(10 * MS);
-    (0..5).for_each(|_| stage.group(1).publisher().publish(&[b'.'; 60_000]).unwrap());
-    stage.run(50 * MS);
-    mover.cue(|turn, _| turn.move_to_gateway(1));
-    stage.run(100 * MS);
-    let before = mover.heard().len();
-    assert_eq!((stage.count(Metric::ClusterMovesAdopted), before), (1, 60_000));
-    assert!(stage.site.run_until(10 * SECOND, |_| mover.heard().len() > before).unwrap());
-    stage.run(100 * MS);
-    assert_eq!(mover.heard().len(), 2 * 60_000, "it heard nothing until the whole backlog had passed");
-    stage.run(10 * SECOND);
-    assert_eq!(mover.heard().len(), 15 * 60_000);
 }
 
 #[test]
@@ -81,7 +60,7 @@ fn pause_target_of(stage: &mut Stage, mover: &Player) {
 }
 
 /// Returns what it has heard of so many bytes each second, and how its stream has ended.
-fn come_back_from_a_paused_target(len: usize) -> (usize, Option<Result<(), ReadError>>) {
+pub fn come_back_from_a_paused_target(len: usize) -> (usize, Option<Result<(), ReadError>>) {
     let mut stage = Stage::new();
     let (mover, listener) = (stage.member(1), stage.member(0));
     pause_target_of(&mut stage, &mover);
@@ -92,7 +71,8 @@ fn come_back_from_a_paused_target(len: usize) -> (usize, Option<Result<(), ReadE
     assert_eq!(listener.heard().len(), 8 * len, "the room has waited");
     stage.site.world[stage.gateways[2]].paused = false;
     stage.run(5 * SECOND);
-    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 0);
+    // A pause puts a gateway out only where there are judges.
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), u64::from(LAYER == Layer::Control));
     (mover.heard().len(), mover.ending())
 }
 
@@ -102,18 +82,12 @@ fn a_member_keeps_its_place_while_the_target_of_its_move_is_paused() {
 }
 
 #[test]
-fn a_room_does_not_wait_for_a_member_whose_move_has_no_answer() {
-    assert_eq!(come_back_from_a_paused_target(60_000).1, Some(Err(ReadError::Reset(3))));
-}
-
-#[test]
 fn nor_does_it_while_other_rooms_fill_the_link_to_that_members_source() {
     let mut stage = Stage::new();
     let (mover, listener) = (stage.member(1), stage.member(0));
     pause_target_of(&mut stage, &mover);
     stage.run(3 * SECOND);
-    let view = stage.site.view(stage.gateways[0]).unwrap();
-    let others = Vec::from_iter((stage.room + 1..).filter(|&room| view.home(room) == 0).take(16));
+    let others = Vec::from_iter((stage.room + 1..).filter(|&room| Stage::home(&stage.site, room) == 0).take(16));
     let _readers = Vec::from_iter(others.iter().map(|&room| stage.endpoint(1).cluster_group(room).publisher()));
     stage.site.world[stage.gateways[0]].send_interval = 500;
     for step in 0..300 {
@@ -122,10 +96,4 @@ fn nor_does_it_while_other_rooms_fill_the_link_to_that_members_source() {
         stage.run(50 * MS);
     }
     assert!(listener.heard().len() > 400_000, "the room has stood still at {}", listener.heard().len());
-}
-
-#[test]
-#[should_panic(expected = "it has had code 3")]
-fn a_member_whose_move_has_no_answer_keeps_its_place_in_a_loud_room() {
-    assert_eq!(come_back_from_a_paused_target(60_000).1, None, "it has had code 3");
 }

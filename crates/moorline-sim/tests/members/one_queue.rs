@@ -1,7 +1,9 @@
 //! A gateway's publications go in one order, and a FIN or a close follows all that came before it.
 
+use crate::LAYER;
 use crate::stage::{Player, STREAM, Stage};
 use moorline_core::{ConnectionError, Metric, Publisher};
+use moorline_sim::cluster::Layer;
 use moorline_sim::world::{MS, SECOND};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -96,10 +98,11 @@ fn a_close_from_another_thread_delivers_nothing_that_is_published_after_its_call
     }
 }
 
-/// A member on the one gateway that does not keep the room's log, and that gateway.
+/// A member on the one gateway that does not keep the room's log, and that gateway. All three hold a shard.
 fn member_off_the_keepers(stage: &mut Stage) -> (Player, usize) {
     stage.member(0);
-    let gateway = (1..3).find(|&it| !stage.site.cluster(stage.gateways[it]).logs_kept().contains(&stage.room)).unwrap();
+    let gateway = (1..3).find(|&it| !stage.site.cluster(stage.gateways[it]).logs_kept().contains(&stage.room));
+    let gateway = gateway.or((LAYER == Layer::Control).then_some(1)).unwrap();
     (stage.member(gateway), gateway)
 }
 
@@ -108,7 +111,8 @@ fn confirm_without(stage: &mut Stage, gateway: usize, message: &[u8]) {
     let mut publisher = stage.group(0).publisher();
     stage.isolate(gateway);
     publisher.publish(message).unwrap();
-    stage.run(100 * MS);
+    // A shard must first drop that gateway's copy.
+    stage.run(if LAYER == Layer::Control { SECOND } else { 100 * MS });
     let confirmed = std::pin::pin!(publisher.confirmed()).poll(&mut Context::from_waker(Waker::noop()));
     assert_eq!(confirmed, Poll::Ready(Ok(())));
 }
@@ -141,9 +145,7 @@ fn listeners_that_close_or_finish_on_a_gateway_that_is_cut_off_leave_nothing_owe
     assert!(stage.site.cluster(stage.gateways[1]).has_confirmed_all());
 }
 
-#[test]
-#[should_panic(expected = "it heard the past")]
-fn a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined() {
+pub fn join_after_a_confirmation() {
     let mut stage = Stage::new();
     let (_neighbour, gateway) = member_off_the_keepers(&mut stage);
     let player = stage.connect(gateway);
@@ -253,23 +255,6 @@ fn a_backlog_crosses_the_link_once_although_its_home_is_short_of_memory() {
 }
 
 #[test]
-fn a_member_that_comes_back_again_and_again_does_not_multiply_its_unconfirmed_messages() {
-    let mut stage = Stage::new();
-    let (mover, listener) = (stage.member(1), stage.member(2));
-    stage.pause_home(true);
-    assert!(mover.say(&[b'.'; 50_000]));
-    for target in [2, 1].repeat(6) {
-        mover.cue(move |turn, _| turn.move_to_gateway(target));
-        stage.run(50 * MS);
-    }
-    let held = stage.count(Metric::ClusterUnconfirmedBytes);
-    assert!(stage.count(Metric::ClusterMovesAdopted) >= 2 && held < 4 * 50_000, "{held}");
-    stage.pause_home(false);
-    stage.run(SECOND);
-    assert_eq!((listener.heard().len(), mover.ending()), (50_000, None));
-}
-
-#[test]
 fn a_backlog_goes_as_fast_as_its_listener_reads_although_every_gateway_is_short_of_memory() {
     let mut stage = Stage::new();
     let listener = stage.member(2);
@@ -289,7 +274,7 @@ fn move_behind_a_neighbour(stage: &mut Stage, before: impl FnOnce(&Player), afte
     before(&mover);
     mover.cue(|turn, _| turn.move_to_gateway(2));
     stage.run(300 * MS);
-    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    stage.check_move_behind_unconfirmed();
     after(&mover);
     stage.run(300 * MS);
     stage.heal();
@@ -317,7 +302,7 @@ fn a_member_that_moves_does_not_pass_a_neighbours_fin() {
     assert!(mover.say(b"later"));
     mover.cue(|turn, _| turn.move_to_gateway(2));
     stage.run(600 * MS);
-    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    stage.check_move_behind_unconfirmed();
     stage.heal();
     stage.run(3 * SECOND);
     assert_eq!((&*neighbour.heard(), neighbour.ending()), ("", Some(Ok(()))));
@@ -357,13 +342,7 @@ fn a_member_does_not_pass_a_neighbour_although_its_last_gateway_goes_out_just_af
     move_from_a_gateway_that_goes_out("1");
 }
 
-#[test]
-#[should_panic(expected = "it has overtaken")]
-fn nor_does_it_pass_a_backlog_that_is_too_long_to_take_along() {
-    move_from_a_gateway_that_goes_out(&"1".repeat(20_000));
-}
-
-fn move_from_a_gateway_that_goes_out(earlier: &str) {
+pub fn move_from_a_gateway_that_goes_out(earlier: &str) {
     let mut stage = Stage::new();
     let (listener, mover) = (stage.member(0), stage.member(1));
     stage.cut(1);
@@ -376,36 +355,6 @@ fn move_from_a_gateway_that_goes_out(earlier: &str) {
     stage.heal();
     stage.run(5 * SECOND);
     assert!(listener.heard() == format!("{earlier}2"), "it has overtaken");
-}
-
-/// The source stays in and has no home, or is cut off for good.
-#[test]
-fn a_fin_and_a_close_follow_a_neighbours_message_that_its_gateway_cannot_deliver() {
-    let close: fn(&Player) = |mover| mover.cue(|turn, _| turn.close(0, ""));
-    for (is_isolated, wait, end) in [false, true].into_iter().flat_map(|is_isolated| {
-        [0, 4].into_iter().flat_map(move |wait| [close, Player::finish].map(|end| (is_isolated, wait, end)))
-    }) {
-        let mut stage = Stage::new();
-        // Its packets come through gateway 2.
-        let (listener, mover) = (stage.member(0), stage.member(2));
-        mover.cue(|turn, _| turn.move_to_gateway(1));
-        stage.run(300 * MS);
-        stage.cut(1);
-        stage.group(1).publish(b"1").unwrap();
-        mover.cue(|turn, _| turn.move_to_gateway(2));
-        stage.run(300 * MS);
-        assert_eq!(stage.count(Metric::ClusterMovesAdopted), 2);
-        if is_isolated {
-            stage.isolate(1);
-        }
-        stage.run(wait * SECOND);
-        end(&mover);
-        stage.run(8 * SECOND);
-        assert_eq!(mover.heard(), "1");
-        stage.heal();
-        stage.run(5 * SECOND);
-        assert_eq!(listener.heard(), "1");
-    }
 }
 
 /// A room has no history. journal/both-keepers-away.md says why the member cannot simply wait.
@@ -423,18 +372,4 @@ fn a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_cod
     let again = stage.member(1);
     stage.run(5 * SECOND);
     assert_eq!(listener.heard() + &again.heard(), "1", "nobody has heard it");
-}
-
-#[test]
-fn a_target_with_no_home_owes_nothing_for_a_silent_members_forerunners() {
-    let mut stage = Stage::new();
-    let (mover, neighbour) = (stage.member(1), stage.member(1));
-    stage.pause_home(true);
-    neighbour.finish();
-    mover.cue(|turn, _| turn.move_to_gateway(2));
-    stage.run(300 * MS);
-    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
-    stage.isolate(1);
-    stage.run(15 * SECOND);
-    assert!(stage.site.cluster(stage.gateways[2]).has_confirmed_all());
 }

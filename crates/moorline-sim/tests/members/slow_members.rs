@@ -5,9 +5,9 @@ use moorline_core::{Micros, ReadError};
 use moorline_sim::world::{Costs, MS, SECOND};
 use rayon::prelude::*;
 
-const TOO_SLOW: Option<Result<(), ReadError>> = Some(Err(ReadError::Reset(1)));
+pub const TOO_SLOW: Option<Result<(), ReadError>> = Some(Err(ReadError::Reset(1)));
 
-fn reader(stage: &mut Stage, gateway: usize, pace: usize) -> Player {
+pub fn reader(stage: &mut Stage, gateway: usize, pace: usize) -> Player {
     let player = stage.member(gateway);
     player.ends().pace = Some(pace);
     player
@@ -15,13 +15,13 @@ fn reader(stage: &mut Stage, gateway: usize, pace: usize) -> Player {
 
 /// A game server on gateway 2, which makes up for what it was refused.
 #[derive(Default)]
-struct Speaker {
+pub struct Speaker {
     due: usize,
     said: usize,
 }
 
 impl Speaker {
-    fn speak(&mut self, stage: &mut Stage, per_second: usize, span: Micros) {
+    pub fn speak(&mut self, stage: &mut Stage, per_second: usize, span: Micros) {
         for _ in 0..span / (5 * MS) {
             self.due += per_second / 200;
             while self.said < self.due && stage.group(2).publish(&[b'.'; 2500]).is_ok() {
@@ -44,24 +44,6 @@ fn a_burst_resets_no_member_that_is_as_far_as_any_other() {
 }
 
 #[test]
-fn a_member_that_trails_one_on_another_gateway_is_reset_but_not_for_a_game_server() {
-    for (has_company, ending) in [(false, None), (true, TOO_SLOW)] {
-        let mut stage = Stage::new();
-        let (slow, _quick) = (reader(&mut stage, 1, 200_000), has_company.then(|| stage.member(0)));
-        Speaker::default().speak(&mut stage, 500_000, 8 * SECOND);
-        assert_eq!(slow.ending(), ending);
-    }
-}
-
-#[test]
-fn a_member_that_trails_is_reset_although_its_home_tells_nothing_of_the_others() {
-    let mut stage = Stage::with_home_on_last_release(true);
-    let (slow, quick) = (reader(&mut stage, 1, 200_000), stage.member(2));
-    Speaker::default().speak(&mut stage, 500_000, 8 * SECOND);
-    assert_eq!((slow.ending(), quick.ending()), (TOO_SLOW, None));
-}
-
-#[test]
 fn a_member_that_catches_up_on_what_a_paused_home_kept_back_is_not_reset() {
     for (pace, ending) in [(2_150_000, None), (2_000_000, TOO_SLOW)] {
         let (mut stage, mut speaker) = (Stage::new(), Speaker::default());
@@ -72,19 +54,6 @@ fn a_member_that_catches_up_on_what_a_paused_home_kept_back_is_not_reset() {
         stage.pause_home(false);
         speaker.speak(&mut stage, 2_000_000, 12 * SECOND);
         assert_eq!(member.ending(), ending);
-    }
-}
-
-#[test]
-fn a_hall_waits_three_seconds_for_credit_wherever_its_members_are() {
-    for (others, gateway, ending) in [(64, 1, None), (64, 0, None), (3, 0, TOO_SLOW)] {
-        let (mut stage, mut speaker) = (Stage::new(), Speaker::default());
-        let _others = Vec::from_iter((0..others).map(|_| stage.member(gateway)));
-        let member = reader(&mut stage, 1, 0);
-        speaker.speak(&mut stage, 500_000, 2200 * MS);
-        member.ends().pace = None;
-        speaker.speak(&mut stage, 500_000, 500 * MS);
-        assert_eq!(member.ending(), ending, "{others} on {gateway}");
     }
 }
 

@@ -6,7 +6,7 @@ use moorline_core::{
     ReadError, Service, StreamId, Turn,
 };
 use moorline_sim::cluster::moves::FLEET;
-use moorline_sim::cluster::{Site, Wires};
+use moorline_sim::cluster::{Layer, Site, Wires};
 use moorline_sim::world::{Credentials, Datagram, HostId, MS, Network, SECOND};
 use std::any::Any;
 use std::cell::RefCell;
@@ -199,7 +199,7 @@ impl Stage {
     }
 
     pub fn with_home_on_last_release(is_so: bool) -> Self {
-        let (mut site, cast) = (Site::new(1), Arc::new(Cast::default()));
+        let (mut site, cast) = (Site::on(crate::LAYER, 1), Arc::new(Cast::default()));
         site.workers = 2;
         site.world.set_network(Balancer(cast.clone(), site.wires.clone()));
         let gateways = [0, 1, 2].map(|number| site.add(number));
@@ -212,7 +212,7 @@ impl Stage {
         }
         assert!(site.run_until(20 * SECOND, |site| site.are_the_cluster(&gateways)).unwrap());
         site.run_for(SECOND).unwrap();
-        let room = (0..).find(|&room| site.view(gateways[0]).unwrap().home(room) == 0).unwrap();
+        let room = (0..).find(|&room| Self::home(&site, room) == 0).unwrap();
         Self { site, gateways, room, cast }
     }
 
@@ -243,6 +243,20 @@ impl Stage {
 
     pub fn count(&self, metric: Metric) -> u64 {
         self.gateways.iter().map(|&host| self.site.world[host].count(metric)).sum()
+    }
+
+    /// A connection has been told to move while its gateway has unconfirmed entries. On the shards it waits for them.
+    #[track_caller]
+    pub fn check_move_behind_unconfirmed(&self) {
+        assert_eq!(self.count(Metric::ClusterMovesAdopted), u64::from(crate::LAYER == Layer::Judges));
+    }
+
+    /// The gateway that orders that room.
+    pub fn home(site: &Site, room: u64) -> u16 {
+        match site.layer() {
+            Layer::Judges => site.view(HostId(0)).unwrap().home(room),
+            Layer::Control => site.row(room).leader().unwrap().number,
+        }
     }
 
     pub fn connect(&mut self, gateway: usize) -> Player {

@@ -1,7 +1,7 @@
 //! Records that wait at their source until all that it had accepted for its groups is confirmed. Nothing has been sent, so
 //! the source may take one back by itself.
 
-use super::{Ledger, Name, Record};
+use super::{Departure, Ledger, Name, Record};
 use crate::Instant;
 use crate::cluster::Link;
 use crate::shards::{Barrier, Shards};
@@ -31,6 +31,13 @@ impl Ledger {
     pub(super) fn hold_packet(&mut self, name: Name, packet: &[u8]) -> Option<bool> {
         let held = self.held.iter_mut().find(|held| held.names.contains(&name))?;
         Some((held.packets.len() < PACKETS_MAX).then(|| held.packets.push(packet.to_vec())).is_some())
+    }
+
+    /// Its target has refused nothing, so the connection leans as it did.
+    pub fn take_withdrawn(&mut self, held: &Held) -> Option<Departure> {
+        let mut departure = self.departures.awaited.remove(&(held.link.gateway(), held.number))?;
+        self.leanings.set(departure.reserved, std::mem::take(&mut departure.leaning));
+        Some(departure)
     }
 
     /// Sends those that may go, in their order. Returns those that are taken back, and whether any still waits.

@@ -168,7 +168,9 @@ impl Partition {
         let (withdrawn, holds_more) = moves.ledger().release(shards, self.cx.now);
         self.moving.next_release = if holds_more { self.cx.now + RELEASE_EVERY } else { Instant::NEVER };
         for held in withdrawn {
-            self.on_answer(cluster, moves, &held.link, held.number, false);
+            let Some(departure) = moves.ledger().take_withdrawn(&held) else { continue };
+            self.take_back(cluster, moves, &departure);
+            self.on_wish(departure.reserved, held.link.gateway());
             held.packets.iter().for_each(|packet| self.on_moves_message(cluster, moves, &held.link, packet, true));
             self.endpoint.wake_all();
         }
@@ -179,11 +181,16 @@ impl Partition {
         if is_adopted {
             return self.end_departure(&departure);
         }
+        self.take_back(cluster, moves, &departure);
+    }
+
+    /// No other gateway has used the record.
+    fn take_back(&mut self, cluster: &Cluster, moves: &Moves, departure: &Departure) {
         self.cx.metrics.count(Metric::ClusterMovesRefused);
         let mut record = departure.record();
         record.moves += 1;
         record.names.iter_mut().for_each(|old| old.left = old.left.saturating_sub(self.cx.now - departure.at));
-        let (key, unwanted) = (self.claim_slot(&departure), Code::NO_ERROR.because("the server is draining"));
+        let (key, unwanted) = (self.claim_slot(departure), Code::NO_ERROR.because("the server is draining"));
         let loaded = if departure.ends_with(&ConnectionError::Failed(unwanted)) {
             self.load_to_close(key, &record)
         } else {
@@ -192,7 +199,7 @@ impl Partition {
         let Some(connection) = loaded else {
             moves.ledger().forget_record(&record);
             let error = Code::INTERNAL_ERROR.because("the connection could not be restored after a refused move");
-            return self.make_last_calls(&departure, ConnectionError::Failed(error));
+            return self.make_last_calls(departure, ConnectionError::Failed(error));
         };
         cluster.release_places(record.places);
         moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));

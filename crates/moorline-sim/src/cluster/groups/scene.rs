@@ -9,7 +9,6 @@ use crate::cluster::{Layer, Site, Wires};
 use crate::world::{Credentials, Datagram, HostId, MS, Network, SECOND};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{Dial, Instant, Metric, Micros};
-use moorline_log::{RoomId, Row};
 use rand::Rng;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -229,24 +228,18 @@ impl Scene {
         Ok(homes)
     }
 
-    /// With a control: the committed row of that group's shard.
-    pub fn row(&self, name: u64) -> &Row {
-        let rows = &self.site.raft().plan().rows;
-        &rows[usize::from(RoomId::Group(name).shard(rows.len() as u16))]
-    }
-
     /// The plan has one log for each shard. That nothing is confirmed in another is judged by the messages' places.
     fn note_shards_logs(&self) {
         let mut record = self.record();
         let rooms = record.logs_begun.keys().chain(&record.plan.rooms);
-        let logs = Vec::from_iter(rooms.map(|&room| (room, self.row(room).log)).filter(|&(_, log)| log != 0));
+        let logs = Vec::from_iter(rooms.map(|&room| (room, self.site.row(room).log)).filter(|&(_, log)| log != 0));
         record.note_logs(logs);
     }
 
     /// The live machines that have a copy of that group's log.
     pub fn keepers(&self, name: u64) -> Vec<HostId> {
         if self.site.layer() == Layer::Control {
-            let is_named = |host: &HostId| self.row(name).names(self.site.cluster(*host).id());
+            let is_named = |host: &HostId| self.site.row(name).names(self.site.cluster(*host).id());
             return self.processes.keys().copied().filter(is_named).collect();
         }
         self.processes.keys().copied().filter(|&host| self.site.cluster(host).logs_kept().contains(&name)).collect()
