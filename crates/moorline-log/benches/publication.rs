@@ -5,7 +5,9 @@
 //! One thread runs every gateway, so its caches are shared by all of them.
 
 use moorline_log::ledger::{Command, Events, HistoryLimits, Join, Ledger, Start};
-use moorline_log::{Change, Event, Id, Member, Node, Part, Plan, Planner, RoomId, SHARDS, State};
+use moorline_log::{
+    Change, Event, Id, Member, Node, Part, Plan, Planner, Report, RoomId, SHARDS, SILENT_AFTER, Sighting, State,
+};
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -32,15 +34,20 @@ fn id(gateway: usize) -> Id {
     Id { number: gateway as u16, process: 1 }
 }
 
+fn placed(gateways: usize, shards: u16) -> Plan {
+    let member = |gateway| {
+        let (zone, address) = ((gateway % 3) as u8, ([127, 0, 0, 1], 0).into());
+        Member { id: id(gateway), since: 0, zone, address, lease_s: 120, state: State::Up }
+    };
+    let mut plan = Plan::new(shards);
+    plan.apply(1, &Change { members: (0..gateways).map(member).collect(), ..Change::default() });
+    plan.apply(2, &Planner::new(1).plan(&plan, 0, &[]).unwrap());
+    plan
+}
+
 impl Cluster {
     fn new(gateways: usize, shards: u16) -> Self {
-        let member = |gateway| {
-            let (zone, address) = ((gateway % 3) as u8, ([127, 0, 0, 1], 0).into());
-            Member { id: id(gateway), since: 0, zone, address, lease_s: 120, state: State::Up }
-        };
-        let mut plan = Plan::new(shards);
-        plan.apply(1, &Change { members: (0..gateways).map(member).collect(), ..Change::default() });
-        plan.apply(2, &Planner::new(1).plan(&plan, 0, &[]).unwrap());
+        let plan = placed(gateways, shards);
         let part = Part { index: 0, count: NODES, shards };
         let node = |gateway, index| {
             let mut node = Node::new(id(gateway), Part { index, ..part }, HistoryLimits::default());
@@ -122,7 +129,26 @@ fn measure(gateways: usize, shards: u16, rate: usize) {
     println!("| {gateways} | {shards} | {rate} | {times} | {sent} | {:.1} |", held as f64 / 1e6);
 }
 
+/// The planner runs on the control's thread, so it must be quick beside an election's timeout.
+fn measure_planner() {
+    let plan = placed(100, SHARDS);
+    let report = Report::default();
+    let sighting = |gateway| Sighting {
+        id: id(gateway),
+        silence_us: if gateway == 0 { SILENT_AFTER } else { 0 },
+        report: &report,
+    };
+    let sightings: Vec<_> = (0..100).map(sighting).collect();
+    let times = [(); 3].map(|()| {
+        let began = Instant::now();
+        black_box(Planner::new(1).plan(&plan, 0, &sightings));
+        format!("{:.1}", began.elapsed().as_secs_f64() * 1e3)
+    });
+    println!("A plan for one death among 100 gateways takes {} ms.\n", times.join(", "));
+}
+
 fn main() {
+    measure_planner();
     println!("| Gateways | Shards | Publications a second, each | µs | Bytes on links | MB held, each |");
     println!("|---|---|---|---|---|---|");
     let numbers: Vec<usize> = std::env::args().filter_map(|argument| argument.parse().ok()).collect();

@@ -124,11 +124,11 @@ impl Links {
         self.all.insert(peer, Link { has_ended: true, heard_at: Some(now), ..Link::default() });
     }
 
-    pub fn ping(&mut self, now: Micros) {
-        for (_, link) in
-            self.all.iter_mut().filter(|(peer, link)| **peer != self.me && link.pinged_at.is_none() && !link.has_ended)
-        {
-            if std::mem::take(&mut link.is_used) {
+    /// Pings the links that are in use, and those whose peers are in doubt.
+    pub fn ping(&mut self, is_in_doubt: impl Fn(Id) -> bool, now: Micros) {
+        for (&peer, link) in &mut self.all {
+            let may_ping = peer != self.me && link.pinged_at.is_none() && !link.has_ended;
+            if may_ping && (std::mem::take(&mut link.is_used) || is_in_doubt(peer)) {
                 link.pinged_at = Some(now);
                 link.write(0, &Frame::Ping);
             }

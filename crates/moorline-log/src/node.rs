@@ -256,6 +256,7 @@ impl<R: Room> Node<R> {
         let outcome = self.read_frames(peer, &mut unread, now, tell);
         let link = &mut self.common.links.all[&peer];
         link.heard_at = Some(now);
+        self.common.roster.on_heard(peer, now);
         match outcome {
             Ok(()) => link.unread = unread,
             Err(error) => {
@@ -321,7 +322,7 @@ impl<R: Room> Node<R> {
             }
         }
         if has_ticked {
-            self.common.links.ping(now);
+            self.common.links.ping(|peer| self.common.roster.is_silent(peer), now);
             // A shard that waits for a reader must notice when that has stopped.
             self.unblock(true);
         }
@@ -388,7 +389,7 @@ impl<R: Room> Node<R> {
         self.common.space.settings = settings;
     }
 
-    /// While it holds more, it drops history, oldest first, and then the feeds of gateways that are 2 s behind.
+    /// While it holds more, it drops feeds that are 10 s behind, then history, and then feeds that are 2 s behind.
     /// Seats and unanswered commands are never dropped.
     pub fn set_budget(&mut self, bytes: usize) {
         self.common.upkeep.budget = bytes;

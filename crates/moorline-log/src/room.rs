@@ -39,6 +39,10 @@ impl Source {
         Self(member.since << 16 | u64::from(member.id.number))
     }
 
+    pub(crate) fn number(self) -> u16 {
+        self.0 as u16
+    }
+
     pub(crate) fn since(self) -> u64 {
         self.0 >> 16
     }

@@ -2,36 +2,30 @@
 
 use crate::{Id, Map, Micros, Plan, Source, State};
 
-/// How long a gateway may be silent, or behind in its feed, before its members lose their places. They can then join
-/// again from their positions, so this only has to outlast ordinary pauses.
+/// How long a gateway may be silent before its members lose their places. They can then join again from their
+/// positions, so this only has to outlast ordinary pauses.
 pub(crate) const PATIENCE: Micros = 10_000_000;
 
 #[derive(Default)]
 pub(crate) struct Roster {
     pub version: u64,
     own: Option<Source>,
-    /// Each with the time since which it has not been `Up`.
-    members: Map<Source, Option<Micros>>,
-    ids: Map<Id, ()>,
+    /// By number.
+    members: Map<u16, (Id, Source)>,
+    /// Those that are not `Up`, each with the time since which this node has not heard it either. The plan may be old.
+    silent: Map<Id, Micros>,
 }
 
 impl Roster {
     /// Returns the processes that have ended since the last plan.
     pub fn adopt(&mut self, me: Id, plan: &Plan, now: Micros) -> Vec<Id> {
-        let old = std::mem::take(&mut self.members);
-        for member in plan.members.values() {
-            let source = Source::of(member);
-            let since = old.get(&source).copied().flatten().unwrap_or(now);
-            self.members.insert(source, (member.state != State::Up).then_some(since));
-        }
         self.version = plan.version;
         self.own = self.own.or(plan.member(me).map(Source::of));
-        let old = std::mem::replace(&mut self.ids, plan.members.values().map(|member| (member.id, ())).collect());
-        old.into_keys().filter(|&id| !self.has(id)).collect()
-    }
-
-    pub fn has(&self, id: Id) -> bool {
-        self.ids.contains_key(&id)
+        let silent = plan.members.values().filter(|member| member.state != State::Up && member.id != me);
+        self.silent = silent.map(|member| (member.id, self.silent.get(&member.id).copied().unwrap_or(now))).collect();
+        let members = plan.members.iter().map(|(&number, member)| (number, (member.id, Source::of(member)))).collect();
+        let old = std::mem::replace(&mut self.members, members);
+        old.into_values().map(|(id, _)| id).filter(|&id| !self.has(id)).collect()
     }
 
     /// `None` until this process has been admitted.
@@ -39,14 +33,30 @@ impl Roster {
         self.own
     }
 
+    pub fn has(&self, id: Id) -> bool {
+        self.members.get(&id.number).is_some_and(|member| member.0 == id)
+    }
+
+    pub fn is_silent(&self, id: Id) -> bool {
+        self.silent.contains_key(&id)
+    }
+
+    pub fn on_heard(&mut self, id: Id, now: Micros) {
+        self.silent.get_mut(&id).into_iter().for_each(|since| *since = now);
+    }
+
+    fn id_of(&self, source: Source) -> Option<Id> {
+        self.members.get(&source.number()).filter(|member| member.1 == source).map(|member| member.0)
+    }
+
     /// A process that was admitted after this plan is not taken for one that has ended.
     pub fn has_ended(&self, source: Source) -> bool {
-        source.since() <= self.version && !self.members.contains_key(&source)
+        source.since() <= self.version && self.id_of(source).is_none()
     }
 
     pub fn is_gone(&self, source: Source, now: Micros) -> bool {
-        match self.members.get(&source) {
-            Some(silent_since) => silent_since.is_some_and(|since| since + PATIENCE < now),
+        match self.id_of(source) {
+            Some(id) => self.silent.get(&id).is_some_and(|since| since + PATIENCE < now),
             None => self.has_ended(source),
         }
     }

@@ -51,9 +51,13 @@ impl Upkeep {
         if self.age_max == AGE_MAX { Millis::MAX } else { self.age_max }
     }
 
-    /// How long a feed may wait for its reader. Feeds give way only when all history has.
+    /// How long a feed may wait for a reader that is not gone. It is long, so that an overload ends nobody's feed.
     pub fn patience(&self) -> Micros {
-        if self.is_short && self.age_max == 0 { 2 * CYCLE } else { PATIENCE }
+        match (self.is_short, self.age_max) {
+            (false, _) => 6 * PATIENCE,
+            (true, 1..) => PATIENCE,
+            (true, 0) => 2 * CYCLE,
+        }
     }
 
     /// After the last traffic, cursors go round and tapes give back their memory, which takes a few cycles.

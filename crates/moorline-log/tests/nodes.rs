@@ -158,6 +158,49 @@ fn a_ready_recruit_is_awaited_before_any_row_lists_it() {
 }
 
 #[test]
+fn a_recruits_word_does_not_outlast_its_epoch() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(0, 1, Act::Join);
+    cluster.place(1, &[0], Some(1), &[0, 1]);
+    cluster.pass(0, 1);
+    let late = cluster.take(1, 0);
+    cluster.place(1, &[0], Some(1), &[0, 1]);
+    let snapshot = cluster.take(0, 1);
+    cluster.nodes[0].receive(id(1), &late);
+    cluster.take(0, 0);
+    assert!(!cluster.is_recruit_ready(0));
+    cluster.nodes[1].receive(id(0), &snapshot);
+    cluster.settle(&[0, 1]);
+    assert!(cluster.is_recruit_ready(0));
+}
+
+#[test]
+fn a_gateway_that_is_up_may_be_most_of_a_minute_behind() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    cluster.pass(1, 0);
+    cluster.run(&[0], 55 * SECOND);
+    (0..2).for_each(|number| cluster.nodes[number].link_reset(id(1 - number)));
+    cluster.settle(&[0, 1]);
+    assert_eq!(cluster.heard[1], [Heard::Item(1, 1)]);
+}
+
+/// The plan cannot change while the control has no majority, and rooms go on meanwhile.
+#[test]
+fn a_gateway_is_gone_only_if_its_links_are_silent_too() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    (0..2).for_each(|number| cluster.submit(number, 1, Act::Join));
+    let silent = Member { state: State::Silent, ..cluster.plan.members[&1] };
+    cluster.plan.apply(5, &Change { members: vec![silent], ..Change::default() });
+    cluster.nodes[0].adopt(&cluster.plan, 0);
+    cluster.run(&[0, 1], 30 * SECOND);
+    cluster.run(&[0], 8 * SECOND);
+    assert!(!cluster.heard[0].contains(&Heard::Dropped));
+    cluster.run(&[0], 4 * SECOND);
+    assert!(cluster.heard[0].contains(&Heard::Dropped));
+}
+
+#[test]
 fn a_deposed_leader_commits_nothing_and_learns_of_it_from_its_followers() {
     let mut cluster = Cluster::new(3, 1, &[0, 1, 2]);
     cluster.submit(0, 1, Act::Join);
@@ -180,7 +223,7 @@ fn a_gateway_that_is_long_behind_is_told_of_the_gap_and_of_what_was_logged() {
     cluster.pass(1, 0);
     cluster.take(0, 1);
     cluster.submit(1, 3, Act::Say);
-    cluster.run(&[0], 13 * SECOND);
+    cluster.run(&[0], 63 * SECOND);
     (0..2).for_each(|number| cluster.nodes[number].link_reset(id(1 - number)));
     cluster.settle(&[0, 1]);
     assert_eq!(cluster.heard[1], [Heard::Item(1, 1), Heard::Gap, Heard::Unanswered(2, true), Heard::Item(3, 3)]);
@@ -266,9 +309,9 @@ fn a_flood_goes_at_the_pace_of_a_slower_reader_but_not_of_a_dead_one() {
         }
         cluster.heard[0].len()
     };
-    let answered = [(); 30].map(|()| flood(&mut cluster, 10_000));
+    let answered = [(); 90].map(|()| flood(&mut cluster, 10_000));
     assert!(!cluster.heard[1].contains(&Heard::Gap));
-    assert!((90..110).contains(&answered[29]), "{answered:?}");
+    assert!((90..110).contains(&answered[89]), "{answered:?}");
     assert!(cluster.nodes[0].bytes_held() < 20 << 20);
     assert!(flood(&mut cluster, 0) > 500);
 }

@@ -120,6 +120,26 @@ fn nobody_is_benched_while_over_a_third_are_slow() {
 }
 
 #[test]
+fn nobody_is_benched_while_over_a_third_are_blamed() {
+    let mut cluster = Cluster::new(9);
+    for report in &mut cluster.reports[..2] {
+        report.late = (5..9).map(id).collect();
+    }
+    assert_eq!(cluster.run(10 * SECOND), 0);
+}
+
+#[test]
+fn those_that_find_most_others_late_are_not_believed() {
+    let mut cluster = Cluster::new(6);
+    for report in &mut cluster.reports[..2] {
+        report.late = (3..6).map(id).collect();
+    }
+    cluster.reports[2].late = vec![id(0), id(1)];
+    cluster.run(3 * SECOND);
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|number| cluster.load(number)), [0, 0, 45, 45, 45, 45]);
+}
+
+#[test]
 fn leavers_and_a_benched_gateway_come_to_rest_on_two_copies() {
     let mut cluster = Cluster::new(6);
     for report in &mut cluster.reports[..4] {

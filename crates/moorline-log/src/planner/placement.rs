@@ -40,6 +40,16 @@ struct Gateway {
     recruits: usize,
 }
 
+/// Lower is better: its fitness, how many other copies share its zone, and its load.
+type Cost = (Fitness, usize, usize);
+
+impl Gateway {
+    fn cost(&self, zones: &[u8]) -> Cost {
+        let neighbours = zones.iter().filter(|&&zone| zone == self.zone).count();
+        (self.fitness, neighbours, self.load)
+    }
+}
+
 pub(super) struct Placement<'a> {
     plan: &'a Plan,
     heard: BTreeMap<Id, Gateway>,
@@ -126,12 +136,15 @@ impl<'a> Placement<'a> {
         slow.or((copies.len() > COPIES || (fit >= self.wanted && !self.is_fit(copies[last]))).then_some(last))
     }
 
-    /// What it costs to have `id` beside `others`. Lower is better, and the first part matters most.
-    fn cost(&self, id: Id, others: &[Id]) -> (Fitness, usize, usize) {
-        let Some(gateway) = self.heard.get(&id) else { return (Fitness::Unheard, 0, 0) };
-        let others = others.iter().filter(|&&other| other != id).filter_map(|other| self.heard.get(other));
-        let neighbours = others.filter(|it| it.zone == gateway.zone && it.fitness <= self.worst).count();
-        (gateway.fitness, neighbours, gateway.load)
+    /// What it costs to have `id` beside `others`.
+    fn cost(&self, id: Id, others: &[Id]) -> Cost {
+        let others = others.iter().copied().filter(|&other| other != id);
+        self.heard.get(&id).map_or((Fitness::Unheard, 0, 0), |gateway| gateway.cost(&self.zones(others)))
+    }
+
+    /// The zones of those that are fit to stay.
+    fn zones(&self, copies: impl Iterator<Item = Id>) -> SmallVec<[u8; 4]> {
+        copies.filter_map(|id| self.heard.get(&id)).filter(|it| it.fitness <= self.worst).map(|it| it.zone).collect()
     }
 
     /// Among equals it is the first, so that a recruit which has caught up stays.
@@ -143,7 +156,8 @@ impl<'a> Placement<'a> {
     fn best(&self, shard: u16, copies: &[Id], others: &[Id], recruits_max: usize) -> Option<Id> {
         let fit = self.heard.iter().filter(|(id, it)| it.fitness <= self.worst && !copies.contains(id));
         let lot = |id: Id| mix(u64::from(shard) << 16 | u64::from(id.number));
-        let (&best, gateway) = fit.min_by_key(|(id, _)| (self.cost(**id, others), lot(**id)))?;
+        let zones = self.zones(others.iter().copied());
+        let (&best, gateway) = fit.min_by_key(|(id, it)| (it.cost(&zones), lot(**id)))?;
         (gateway.recruits < recruits_max).then_some(best)
     }
 
