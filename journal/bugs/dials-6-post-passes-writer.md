@@ -24,3 +24,13 @@ Queueing B only moves the fault, to two of the handler's own posts, which is the
 **Tests.** `a_turns_post_follows_what_the_same_call_has_sent_by_the_streams_writer` was an expected failure. The test after it has further messages in the queue.
 
 **Cost.** Two stores to a thread-local for each call of a handler, and a load for each post and send. Not timed.
+
+## Closed: one owner
+
+`Turn::post` now fails on a stream that a writer has. The thread-locals are gone, and so is the part of `batch.rs` that served them. The rest of that file stays: a turn's `finish`, `join` and `close` must still follow posts that other threads have queued.
+
+My first version only returned the error. `a_new_writer_keeps_one_threads_calls_in_order` then read "134" and a clean FIN, since its closure ignores its post's result, as most programs do. So the stream is reset too.
+
+`ConnectionRef::post` may still write beside a writer. It is in the same queue, so it has one order.
+
+**Tests.** `a_turn_cannot_post_to_a_stream_that_a_writer_has_and_both_ends_hear_of_that` plays the scene of the expected failure, and replaces four tests of the old order.

@@ -6,7 +6,8 @@
 
 **Fix.** As the session begins they count as never offered.
 
-**What is left.** The reliable bytes of an early stream that has also been reset are told from the layer's own copy, which the rate does not count.
+**The rest.** The reliable bytes of an early stream that had also been reset were told from the layer's own copy, which the rate does not count. Such a reset is now neither applied nor acknowledged until the session has begun.
+`the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate` was an expected failure.
 
 **Test.** `a_stream_that_came_ahead_of_the_request_keeps_to_the_rate`. The finder's script and its control pass.
 

@@ -16,6 +16,6 @@ against the notice would tell most phones that they have no time. A phone of 0.2
 
 **Tests.** `a_phone_learns_the_time_of_a_second_drain_whenever_that_comes_and_although_a_copy_is_lost`. `a_phone_that_does_not_ask_again_is_told_of_a_second_drains_time` was an
 expected failure, and now heeds the new event. `a_notice_that_waited_through_an_idle_phones_pause_is_corrected_at_once` failed without the fresh copy.
-`a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` judges the first answer, and is still expected to fail.
+`a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` judges the first answer. It was expected to fail until [the notice was timed from its ACK](../limits-of-endings.md#known-15-a-drains-time-after-a-suspend).
 
 **Cost.** One more frame for each connection, and another after a repeat. Not timed.

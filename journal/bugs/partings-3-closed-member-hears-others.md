@@ -10,3 +10,5 @@
 Only a confirmation that waits for every attached gateway gives both, as in [diaries-2](diaries-2-joiner-hears-a-confirmed-message.md). That was not built. `Member::reset` cuts a member off at once.
 
 **Test.** `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards` is expected to fail.
+
+**`ConnectionRef::close`** on one gateway is [fixed, but for a limit](../limits-of-endings.md#partings-3-connectionrefclose-and-later-messages).

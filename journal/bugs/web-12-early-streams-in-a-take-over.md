@@ -37,3 +37,18 @@ Withholding every such packet was not built, since any upload would then fill th
 or a server's streams that reach a client of ours whose dial ends before it has the answer.
 
 **Tests.** `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` is expected to fail. `a_client_opens_no_stream_ahead_of_its_session_…` shows what stands.
+
+## Closed: lower limits until the session
+
+The wait for first bytes failed because a sender could have sixteen of them in its window. So an HTTP/3 client's handshake now allows one bidirectional and three unidirectional streams, and the full limits come with the answer.
+A client that opens no QPACK streams can still send two streams early. Their first bytes, FINs and reliable resets wait for the session, and two cannot keep out the request.
+
+- rustls takes the transport parameters before it chooses a protocol. The server therefore reads ALPN from the ClientHello, and begins again with the lower limits before rustls has seen it. Native clients keep theirs.
+- To close on any early stream, as a review proposed, would fail a healthy client for one lost datagram, as in wakers-2. So the layer still holds early streams.
+- The record has the full limits, and says that they are owed. So a process of 0.2.1 that takes over a handshake or an unbegun session sends them by itself. That is by reading, and has no test.
+- Chromium fails a call at a limit. `every_copy_of_the_answer_follows_the_stream_limits_in_its_packet` checks that no page is ready without them, and `streams_when_ready` opens 20 streams at once in Chromium.
+- My first version asked only after a packet's last frame whether its reset had been skipped. A request in the same packet had begun the session by then, so the reset was acknowledged and lost. An old test caught it.
+
+**Tests.** `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` was an expected failure. `many_streams_behind_a_lost_request_all_arrive` has quinn send 24 streams behind a lost request.
+
+**Cost.** A client other than a browser waits a round trip for a stream that it would have sent with its request. Each session's handshake makes its rustls state twice. Not timed.

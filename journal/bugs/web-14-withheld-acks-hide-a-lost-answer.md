@@ -18,3 +18,5 @@
 **Cost.** A PING and its ACK for each flight that comes ahead of a session.
 
 **Since [wakers-2](wakers-2-withheld-acks-keep-out-a-lost-request.md),** only a packet with a FIN waits for the session. Both parts stay for those.
+
+**The limit of 16 early streams is gone.** A client now [waits for its stream limits](web-12-early-streams-in-a-take-over.md#closed-lower-limits-until-the-session) where it was closed. `many_streams_behind_a_lost_request_all_arrive` is the test.

@@ -80,7 +80,7 @@ def play(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> bool:
         {
             "/site": lambda _: json.dumps(site).encode(),
             "/result": lambda body: results.put(json.loads(body)),
-            "/dots": lambda _: build_opener(ProxyHandler({})).open(servers.dots_url).read(),
+            "/dots": lambda origin: build_opener(ProxyHandler({})).open(servers.start_dots(origin.decode())).read(),
             "/phone/join": lambda body: servers.join(int(body)),
             "/phone/say": servers.say,
             "/phone/hear": lambda _: servers.hear(),

@@ -311,10 +311,27 @@ const cases = {
   },
 
   async dots() {
-    const srcdoc = await ask("dots");
+    const srcdoc = await ask("dots", location.origin);
     const frames = [0, 1].map(() => document.body.appendChild(Object.assign(document.createElement("iframe"), { srcdoc })));
     const seesBoth = (frame) => /Round trip: [\d.]+ ms. Dots: 2/.test(frame.contentDocument.body?.textContent);
     while (!frames.every(seesBoth)) await sleep(100);
+  },
+
+  async other_origin() {
+    const page = await ask("dots", "https://other.example");
+    const [, url] = page.match(/"(https:[^"]*\/dots)"/);
+    const value = Uint8Array.from(JSON.parse(page.match(/\[\d+(, \d+){31}\]/)[0]));
+    const session = new WebTransport(url, { serverCertificateHashes: [{ algorithm: "sha-256", value }] });
+    session.closed.catch(() => {});
+    await failure(session.ready);
+  },
+
+  async streams_when_ready() {
+    for (let round = 0; round < 20; round++) {
+      const session = await connect(site.gateway);
+      await Promise.all(Array.from({ length: 20 }, async () => (await echoes(session)).expectEcho(100)));
+      session.close();
+    }
   },
 
   async drain() {

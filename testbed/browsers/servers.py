@@ -56,13 +56,17 @@ class Servers:
         self.phone: subprocess.Popen[bytes] | None = None
         self.relay = Relay(self.port)
         self.peer_port = int(self.last_word_of([build / "examples/test_peer", "cert.pem", "key.pem"]))
-        self.dots_url = self.last_word_of([build / "examples/dots"])
+        self.dots = build / "examples/dots"
 
     def last_word_of(self, command: list[str | Path]) -> str:
         """Of its first line. The process goes on."""
         output = self.start(command).stdout
         assert output
         return output.readline().decode().split()[-1]
+
+    def start_dots(self, origin: str) -> str:
+        """Gives the address of its page, which `origin` may show too."""
+        return self.last_word_of([self.dots, origin])
 
     def start(self, command: list[str | Path]) -> "subprocess.Popen[bytes]":
         process = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
