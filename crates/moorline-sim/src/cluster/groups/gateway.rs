@@ -85,6 +85,11 @@ impl Relay {
 }
 
 impl Handler for Relay {
+    /// It reserves the window that any message needs.
+    fn is_paused(&self, _: StreamId) -> bool {
+        true
+    }
+
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         if self.gateway.journal.open().is_killing {
             return 0;
