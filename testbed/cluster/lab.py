@@ -54,6 +54,7 @@ class Lab(contextlib.ExitStack):
     def __init__(self, moorline: Path, gateway: list[str], numbers: list[int], directory: Path) -> None:
         super().__init__()
         self.moorline, self.gateway, self.directory = moorline, gateway, directory
+        self.flags = gateway[1:]
         self.previous = moorline.with_name("moorline-previous")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.ferries: dict[int, subprocess.Popen[bytes]] = {}
@@ -68,7 +69,9 @@ class Lab(contextlib.ExitStack):
 
     def install(self, moorline: Path) -> None:
         """For the gateways and ferries that start from now on."""
-        self.moorline, self.gateway = moorline, [str(moorline), *self.gateway[1:]]
+        # The release before lacks that flag, and takes any origin.
+        flags = [flag for flag in self.flags if moorline != self.previous or flag != "--any-origin"]
+        self.moorline, self.gateway = moorline, [str(moorline), *flags]
 
     def write_list(self, numbers: list[int]) -> None:
         """A gateway reads it when it starts, and at SIGHUP."""
