@@ -63,6 +63,26 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The gateway list is not in force. Its judges' logs say whom they wait for." }
+      - alert: MoorlineNoLeader
+        expr: moorline_cluster_has_leader == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} hears no leader, so no fault is repaired. Its log says which voters it waits for." }
+      - alert: MoorlineRoomsWait
+        expr: max(moorline_cluster_shards_stranded) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Some rooms have no copy that is up. Start the silent gateways, or `moorline cluster remove` them." }
+      - alert: MoorlineGatewaySilent
+        expr: max(moorline_cluster_silent_members) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "A gateway of the cluster is silent. Start it, or `moorline cluster remove` it." }
+      - alert: MoorlineStateDirectoryFails
+        expr: moorline_cluster_can_vote == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot write its state directory, and does not vote. Mend the disk, and restart it." }
       - alert: MoorlineDetours
         expr: moorline_cluster_detours > 0
         for: 5m

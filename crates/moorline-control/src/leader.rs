@@ -12,8 +12,6 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use tokio::time::sleep;
 
-/// A new leader may itself have been cut off, so everybody gets two more beats before anybody is judged.
-const HEARING: Micros = 220_000;
 /// Gateways that are stopped together are heard to leave one by one. The vote must not end up with the last alone.
 const SHRINK_AFTER: Micros = 200_000;
 const REMOVE_ATTEMPTS: usize = 20;
@@ -49,19 +47,15 @@ async fn await_lead(node: &Node, group: &Group) -> u64 {
 async fn plan(node: &Node, group: &Group) {
     loop {
         let term = await_lead(node, group).await;
-        let (mut planner, began) = (Planner::new(rand::random()), lock(&node.sightings).now);
+        let mut planner = Planner::new(rand::random());
         while let Some(lead) = group.lead().filter(|it| it.term == term) {
             let state = group.applied.borrow().clone();
             node.on_state(state.clone());
             let step = lead.has_applied_all.then(|| {
                 let sightings = lock(&node.sightings);
-                let has_heard_all = sightings.now >= began + HEARING
-                    || state.plan.members.values().all(|it| {
-                        it.state != Up || sightings.get(it.id.process).is_some_and(|it| it.silence < HEARING)
-                    });
-                admit(&state, &sightings)
+                admit(&state, &sightings, node.peers.me.run)
                     .or_else(|| end(&state, &sightings, &lead, node.peers.me.disk))
-                    .or_else(|| has_heard_all.then(|| place(&mut planner, &state, &sightings))?)
+                    .or_else(|| sightings.can_judge().then(|| place(&mut planner, &state, &sightings))?)
             });
             match step.flatten() {
                 Some(step) if group.propose(state.version(), step.clone()).await => log(&state, &step),
@@ -71,10 +65,13 @@ async fn plan(node: &Node, group: &Group) {
     }
 }
 
-fn admit(state: &State, sightings: &Sightings) -> Option<Step> {
-    sightings.heard().find_map(|sighting| match admission::judge(state, sightings, sighting) {
-        Verdict::Admit(step) => Some(step),
-        _ => None,
+/// The leader first, so that a founder gets the first number.
+fn admit(state: &State, sightings: &Sightings, own_run: u64) -> Option<Step> {
+    sightings.get(own_run).into_iter().chain(sightings.heard()).find_map(|sighting| {
+        match admission::judge(state, sightings, sighting) {
+            Verdict::Admit(step) => Some(step),
+            _ => None,
+        }
     })
 }
 
@@ -136,7 +133,8 @@ async fn choose_voters(node: &Node, group: &Group) {
         };
         let (wanted, now) = {
             let sightings = lock(&node.sightings);
-            (voters::wanted(&group.applied.borrow(), &sightings, &lead, me), sightings.now)
+            let wanted = || voters::wanted(&group.applied.borrow(), &sightings, &lead, me);
+            (sightings.can_judge().then(wanted).flatten(), sightings.now)
         };
         let Some((wanted, heirs)) = wanted else { continue };
         if wanted != aim.0 {

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// Time is counted in ticks, so that a voter's own pause makes nobody look silent.
 pub const TICK: Duration = Duration::from_millis(20);
+/// Two beats.
+const HEARING: Micros = 220_000;
 /// Longer than anything here depends on.
 const FORGOTTEN_AFTER: Micros = 120_000_000;
 
@@ -38,6 +40,8 @@ pub struct Sightings {
     pub now: Micros,
     /// Since when all gateways have been asked to beat here.
     listened_since: Micros,
+    /// Since when most voters have been heard without a break.
+    in_touch_since: Micros,
 }
 
 impl Sightings {
@@ -61,11 +65,17 @@ impl Sightings {
         }
     }
 
-    pub fn tick(&mut self, is_voter: bool, leads: bool) {
+    pub fn tick(&mut self, voters: &[DiskId], me: DiskId, leads: bool) {
         let step = TICK.as_micros() as Micros;
         self.now += step;
-        if !is_voter {
+        if !leads && !voters.contains(&me) {
             self.listened_since = self.now;
+        }
+        let is_near = |&&disk: &&DiskId| {
+            disk == me || self.of.values().any(|it| it.process.disk == disk && it.direct_silence < HEARING)
+        };
+        if voters.iter().filter(is_near).count() <= voters.len() / 2 {
+            self.in_touch_since = self.now;
         }
         self.of.retain(|_, it| {
             (it.silence, it.direct_silence) = (it.silence + step, it.direct_silence + step);
@@ -73,6 +83,11 @@ impl Sightings {
             it.ended_for += if it.beat.has_ended { step } else { 0 };
             it.silence < FORGOTTEN_AFTER
         });
+    }
+
+    /// A voter that has just been cut off, or has just got its vote, would take sound gateways for silent.
+    pub fn can_judge(&self) -> bool {
+        self.now >= self.in_touch_since.max(self.listened_since) + HEARING
     }
 
     pub fn get(&self, run: u64) -> Option<&Sighting> {

@@ -107,7 +107,9 @@ fn worker_row(sample: &Sample, partition: usize) -> Option<String> {
 /// A blank line and a summary, if any of the gateways is set up for a cluster.
 fn cluster(fleet: &[Watched<'_>]) -> Vec<String> {
     let read = |gateway: &Watched<'_>, metric: Metric| gateway.read(metric.name(), Kind::Count).unwrap_or(0.0) as u64;
-    let clustered = Vec::from_iter(fleet.iter().filter(|gateway| read(gateway, Metric::ClusterJudges) > 0));
+    let named = |gateway: &Watched<'_>, name| gateway.read(name, Kind::Count).unwrap_or(0.0) as u64;
+    let is_clustered = |it: &&Watched<'_>| read(it, Metric::ClusterJudges) + named(it, "cluster_voters") > 0;
+    let clustered = Vec::from_iter(fleet.iter().filter(is_clustered));
     let all = |metric| clustered.iter().map(move |gateway| read(gateway, metric));
     let out = all(Metric::ClusterMembers).filter(|&members| members == 0).count();
     let summary = all(Metric::ClusterMembers).max().map(|members| {
@@ -122,7 +124,20 @@ fn cluster(fleet: &[Watched<'_>]) -> Vec<String> {
             clustered.len() - out
         )
     });
-    summary.map(|summary| vec![String::new(), summary]).unwrap_or_default()
+    let most = |name| clustered.iter().map(|gateway| named(gateway, name)).max().unwrap_or(0);
+    let control = (most("cluster_voters") > 0).then(|| {
+        let leaderless = clustered.iter().filter(|gateway| named(gateway, "cluster_has_leader") == 0).count();
+        format!(
+            "{} of {} voters heard, {leaderless} of these with no leader, {} gateways silent, {} shards short of three \
+             copies, {} with none",
+            most("cluster_voters_heard"),
+            most("cluster_voters"),
+            most("cluster_silent_members"),
+            most("cluster_shards_short"),
+            most("cluster_shards_stranded"),
+        )
+    });
+    summary.into_iter().flat_map(|summary| [String::new(), summary]).chain(control).collect()
 }
 
 /// The counters that are moving, after any that should never have moved.

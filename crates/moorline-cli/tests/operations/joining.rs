@@ -121,6 +121,8 @@ fn a_room_outlasts_rafts_leader_and_the_loss_of_the_majority_takes_nobody_off_th
         drop(gateways.pop());
         until("it misses its leader", || gateways[0].metric("cluster_has_leader") == 0);
         assert_eq!(probe(gateways[0].metrics, "readyz"), Some(200));
+        let screen = cluster.site.succeed(&format!("top --once {}", gateways[0].metrics));
+        assert!(screen.contains("of 3 voters heard, 1 of these with no leader"), "{screen}");
         assert_echoes(&connections[0]).await;
     });
 }

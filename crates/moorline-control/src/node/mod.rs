@@ -119,7 +119,7 @@ impl Node {
         loop {
             ticks.tick().await;
             let leads = self.leads();
-            lock(&self.sightings).tick(leads || self.search.voters().disks.contains(&self.peers.me.disk), leads);
+            lock(&self.sightings).tick(&self.search.voters().disks, self.peers.me.disk, leads);
         }
     }
 

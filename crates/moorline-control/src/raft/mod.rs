@@ -22,9 +22,9 @@ use tokio::time::timeout;
 
 openraft::declare_raft_types!(pub Types: D = Command, R = bool, Node = EmptyNode);
 
-/// A follower waits out the longer timeout as its leader's lease, and then its own. The longer one also bounds the round
-/// trip between voters: past it, less a heartbeat, the leader refuses writes.
-const ELECTION_MS: (u64, u64) = (150, 250);
+/// A follower waits out the longer timeout as its leader's lease, and then its own. The longer one must also pass two
+/// round trips and a heartbeat, or the leader keeps losing its lease.
+const ELECTION_MS: (u64, u64) = (150, 300);
 /// Without a majority, openraft's calls wait for ever.
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// A learner that is this near the log's end may vote.

@@ -75,8 +75,14 @@ fn a_backup_from_when_the_founder_voted_alone_leads_no_cluster_of_its_own() {
     world.grow(2);
     let number = world.id(0).number;
     world.kill(0);
+    world.run(2000);
     world.machines[0].disk = backup;
+    // It could elect itself before anybody's answer comes.
+    world.cut(&[0], &[1, 2]);
     world.start(0);
+    world.run(400);
+    assert!(world.process(0).plan.is_none());
+    world.heal();
     world.settle(10_000);
     assert_eq!(world.id(0).number, number);
 }

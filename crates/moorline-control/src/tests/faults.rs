@@ -93,6 +93,41 @@ fn a_pause_of_all_changes_nothing() {
 }
 
 #[test]
+fn a_network_that_was_down_for_all_changes_nothing() {
+    let mut world = World::cluster(8);
+    world.run(500);
+    let version = world.plan().version;
+    for round in 0..5 {
+        world.cut(&world.all(), &world.all());
+        world.run(1000 + 230 * round);
+        // The voters are reached a little sooner.
+        let (voters, all) = (world.voters(), world.all());
+        world.heal();
+        world.cut(&world.others(&voters), &all);
+        world.run(60);
+        world.heal();
+        world.run(2000);
+    }
+    world.settle(100);
+    assert_eq!(world.plan().version, version);
+}
+
+#[test]
+fn a_plan_that_anybody_has_seen_survives_a_power_cut_at_that_instant() {
+    let mut world = World::cluster(4);
+    world.machines.iter().for_each(|it| it.sync_ms.store(60, Relaxed));
+    let watcher = world.others(&world.voters())[0];
+    world.start(watcher);
+    let id = world.id(watcher);
+    world.until(3000, "it is admitted", |world| world.state_of(id).is_some());
+    let seen = world.plan().version;
+    world.kill(watcher);
+    world.others(&[watcher]).into_iter().for_each(|it| world.start(it));
+    world.settle(20_000);
+    assert!(world.plan().version > seen && world.state_of(id) == Some(State::Silent));
+}
+
+#[test]
 fn a_minority_with_the_old_leader_gets_no_plan_and_no_renewal() {
     let mut world = World::cluster(5);
     let minority = world.voters()[..2].to_vec();

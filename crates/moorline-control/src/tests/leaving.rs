@@ -72,16 +72,19 @@ fn a_rolling_restart_changes_no_voter_and_no_log() {
 
 #[test]
 fn a_cluster_that_is_stopped_whole_starts_again_with_any_majority() {
-    let mut world = World::cluster(5);
-    let voters = world.voters();
-    for &machine in &voters {
-        world.begin_leaving(machine);
-        world.leave(machine);
-        world.run(4);
+    for leaders_turn in [0, 4] {
+        let mut world = World::cluster(5);
+        let mut order = world.voters();
+        order.swap(0, leaders_turn);
+        for &machine in &order {
+            world.begin_leaving(machine);
+            world.leave(machine);
+            world.run(36);
+        }
+        world.until(1500, "all have left", |world| world.running().is_empty());
+        order[..3].iter().for_each(|&it| world.start(it));
+        world.settle(10_000);
     }
-    world.until(1500, "all have left", |world| world.running().is_empty());
-    voters[..3].iter().for_each(|&it| world.start(it));
-    world.settle(10_000);
 }
 
 #[test]

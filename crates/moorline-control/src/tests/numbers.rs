@@ -1,17 +1,18 @@
 use super::world::World;
-use crate::state::{Ending, Roster};
+use crate::state::{Command, Ending, Roster, Step};
 use moorline_core::cluster::Expulsion;
-use moorline_log::State;
+use moorline_log::{Change, Row, State};
 
 #[test]
 fn a_number_stays_with_its_disk_and_is_known_before_the_cluster_is_reached() {
     let mut world = World::cluster(3);
-    let old = world.id(1);
-    world.start(1);
-    let new = world.id(1);
+    let machine = world.voters()[1];
+    let old = world.id(machine);
+    world.start(machine);
+    let new = world.id(machine);
     assert!(new.number == old.number && new != old);
-    let took = world.until(1000, "the new process replaces the old", |world| world.state_of(new).is_some());
-    assert!(took < 400 || world.leader() != 0, "{took} ms");
+    world
+        .until(300, "the new process replaces the old, which is not yet silent", |world| world.state_of(new).is_some());
     assert_eq!(world.state_of(old), None);
 }
 
@@ -85,4 +86,13 @@ fn numbers_come_round_past_those_that_rest() {
         roster.ended.push_back(crate::state::Ended { id, disk: 1, how: Ending::Left });
         assert_eq!(roster.unused_number(), next);
     }
+}
+
+#[test]
+fn a_step_that_was_made_for_an_earlier_state_does_nothing() {
+    let mut state = crate::state::State::new(1, 1);
+    let step = |log| Step::Plan(Change { rows: vec![(0, Row { log, ..Row::default() })], ..Change::default() });
+    assert!(state.apply(5, Command { based_on: 0, step: step(1) }));
+    assert!(!state.apply(6, Command { based_on: 0, step: step(2) }));
+    assert_eq!((state.version(), state.plan.rows[0].log), (5, 1));
 }

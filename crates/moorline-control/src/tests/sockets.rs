@@ -81,3 +81,36 @@ async fn the_kernel_drops_what_names_no_secret_of_ours() {
         assert!(buffer.filled().ends_with(tag));
     }
 }
+
+/// It runs itself again in a network namespace of its own, where one device leads to neighbours that never answer.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn datagrams_that_wait_for_dead_neighbours_do_not_cut_off_a_live_one() {
+    if std::env::var_os("HAS_DEAD_NEIGHBOURS").is_none() {
+        let run = |script: &str| {
+            let links = "ip link add v0 up type veth peer name v1; ip link set v1 up; ip link set lo up";
+            let script = format!("{links}; ip address add 10.9.0.1/24 dev v0; {script}");
+            let mut command = std::process::Command::new("unshare");
+            command.args(["-rn", "sh", "-ec", &script]).arg(std::env::current_exe().unwrap());
+            command.env("HAS_DEAD_NEIGHBOURS", "1").output().ok()
+        };
+        if !run("true").is_some_and(|it| it.status.success()) {
+            return eprintln!("no network namespace can be made here");
+        }
+        let output = run("exec \"$0\" datagrams_that_wait_for_dead_neighbours").unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+    let (socket, live) = (UdpSocket::bind("0.0.0.0:0").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    socket2::SockRef::from(&socket).set_send_buffer_size(100_000).unwrap();
+    let network = Udp::new(socket).unwrap();
+    (0..2000).for_each(|count: u16| network.send(([10, 9, 0, 2 + count as u8 % 8], 9).into(), &[0; 1200]));
+
+    network.send(live.local_addr().unwrap(), b"beat");
+    live.set_read_timeout(Some(PATIENCE)).unwrap();
+    live.send_to(b"answer", live.recv_from(&mut [0; 10]).unwrap().1).unwrap();
+    let mut space = [0; 20];
+    let mut buffer = tokio::io::ReadBuf::new(&mut space);
+    let answer = std::future::poll_fn(|context| network.poll_receive(context, &mut buffer));
+    tokio::time::timeout(PATIENCE, answer).await.unwrap();
+    assert_eq!(buffer.filled(), b"answer");
+}

@@ -1,0 +1,91 @@
+//! Servers that join a cluster, on real sockets and threads. `moorline-control` has the faults.
+
+use super::support::*;
+use crate::cluster::{self, Join, State};
+use crate::*;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
+use tempfile::TempDir;
+
+struct Site {
+    directory: TempDir,
+    keyring: Keyring,
+    seed: SocketAddr,
+}
+
+impl Site {
+    fn new() -> Self {
+        Self { directory: tempfile::tempdir().unwrap(), keyring: Keyring::random(), seed: patience::free_address() }
+    }
+
+    fn join(&self) -> Join {
+        Join::seeds([self.seed])
+    }
+
+    fn gateway(&self, name: &str) -> ServerBuilder {
+        let builder = server().workers(1).keyring(self.keyring.clone()).restart_hints(false);
+        builder.state_dir(self.directory.path().join(name)).join_cluster(self.join())
+    }
+
+    fn states(&self) -> Vec<(u16, State)> {
+        cluster::status(self.seed, &self.keyring).unwrap().gateways.iter().map(|it| (it.number, it.state)).collect()
+    }
+}
+
+#[test]
+fn a_server_serves_before_its_cluster_is_founded_and_is_ready_only_after() {
+    let site = Site::new();
+    let server = site.gateway("a").gateway_id(1).serve(site.seed, echo).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
+    assert!(!server.health().is_ready() && !server.cluster_monitor().unwrap().standing().has_cluster);
+
+    cluster::init(site.seed, &site.keyring, cluster::FIRST_NUMBER).unwrap();
+    let unnumbered = site.gateway("b").serve(ANY_PORT, echo).unwrap();
+    eventually(|| server.health().is_ready() && unnumbered.health().is_ready());
+    eventually(|| server.cluster_members() == Some(vec![1, cluster::FIRST_NUMBER]));
+
+    // Its port and its directory are free once it has shut down.
+    let address = unnumbered.local_addr();
+    unnumbered.shut_down();
+    let again = site.gateway("b").serve(address, echo).unwrap();
+    assert_eq!(again.endpoint().cluster().unwrap().gateway(), cluster::FIRST_NUMBER);
+}
+
+#[test]
+fn a_gateway_whose_only_worker_is_stuck_still_founds_leads_and_admits() {
+    let (site, gate) = (Site::new(), Arc::new(Barrier::new(2)));
+    let theirs = gate.clone();
+    let stuck_until_released = move |turn: &mut Turn<'_>| {
+        theirs.wait();
+        theirs.wait();
+        echo(turn)
+    };
+    let _stuck = site.gateway("a").gateway_id(1).serve(site.seed, stuck_until_released).unwrap();
+    let client = client().bind(ANY_PORT).unwrap();
+    let _connection = pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
+    gate.wait();
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        cluster::init(site.seed, &site.keyring, 2).unwrap();
+        let _other = site.gateway("b").serve(ANY_PORT, echo).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        eventually(|| site.states() == [(1, State::Up), (2, State::Up)]);
+    }));
+    gate.wait();
+    outcome.unwrap();
+}
+
+#[test]
+fn a_server_that_cannot_be_in_a_cluster_is_refused_with_the_cause() {
+    let site = Site::new();
+    let refusal = |builder: ServerBuilder| builder.serve(ANY_PORT, echo).unwrap_err().to_string();
+    let with = |join: Join| site.gateway("a").join_cluster(join);
+    assert!(refusal(server().keyring(Keyring::random()).join_cluster(site.join())).contains("state directory"));
+    assert!(refusal(server().state_dir(site.directory.path()).join_cluster(site.join())).contains("keyring"));
+    assert!(refusal(site.gateway("a").portable_sockets(true)).contains("portable"));
+    assert!(refusal(with(site.join().advertise("0.0.0.0:1".parse().unwrap()))).contains("advertise"));
+    assert!(refusal(with(site.join().number_timeout(Duration::from_millis(50)))).contains("has been founded"));
+    let supplied = site.gateway("a").serve_on(UdpSocket::bind(ANY_PORT).unwrap(), echo);
+    assert!(supplied.unwrap_err().to_string().contains("its own port"));
+}

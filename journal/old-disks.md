@@ -1,0 +1,24 @@
+# A voter that returns with an old disk
+
+Raft assumes that a disk never forgets. A wiped one is easy: it draws a new ID, and is a learner until it has caught up. One that was restored from a backup, or copied with a machine's image, has its old ID.
+It can then help to elect a voter that lacks committed entries. In a test with three voters, that is what happened.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Count the disk's starts, as the prototype did | A backup taken since the last start has the right count. |
+| Take a new ID at every start | No majority would survive a power cut. |
+| `allow_log_reversion` | It keeps the leader from panicking, and checks nothing. |
+| **Count the writes that others rely on** | Built. |
+
+A disk counts its starts, votes, appends and snapshots as *promises*. Every message carries the count, and every gateway remembers the highest that it has seen of each disk, on its own disk too.
+A process that began at or below that count is told so. It drops its log and takes a new ID, and keeps its number. Beats go to all voters, so each knows within 100 ms.
+
+A process takes no part in Raft until most voters have answered it. A disk on which it is the only voter first asks its seeds and every member that it remembers. Without that, a founder's early backup elected itself and gave its workers an old plan.
+
+The same rule tells a copied disk from its original. Whichever is behind takes a new ID, and the copy is refused the number while the original runs.
+
+## Limits
+
+Only another gateway can tell that a disk is old. If all that knew are away, and the rest make a majority with it, nobody can. A sole voter waits 500 ms for their answers.

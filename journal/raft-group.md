@@ -1,0 +1,85 @@
+# One Raft group says who is in
+
+The judges' leases needed a list that every gateway shared, and agreed on nothing else. So each room needed inquiries, witnesses and tickets to find its keepers, and about a
+third of the known issues were the cluster's. One small replicated state, of the members and each shard's row, replaces all that. `moorline-control` is that state's Raft group.
+
+## The library
+
+| option | outcome |
+|---|---|
+| **openraft 0.10.2 with redb 5** | Chosen. A prototype of 1,060 lines never panicked or lost a commit, through about 55 overlapping faults. The two add 27 crates to the lock file, so phones leave them out by a feature. Its API still changes, so it is pinned. |
+| raft-rs 0.7 | It has no I/O, so the simulator could have run it. But its last release was in March 2023, and it needs protobuf 2, which has an advisory. |
+| omnipaxos | Only read. It has no learners and no read index, and a change of voters starts a new instance. |
+
+The price is that the simulator does not cover this crate. Its tests give each gateway a tokio runtime with a paused clock, and step them in turn over a virtual network.
+Dropping a runtime is a power cut, and not stepping it is a pause. At every step they check that plans agree, that no committed row is lost, that no process returns, and that a renewal follows a current plan.
+openraft draws its own timeouts, so a seed fixes the faults and not the run.
+
+## Watchers, not learners
+
+| prototype, idle, % of a core | leader | voter | other |
+|---|---|---|---|
+| 100 processes, the others as learners | 21 | 0.8 | 0.8 |
+| 100 processes, the others as watchers | 6 | 0.9 | 0.2 |
+
+The prototype's watchers polled the leader, and had to find it again after each election. A new leader also counted everybody's silence afresh, which would have held its predecessor's shards for 0.9 s.
+Now every gateway beats to **all** voters, and the leader pushes each change to whoever it hears. So no watcher looks for a leader, and a new one already knows who is dead.
+In a debug build, the thread takes 4.6% of a core at the leader of 6 gateways, 3.3% at a voter and 1.7% elsewhere. With 40 those are 7.4, 5.3 and 1.5%.
+
+The planner runs on this thread too, so a busy worker delays no repair.
+
+## Fail-over
+
+This is the time from a kill until every survivor has a plan without the victim, with five gateways on virtual time. Each row has 20 or 30 kills.
+
+| victim | first design: median, worst | now |
+|---|---|---|
+| A follower | 0.35 s, 0.40 s | 0.36 s, 0.41 s |
+| The leader | 0.66 s, 0.72 s | **0.54 s, 0.58 s** |
+| The leader, with syncs of 20 ms | 0.79 s, 0.86 s | 0.65 s, 0.70 s |
+| The leader, with syncs of 100 ms | 1.39 s, 1.56 s | 1.29 s, 1.42 s |
+| The leader, with a round trip of 100 ms | Over 10 s in one run of 60 | 1.15 s, 1.22 s |
+
+Six real processes on a busy machine agreed with the first design: 0.34 to 0.39 s for a follower and 0.64 to 0.74 s for the leader, to the commit, in 8 kills each.
+
+The first design had election timeouts of 150 to 250 ms, and every new leader listened for 220 ms before it judged anybody, in case it had itself been cut off.
+
+- **The longer timeout must pass two round trips and a heartbeat**, and not one, as we had guessed. We take it that a follower has one heartbeat in flight, so that the newest acknowledged one can be that old. At 250 ms, leaders came and went. It is now 300 ms.
+- A voter now waits only if it has *not* been hearing most voters. That gave back the 220 ms. With no wait at all, a network that had been down for everybody marked sound gateways silent.
+
+## Traps in openraft
+
+The prototype fell into the first four. The tests named here fail when the remedy is taken out.
+
+| trap | remedy |
+|---|---|
+| Elections never back off. With 100 ms syncs the prototype had no leader for 25 s. | No pre-vote goes out for four sync times after a vote is saved. Without that, fail-over with 100 ms syncs takes 2.5 s for 1.3, and with 250 ms syncs over 10 s for 3.0. |
+| A restarted leader skips the pre-vote: 8 needless elections in 15 restarts. | `enable_leader_restore` is off (`a_restarted_voter_causes_no_election`). |
+| Followers wait out the leader's lease, and then their timeout. | Short timeouts. |
+| `voter_ids()` has both halves of a joint configuration. | The state names only configurations that are not joint. |
+| Pre-vote is off by default, and the transport's default always grants. | It is on, and implemented. |
+| A leader without a majority never steps down. | Renewals use `ReadIndex` (`a_minority_with_the_old_leader_gets_no_plan_and_no_renewal`), and a leader acts only while a majority has lately answered. `quorum_loss_probe_interval` is on as its manual advises, though no test of ours needs it. |
+| A lost log is undefined behaviour. | Raft's ID is random for each disk, and is not the gateway's number. [An old disk](old-disks.md) takes a new one. |
+| There is no forced change of voters. | Founding and recovery both write a snapshot with one voter. |
+| Voters that all move cannot commit their new addresses. | Addresses are kept outside Raft. |
+
+## Choosing the voters
+
+The prototype took one, three or five of those that it heard. That went wrong in ways that its trials did not play.
+
+- **Of three gateways, one dies.** One voter was left, so after a power cut the other two, a majority, could not come back. A silent voter that has no replacement now keeps its place.
+  So does one that has just left, for a minute, and a rolling restart then changes no voter.
+- **All are stopped together.** They are heard to leave one by one, and the vote ran to the last alone. A smaller set must now be wanted for 200 ms.
+- **A voter leaves just after another has died.** The dead one still looked heard, and one voter of three was left. A voter's exit is now recorded only once a majority has beaten *since* it asked.
+- **A gateway is cut off from the leader alone.** Other voters pass its beats on, and send it plans.
+- **A gateway can send but not receive.** It stayed up for 3.4 s. Its beats now say that it hears nobody.
+
+## Recovery
+
+`recover` empties every row, so all rooms begin again. Keeping the rows looked kinder. But the lost voters may have dropped a copy and gone on confirming, and that copy would then continue the log with messages missing.
+Members and numbers are kept, since any gateway may still have connections. Survivors that hear of a recovery drop their logs even if they are a sound majority, so it asks all that it can reach first, and the operator must name each silent voter.
+
+## Left open
+
+- A cluster that is stopped slowly ends with one voter, and starts again only with that disk. Keeping the votes would leave the last to drain without a planner.
+- After a power cut, shards that had a copy on a machine that never returns wait for `remove`, though their other copies have restarted. That copy may have the only record of confirmed messages.
