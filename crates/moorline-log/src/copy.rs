@@ -31,7 +31,7 @@ impl<R: Room> Copy<R> {
         (now / 1000).saturating_add_signed(self.skew)
     }
 
-    /// Takes the leader's bytes, and returns how far the two logs now agree.
+    /// Takes the leader's bytes, and returns how far the two logs now agree, or `None` if no leader could have sent them.
     ///
     /// It drops bytes only for others at their offset: what this copy does not know to be committed may be.
     pub fn append(&mut self, offset: u64, commit: u64, bytes: &[u8]) -> Option<u64> {
@@ -42,6 +42,7 @@ impl<R: Room> Copy<R> {
         let theirs = bytes.get((from - offset) as usize..).unwrap_or_default();
         let same = self.log.from(from).iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
         if same < theirs.len() {
+            (from + same as u64 >= self.commit).then_some(())?;
             self.log.truncate(from + same as u64);
             self.log.writer().extend_from_slice(&theirs[same..]);
         }
@@ -54,6 +55,7 @@ impl<R: Room> Copy<R> {
         let mut rest = self.log.from(self.applied);
         while wire::take::<Entry>(&mut rest).is_some() {}
         self.log.truncate(self.log.end() - rest.len() as u64);
+        self.commit = self.commit.min(self.log.end());
     }
 
     /// Applies about a frame's worth of the whole entries before `limit`, and says whether more may be left.

@@ -110,10 +110,10 @@ impl Feed {
         self.counts
     }
 
-    pub fn restore(counts: Counts, items: &[u8]) -> Self {
+    pub fn restore(counts: Counts, items: &[u8]) -> Option<Self> {
         let mut feed = Self { counts, ..Self::default() };
         feed.tape.writer().extend_from_slice(items);
-        feed
+        (counts.items.max(counts.own_dropped) < wire::NUMBER_MAX).then_some(feed)
     }
 
     /// Gives back the memory that it no longer needs, and counts its share of the rest.

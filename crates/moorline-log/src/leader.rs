@@ -66,6 +66,7 @@ impl Leader {
         };
         match frame {
             Frame::Attach { source, attempt, cursor, .. } if !cx.roster.has_ended(source) => {
+                cx.links.note_member(from, source.since());
                 let gateway = copy.machine.gateways.entry(source).or_default();
                 self.trim(source, &mut gateway.feed, cursor, cx);
                 gateway.reader = Some(Reader::new(from, attempt, cursor, &gateway.feed));

@@ -1,5 +1,6 @@
 //! The bytes that wait to go to each peer, those that have come from it, and whether it answers promptly.
 
+use crate::roster::Roster;
 use crate::tape::Tape;
 use crate::wire::{self, Frame, MAGIC, VERSION};
 use crate::{Id, Map, Micros};
@@ -10,7 +11,7 @@ const FULL: usize = 64 << 10;
 /// A peer that takes this long to answer is reported to the planner.
 pub(crate) const LATE_AFTER: Micros = 250_000;
 
-/// A peer that speaks and is not in the plan may be newer than the plan.
+/// A peer that is not in the plan may be newer than the plan, or its last bytes may still be on their way.
 const STRANGER_KEPT: Micros = 600_000_000;
 
 /// Why a link must be reset.
@@ -36,6 +37,7 @@ pub(crate) struct Link {
     pub is_broken: bool,
     /// Its process has ended, so it carries nothing either way. Bytes from it may still be on their way.
     pub has_ended: bool,
+    listed_at: Option<u64>,
     pub heard_at: Option<Micros>,
     /// A shard waits for room in it.
     has_refused: bool,
@@ -114,14 +116,16 @@ impl Links {
     /// Forgets both directions. A peer that was being waited for is still late until it answers.
     pub fn reset(&mut self, peer: Id) {
         let Some(link) = self.all.get_mut(&peer).filter(|link| !link.has_ended) else { return };
-        *link = Link { pinged_at: link.pinged_at, heard_at: link.heard_at, ..Link::default() };
+        *link =
+            Link { pinged_at: link.pinged_at, heard_at: link.heard_at, listed_at: link.listed_at, ..Link::default() };
         if link.pinged_at.is_some() {
             link.write(0, &Frame::Ping);
         }
     }
 
-    pub fn end(&mut self, peer: Id, now: Micros) {
-        self.all.insert(peer, Link { has_ended: true, heard_at: Some(now), ..Link::default() });
+    /// The plan at that version lists the peer. So it has ended if that plan, or a later one, does not.
+    pub fn note_member(&mut self, peer: Id, version: u64) {
+        self.all.entry(peer).or_default().listed_at.get_or_insert(version);
     }
 
     /// Pings the links that are in use, and those whose peers are in doubt.
@@ -135,12 +139,17 @@ impl Links {
         }
     }
 
-    /// Forgets the links to processes that have ended, and says whether there were any.
-    pub fn prune(&mut self, is_member: impl Fn(Id) -> bool, now: Micros) -> bool {
-        let count = self.all.len();
-        let is_new = |link: &Link| link.heard_at.is_some_and(|at| now < at + STRANGER_KEPT);
-        self.all.retain(|&peer, link| peer == self.me || is_member(peer) || is_new(link));
-        self.all.len() < count
+    /// Ends the links to processes that have ended, and forgets them much later.
+    pub fn prune(&mut self, roster: &Roster, now: Micros) {
+        self.all.retain(|&peer, link| {
+            if peer == self.me || roster.has(peer) || link.listed_at > Some(roster.version) {
+                return true;
+            }
+            if link.listed_at.is_some() {
+                *link = Link { has_ended: true, heard_at: Some(now), ..Link::default() };
+            }
+            now < *link.heard_at.get_or_insert(now) + STRANGER_KEPT
+        });
     }
 
     pub fn late(&self, now: Micros) -> impl Iterator<Item = Id> {

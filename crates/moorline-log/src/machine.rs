@@ -3,7 +3,7 @@
 use crate::feed::Feed;
 use crate::reader::Reader;
 
-use crate::wire::{self, Entry, Record};
+use crate::wire::{self, Entry, NUMBER_MAX, Record};
 use crate::{Effects, Map, Micros, Millis, Room, RoomId, Source, Step};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -91,11 +91,11 @@ impl<R: Room> Machine<R> {
     pub fn apply(&mut self, entry: Entry, space: &mut Workspace<R>) {
         match entry {
             Entry::Queued { at, source, offset, bytes } => {
-                self.now = self.now.max(at);
+                self.now = self.now.max(at.min(NUMBER_MAX));
                 self.take_in(source, offset, bytes, space);
             }
             Entry::Upkeep { at, record } => {
-                self.now = self.now.max(at);
+                self.now = self.now.max(at.min(NUMBER_MAX));
                 self.step(None, record, space);
             }
             Entry::Forget(source) => _ = self.gateways.swap_remove(&source),
@@ -106,7 +106,7 @@ impl<R: Room> Machine<R> {
     fn take_in(&mut self, source: Source, offset: u64, bytes: &[u8], space: &mut Workspace<R>) {
         let intake = &mut self.gateways.entry(source).or_default().intake;
         let Some(new) = intake.offset.checked_sub(offset).and_then(|had| bytes.get(had as usize..)) else { return };
-        intake.offset += new.len() as u64;
+        intake.offset = intake.offset.saturating_add(new.len() as u64);
         let mut joined = std::mem::take(&mut intake.partial);
         let mut rest = new;
         if !joined.is_empty() {

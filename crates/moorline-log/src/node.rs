@@ -143,7 +143,8 @@ impl<R: Room> Node<R> {
         if plan.version <= roster.version {
             return;
         }
-        roster.adopt(*me, plan, now).into_iter().for_each(|ended| links.end(ended, now));
+        roster.adopt(*me, plan, now);
+        links.prune(roster, now);
         for (place, shard) in part.shards().enumerate() {
             let row = plan.rows.get(usize::from(shard)).filter(|row| row.epoch > self.shards[place].row.epoch);
             self.new_rows.extend(row.map(|row| (place, row.clone())));
@@ -331,12 +332,8 @@ impl<R: Room> Node<R> {
     fn tidy_links(&mut self, now: Micros) {
         let Common { links, roster, space, .. } = &mut self.common;
         space.shrink();
+        links.prune(roster, now);
         self.link_bytes = links.shrink();
-        // Rows that are newer than the plan may name processes that it does not.
-        if self.shards.iter().all(|shard| shard.row.epoch <= roster.version) {
-            let has_pruned = links.prune(|peer| roster.has(peer), now);
-            self.unblock(has_pruned);
-        }
     }
 
     /// Offers the bytes that wait for each peer. `take` says how many it took, from the front.

@@ -17,15 +17,12 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    /// Returns the processes that have ended since the last plan.
-    pub fn adopt(&mut self, me: Id, plan: &Plan, now: Micros) -> Vec<Id> {
+    pub fn adopt(&mut self, me: Id, plan: &Plan, now: Micros) {
         self.version = plan.version;
         self.own = self.own.or(plan.member(me).map(Source::of));
         let silent = plan.members.values().filter(|member| member.state != State::Up && member.id != me);
         self.silent = silent.map(|member| (member.id, self.silent.get(&member.id).copied().unwrap_or(now))).collect();
-        let members = plan.members.iter().map(|(&number, member)| (number, (member.id, Source::of(member)))).collect();
-        let old = std::mem::replace(&mut self.members, members);
-        old.into_values().map(|(id, _)| id).filter(|&id| !self.has(id)).collect()
+        self.members = plan.members.iter().map(|(&number, member)| (number, (member.id, Source::of(member)))).collect();
     }
 
     /// `None` until this process has been admitted.

@@ -73,6 +73,7 @@ impl<R: Room> Shard<R> {
             self.tap.lose(cx);
         }
         self.tap.detach();
+        row.copies.iter().chain(&row.recruit).for_each(|&id| cx.links.note_member(id, row.epoch));
         if row.is_stranded != self.row.is_stranded {
             (cx.tell)(Event::Stranded { shard: cx.shard, is_stranded: row.is_stranded });
         }

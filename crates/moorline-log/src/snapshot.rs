@@ -7,7 +7,7 @@ use crate::copy::Copy;
 use crate::feed::{Counts, Feed};
 use crate::machine::{Gateway, Intake, Machine, Workspace};
 use crate::tape::Tape;
-use crate::wire::{self, PIECE};
+use crate::wire::{self, NUMBER_MAX, PIECE};
 use crate::{Micros, Millis, Room, RoomId, Source};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
@@ -115,6 +115,7 @@ impl Receiver {
             }
             match part {
                 Part::Begin { index, now: latest, clock, intakes, rooms } => {
+                    [offset, index, latest, clock].iter().all(|&it| it < NUMBER_MAX).then_some(())?;
                     let mut machine = Machine::new(copy.machine.log);
                     (machine.index, machine.now) = (index, latest);
                     let gateway = |(source, intake)| (source, Gateway { intake, ..Gateway::default() });
@@ -129,7 +130,7 @@ impl Receiver {
                     }
                 }
                 Part::Feed(source, counts, items) => {
-                    copy.machine.gateways.entry(source).or_default().feed = Feed::restore(counts, items)
+                    copy.machine.gateways.entry(source).or_default().feed = Feed::restore(counts, items)?
                 }
                 Part::End => {
                     return std::mem::take(&mut copy.machine.missing).is_empty().then_some(true);

@@ -123,7 +123,7 @@ impl Tap {
     /// As `on_feed`.
     pub fn on_skip<R: Room>(&mut self, attempt: u32, cursor: u64, own: u64, cx: &mut Context<R>) -> Option<()> {
         if attempt == self.attempt {
-            self.cursor = cursor;
+            self.cursor = Some(cursor).filter(|&cursor| cursor < wire::NUMBER_MAX)?;
             self.partial.forget(self.partial.len());
             (cx.tell)(Event::Gap { shard: cx.shard });
             while self.answered < own {

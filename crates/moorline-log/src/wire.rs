@@ -12,6 +12,9 @@ pub(crate) const MAGIC: [u8; 7] = *b"moorlog";
 /// Of everything in this file, and of snapshots.
 pub(crate) const VERSION: u8 = 1;
 
+/// No offset, count or time gets this far, so sums of them cannot overflow. Greater ones are malformed.
+pub(crate) const NUMBER_MAX: u64 = 1 << 62;
+
 /// The most that one frame carries of a tape. Shards take turns on a link by frames.
 pub(crate) const PIECE: usize = 16 << 10;
 
