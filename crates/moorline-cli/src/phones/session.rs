@@ -91,8 +91,11 @@ pub struct Tuning {
     #[arg(long, value_name = "SECONDS")]
     pub drain: Option<u32>,
     /// Have phones go on to another gateway when theirs falls silent, and report how long matches were apart
-    #[arg(long)]
+    #[arg(long, default_value_if("rooms", "true", "true"))]
     pub failover: bool,
+    /// Play the workload's rooms by sessions that resume, in place of Harbor's raw groups. It implies --failover
+    #[arg(long, conflicts_with_all = ["webtransport_share", "tcp_share"])]
+    pub rooms: bool,
     /// Play a cluster: a room's members dial any gateway. Without --failover, `fleet` also puts its gateways behind one address
     #[arg(long)]
     pub cluster: bool,
@@ -205,6 +208,7 @@ impl Tuning {
                 source_range,
                 expect_outages,
                 failover: self.failover,
+                rooms: self.rooms,
                 webtransport_share: self.webtransport_share.unwrap_or(0.0),
                 tcp_share: self.tcp_share,
                 tcp_port: self.tcp_port,

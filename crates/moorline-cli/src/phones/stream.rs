@@ -7,8 +7,9 @@ use super::check::tick::TickCheck;
 use super::check::{Checked, Finding, Wrong};
 use super::clock::{MS, Micros};
 use super::workload::Kind;
-use crate::harbor::Header;
+use crate::harbor::{Header, framed_len};
 use moorline::{Direction, StreamId, Turn};
+use moorline_rooms::Room;
 
 pub enum Check {
     Echo(EchoCheck),
@@ -25,8 +26,16 @@ enum Fin {
     Sent,
 }
 
+/// A session's room, in place of a QUIC stream.
+pub struct Seat {
+    pub room: Room,
+    /// It has come from an earlier connection, and is not back yet.
+    pub is_resuming: bool,
+}
+
 pub struct Stream {
     pub check: Check,
+    pub seat: Option<Seat>,
     pub opened: Micros,
     /// When bytes last arrived, or `opened`.
     pub heard: Micros,
@@ -57,6 +66,14 @@ impl Stream {
         )
     }
 
+    /// Has a room's messages go by a session's `room`, if there is one.
+    pub fn carried_by(self, room: Option<Room>) -> Self {
+        match room {
+            Some(room) => Self { seat: Some(Seat { room, is_resuming: false }), backlog: Vec::new(), ..self },
+            None => self,
+        }
+    }
+
     pub fn tick(period_ms: u32, size: u16, now: Micros) -> Self {
         let check = TickCheck::new(Micros::from(period_ms) * MS, size.into());
         Self::new(Check::Tick(check), Header::Tick { period_ms, size }, now)
@@ -69,7 +86,7 @@ impl Stream {
     fn new(check: Check, header: Header, now: Micros) -> Self {
         let mut backlog = Vec::new();
         header.write(&mut backlog);
-        Self { check, opened: now, heard: now, backlog, backlog_start: 0, fin: Fin::No }
+        Self { check, seat: None, opened: now, heard: now, backlog, backlog_start: 0, fin: Fin::No }
     }
 
     pub fn kind(&self) -> Kind {
@@ -87,6 +104,7 @@ impl Stream {
 
     pub fn is_joining(&self) -> bool {
         matches!(&self.check, Check::Room(room) if !room.joined())
+            || self.seat.as_ref().is_some_and(|seat| seat.is_resuming)
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -126,6 +144,9 @@ impl Stream {
 
     /// Hands QUIC as much as it will take. A stopped stream is reported by an event, not here.
     pub fn write(&mut self, connection: &mut Turn<'_>, place: &mut Place) {
+        if self.seat.is_some() {
+            return self.publish();
+        }
         place.id = place.id.or_else(|| connection.open_stream(Direction::Bidirectional));
         let Some(id) = place.id else { return };
         if self.backlog() > 0 {
@@ -136,6 +157,20 @@ impl Stream {
             if self.fin == Fin::Wanted && connection.finish(id).is_ok() {
                 self.fin = Fin::Sent;
             }
+        }
+    }
+
+    fn publish(&mut self) {
+        let Some(Seat { room, .. }) = &self.seat else { return };
+        while let Some(len) = framed_len(&self.backlog[self.backlog_start..]) {
+            if room.publish(self.backlog[self.backlog_start..][2..len].to_vec()).is_err() {
+                return;
+            }
+            self.backlog_start += len;
+        }
+        if self.fin == Fin::Wanted {
+            room.leave();
+            self.fin = Fin::Sent;
         }
     }
 
@@ -161,7 +196,7 @@ impl Stream {
     pub fn owed(&self, cutoff: Micros) -> Option<&'static str> {
         match &self.check {
             Check::Echo(echo) if echo.oldest().is_some() => Some("echo"),
-            Check::Room(room) if !room.joined() => Some("room_join"),
+            Check::Room(_) if self.is_joining() => Some("room_join"),
             Check::Room(room) if room.missing() > 0 => Some("room"),
             Check::Tick(tick) if self.heard + tick.period < cutoff => Some("tick"),
             Check::Download(_) => Some("download"),

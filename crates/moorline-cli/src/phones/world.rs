@@ -38,6 +38,8 @@ pub struct Setting {
     pub expect_outages: bool,
     /// Phones go on to another gateway when theirs falls silent.
     pub failover: bool,
+    /// With failover: their rooms are those of a session, and resume.
+    pub rooms: bool,
     pub webtransport_share: f64,
     /// The phones that use only TCP. With none, TCP is every phone's last route.
     pub tcp_share: Option<f64>,

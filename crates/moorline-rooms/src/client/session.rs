@@ -6,7 +6,7 @@ use super::{Request, Room, SessionBuilder, Tokens};
 use crate::Start;
 use crate::phone::{End, RoomConfig};
 use moorline::{Client, Connection};
-use moorline_core::{ConnectionError, Dial, DialError};
+use moorline_core::{ConnectionError, Dial, DialError, FailoverRef};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -128,7 +128,13 @@ impl Session {
 
     /// Replaces the list of gateways, as for a new match. The connection in use stays.
     pub fn set_dials(&self, dials: Vec<Dial>) -> Result<(), DialError> {
-        self.shared().read(|state| state.failover.clone()).map_or(Ok(()), |failover| failover.set_dials(dials))
+        self.failover().map_or(Ok(()), |failover| failover.set_dials(dials))
+    }
+
+    /// What dials for it, until it ends.
+    #[doc(hidden)]
+    pub fn failover(&self) -> Option<FailoverRef> {
+        self.shared().read(|state| state.failover.clone())
     }
 
     /// Why the session has ended, once it has.

@@ -47,7 +47,7 @@ impl Phone {
             (Standing::Paid | Standing::Playing, Some(limit)) if self.reads() && self.is_confirmed() => {
                 self.mark_drained();
                 self.standing = Standing::Parting;
-                self.finish_streams(connection);
+                self.finish_streams(connection, |_| true);
                 now + limit
             }
             (_, Some(_)) => return self.close(connection),
@@ -93,7 +93,7 @@ impl Phone {
             if is_young || is_moving {
                 self.count(connection, Group::Activity, "streams_still_moving_at_end");
             } else {
-                let cause = if place.id.is_some() { owed } else { "stream_credit" };
+                let cause = if place.id.is_some() || stream.seat.is_some() { owed } else { "stream_credit" };
                 self.world.stats(connection).waited(self.part.population_index, stream.kind(), stream.heard..now);
                 let silence = to_secs(now.saturating_sub(stream.heard));
                 self.report(connection, Group::Stalled, cause.into(), format_args!("silent for {silence:.1} s"));

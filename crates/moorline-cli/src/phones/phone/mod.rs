@@ -2,6 +2,7 @@
 
 mod drain;
 mod reading;
+mod rooms;
 mod sending;
 
 use super::cast::Part;
@@ -23,6 +24,7 @@ use reading::End;
 use std::any::Any;
 use std::fmt::Display;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// The transport's timers fire up to this late, so a phone sets its own that much early. Otherwise every
@@ -49,6 +51,8 @@ pub enum Order {
     },
     /// The drain or the teardown has begun.
     Review,
+    /// One of its session's rooms has an event.
+    Hear,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +89,8 @@ pub struct Phone {
     streams: Vec<Stream>,
     /// Boxed because most phones send none.
     datagrams: Option<Box<DatagramCheck>>,
+    /// Only with a session.
+    bell: Option<Arc<rooms::Bell>>,
     source: Option<Lease>,
     started: Micros,
     /// When the gateway's first flight left it, at the latest.
@@ -114,6 +120,7 @@ impl Phone {
             places: Vec::with_capacity(sources),
             streams: Vec::with_capacity(sources),
             datagrams: None,
+            bell: None,
             source,
             started,
             answered: NEVER,
@@ -338,7 +345,9 @@ impl Handler for Phone {
         if self.is_dial_timed {
             self.attempt().established(self.world, connection);
         }
-        if self.world.setting.failover && self.part.population.plays_matches() {
+        if self.world.setting.rooms {
+            self.resume_rooms(connection);
+        } else if self.world.setting.failover && self.part.population.plays_matches() {
             connection.set_keep_alive(Some(failover::match_keep_alive(self.part))).expect("it is in range");
         }
         connection.set_watch(self.world.setting.watch.filter(|_| self.part.population.plays_matches()));
@@ -377,7 +386,7 @@ impl Handler for Phone {
     fn on_draining(&mut self, connection: &mut Turn<'_>) {
         self.count(connection, Group::Activity, "drain_notices");
         (self.is_leaving, self.is_dialling_next) = (true, self.world.setting.failover);
-        self.finish_streams(connection);
+        self.finish_streams(connection, |stream| stream.seat.is_none());
     }
 
     fn on_data(&mut self, connection: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
@@ -444,6 +453,7 @@ impl Handler for Phone {
             Order::Rebind | Order::UpdateKeys => {}
             Order::Blackout { .. } => self.world.darken(self.source, self.dark().end),
             Order::Hasten { event } => self.hasten(connection, self.world.workload.events[event].factor),
+            Order::Hear => self.hear_rooms(connection),
             Order::Review => self.review(connection),
         }
     }
@@ -460,6 +470,9 @@ impl Handler for Phone {
         if let Some(matches) = &self.world.matches {
             let heard = connection.now().0.saturating_sub(connection.since_heard().as_micros() as Micros);
             matches.lock().on_left(self.part, Some((failover::Loss::Gateway, heard)));
+        }
+        if self.world.setting.rooms {
+            self.keep_rooms();
         }
         // A random wait of up to 1 s, doubling to 4 s with each failure.
         let mut state = self.world.roles[self.role].state.lock();

@@ -24,6 +24,8 @@ pub enum End {
     Finished,
     Reset(u64),
     Wrong(Wrong),
+    /// Its session has told of a gap, which the workload explains so.
+    Gap(&'static str),
 }
 
 impl Phone {
@@ -160,6 +162,7 @@ impl Phone {
             }
             End::Finished => {}
             End::Wrong(wrong) => self.wrong(connection, kind, wrong),
+            End::Gap(cause) => self.count(connection, Group::ExpectedEnd, cause),
             // A gateway over its memory budget may shed any stream that is not being read.
             End::Reset(CODE_TOO_SLOW) if !self.reads() => {
                 self.count(connection, Group::ExpectedEnd, "non_reader_fell_behind")
@@ -180,10 +183,13 @@ impl Phone {
                 self.report(connection, Group::UnexpectedReset, format!("{}_code_{code}", kind.name()), "reset")
             }
         }
-        if let (End::Reset(_) | End::Wrong(_), Some(id)) = (end, place.id) {
-            connection.reset(id, 0);
-            connection.stop(id, 0);
-            self.restart_source(connection, place.source.into(), if is_room_lost { 0 } else { SECOND });
+        if !matches!(end, End::Finished) {
+            if let Some(id) = place.id {
+                connection.reset(id, 0);
+                connection.stop(id, 0);
+            }
+            let is_prompt = is_room_lost || matches!(end, End::Gap(_));
+            self.restart_source(connection, place.source.into(), if is_prompt { 0 } else { SECOND });
         }
         self.close_if_teardown_is_answered(connection);
     }

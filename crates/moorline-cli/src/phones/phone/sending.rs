@@ -3,6 +3,7 @@
 use super::{EARLY, Phone};
 use crate::phones::check::datagram::DatagramCheck;
 use crate::phones::clock::{self, Micros, NEVER, from_secs};
+use crate::phones::failover;
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Place, Stream};
 use crate::phones::workload::{Kind, StreamSpec};
@@ -62,8 +63,9 @@ impl Phone {
     fn start_source(&mut self, connection: &mut Turn<'_>, source: usize) {
         let (spec, now) = (self.spec(source), connection.now().0);
         if spec.lasting() {
-            let index = self.open(source, now);
+            let index = self.stream_of(source).unwrap_or_else(|| self.open(source, now));
             self.write(connection, index);
+            self.ring();
         }
         // A reader's one message to a room waits until it has joined.
         if spec.kind != Kind::Room || !self.reads() {
@@ -161,7 +163,12 @@ impl Phone {
         self.streams.push(match spec.kind {
             Kind::Echo => Stream::echo(self.rng.bits(), at),
             // Flow control may rightly hold back the last messages of a phone that does not read.
-            Kind::Room => Stream::room(self.part.slot(source), self.world.venue(self.gateway), self.reads(), at),
+            Kind::Room => Stream::room(self.part.slot(source), self.world.venue(self.gateway), self.reads(), at)
+                .carried_by(
+                    self.bell
+                        .as_ref()
+                        .and_then(|_| failover::join(self.world, self.role, self.part.slot(source).room.id)),
+                ),
             Kind::Tick => Stream::tick(spec.period_ms, self.rng.log_uniform(spec.bytes) as u16, at),
             Kind::Datagram => unreachable!("datagrams have no stream"),
             Kind::Download => Stream::download(self.rng.log_uniform(spec.bytes), at),
@@ -171,10 +178,12 @@ impl Phone {
     }
 
     /// What waits to be written goes first.
-    pub(super) fn finish_streams(&mut self, connection: &mut Turn<'_>) {
+    pub(super) fn finish_streams(&mut self, connection: &mut Turn<'_>, is_chosen: fn(&Stream) -> bool) {
         for index in 0..self.streams.len() {
-            self.streams[index].finish();
-            self.write(connection, index);
+            if is_chosen(&self.streams[index]) {
+                self.streams[index].finish();
+                self.write(connection, index);
+            }
         }
     }
 
