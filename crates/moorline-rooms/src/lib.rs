@@ -24,3 +24,8 @@ pub use server::{
     player_of,
 };
 pub use wire::{Position, Start};
+
+/// Keeps the page's program compiling.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/sessions.md")]
+struct Sessions;

@@ -17,6 +17,7 @@ mod players;
 mod protocol;
 mod resident_memory;
 mod resources;
+mod room;
 mod site;
 mod supervision;
 mod take_over;

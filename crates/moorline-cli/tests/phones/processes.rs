@@ -66,6 +66,16 @@ fn a_fleet_keeps_every_promise_through_loss_rebinding_pauses_and_kills() {
 }
 
 #[test]
+fn sessions_keep_every_promise_through_loss_rebinding_and_a_take_over() {
+    let events = r#"event = [{ at_s = 1, do = "blackout", share = 0.5, for_s = 1.5 }, { at_s = 3, do = "take_over" }]"#;
+    let run = Folder::new(&format!("{events}{ROUGH}"))
+        .run(&format!("phones workload.toml --rooms --workers 2 -- moorline gateway --no-pin {CHANGES}"));
+    run.assert_kept();
+    run.assert_some(&["/activity/rooms_resumed", "/delay_ms/room/count"]);
+    assert!(!run.text.contains("gap_after"), "{}", run.text);
+}
+
+#[test]
 fn phones_that_share_ports_rebind_by_changing_socket() {
     let run =
         Folder::new(ROUGH).run("fleet workload.toml --gateways 1 --kills 0 --pauses 0 --duration 3 --share-ports");
