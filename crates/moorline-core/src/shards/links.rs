@@ -132,6 +132,11 @@ impl ClusterUser for Courier {
     }
 }
 
+/// Dials that process if it has no link.
+pub(super) fn ping(cluster: &Cluster, id: Id) {
+    _ = cluster.link_to(id).and_then(|link| link.send(PURPOSE, &[PING]));
+}
+
 pub(super) fn tell_status(link: &Link, status: Status) -> bool {
     link.send(PURPOSE, &[STATUS, status as u8]).is_ok()
 }
@@ -205,7 +210,7 @@ impl Shards {
         if quiet >= ASK_TICKS {
             let first = (now.0 / super::stripe::TICK) as usize * ASKED_AT_ONCE % siblings.len();
             let asked = siblings.iter().cycle().skip(first).take(ASKED_AT_ONCE.min(siblings.len()));
-            asked.for_each(|&id| _ = cluster.link_to(id).and_then(|link| link.send(PURPOSE, &[PING])));
+            asked.for_each(|&id| ping(cluster, id));
         }
     }
 }

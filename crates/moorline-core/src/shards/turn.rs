@@ -44,7 +44,7 @@ impl Shards {
         let has_news = self.read_inbox(index, stripe, now);
         let is_tick = is_own && stripe.next_tick <= now;
         if is_tick {
-            stripe.tick(cluster.map(|_| self.0.links.slack()));
+            stripe.tick(cluster, self.0.links.slack());
             if self.is_cut_off() {
                 stripe.send_players_away();
             }

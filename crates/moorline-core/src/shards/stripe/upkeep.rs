@@ -1,14 +1,17 @@
 //! What a stripe does as time passes: it notices shards that have stalled, frees idle seats and counts its memory.
 
 use super::{Rooms, Stripe};
+use crate::cluster::Cluster;
 use crate::endpoint::Operation;
 use crate::memory::budget::Mark;
 use crate::shards::STRIPES;
+use crate::shards::links::ping;
 use crate::shards::rooms::Loss;
 use crate::shards::seat::{Handle, Turn};
 use crate::{Endpoint, MILLISECOND, Member, Micros};
 use moorline_log::RoomId;
-use moorline_log::ledger::Command;
+use moorline_log::ledger::{Command, HistoryLimits};
+use std::collections::BTreeSet;
 
 pub(crate) const TICK: Micros = 100 * MILLISECOND;
 /// The token of a `Mark` that only shows that a shard's feed works.
@@ -16,8 +19,12 @@ pub(super) const PROBE: u64 = u64::MAX;
 /// Silence does not show that a room is quiet: its leader may have been replaced unseen. So a shard with seats here is probed
 /// after so many ticks with no item.
 const PROBE_TICKS: u32 = 20;
-/// Its members get code 3 after so many, which leaves a second of the 7 that are promised.
+/// Its members get code 3 after so many if one of its copies has no link. That leaves a second of the 7 that are promised.
 const STALL_TICKS: u32 = 60;
+/// If all have links, it is probably only slow, and an overload must reset nobody.
+const SLOW_TICKS: u32 = 600;
+/// A link that carries nothing is not found dead, so a quiet shard's copies are pinged this often.
+const PING_TICKS: u32 = 5;
 /// The same if no copy of the shard is heard. A gateway that starts is in within that.
 const STRANDED_TICKS: u32 = PROBE_TICKS + 10;
 
@@ -34,8 +41,11 @@ pub(crate) struct Figures {
 
 impl Stripe {
     /// `slack` is how much longer than usual an answer may take, since the links are slow.
-    pub fn tick(&mut self, slack: Option<Micros>) {
-        slack.into_iter().for_each(|slack| self.watch_shards((slack / TICK) as u32));
+    pub fn tick(&mut self, cluster: Option<&Cluster>, slack: Micros) {
+        cluster.into_iter().for_each(|cluster| self.watch_shards(cluster, (slack / TICK) as u32));
+        // A member that moves has been behind by one way round, and then needs two more.
+        let time_min = self.limits.time_min + 4 * slack / MILLISECOND;
+        self.node.set_settings(HistoryLimits { time_min, ..self.limits });
         self.rooms.oldest_wait(self.now);
         self.rooms.review_lines();
         for index in std::mem::take(&mut self.rooms.postponed) {
@@ -60,19 +70,32 @@ impl Stripe {
         self.rooms.seats.is_empty() && self.node.deadline().is_none() && !self.node.has_unsent()
     }
 
-    fn watch_shards(&mut self, slack: u32) {
+    fn watch_shards(&mut self, cluster: &Cluster, slack: u32) {
+        let mut doubted = BTreeSet::new();
         for index in 0..self.rooms.shards.len() {
             let shard = &mut self.rooms.shards[index];
             let Some((&room, _)) = shard.rooms.first_key_value() else { continue };
             shard.quiet += 1;
-            if shard.quiet >= PROBE_TICKS && !std::mem::replace(&mut shard.is_probed, true) {
+            if shard.quiet < PROBE_TICKS {
+                continue;
+            }
+            if !std::mem::replace(&mut shard.is_probed, true) {
                 self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
             }
-            if shard.quiet >= slack + if shard.is_stranded { STRANDED_TICKS } else { STALL_TICKS } {
+            let copies = &self.node.row(self.node.shard_of(room)).copies;
+            let others = || copies.iter().copied().filter(|&copy| copy != cluster.id());
+            doubted.extend(others().filter(|_| shard.quiet > PROBE_TICKS && shard.quiet % PING_TICKS == 1));
+            let patience = match () {
+                () if shard.is_stranded => STRANDED_TICKS,
+                () if copies.is_empty() || others().any(|copy| !self.links.contains_key(&copy)) => STALL_TICKS,
+                () => SLOW_TICKS,
+            };
+            if shard.quiet >= patience + slack {
                 shard.quiet = PROBE_TICKS;
                 self.rooms.lose_shard(index, Loss::Stalled, |_| true);
             }
         }
+        doubted.into_iter().for_each(|copy| ping(cluster, copy));
     }
 
     /// Players keep their messages, so they need not wait for this gateway as raw members do.
