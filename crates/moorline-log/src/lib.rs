@@ -1,4 +1,36 @@
 //! The replicated logs that order Moorline's rooms. Nothing here reads a clock or a socket.
+//!
+//! Rooms hash to *shards*. A shard is a log in memory with three *copies*, and all must acknowledge an entry, so any one
+//! of them can lead next. The [`Plan`] has a [`Row`] for each shard, which names its copies and perhaps a *recruit*. The
+//! [`Planner`] changes the plan, and a Raft group elsewhere stores it.
+//!
+//! A gateway runs a few [`Node`]s, each for a [`Part`] of the shards. A command takes this way:
+//!
+//! | Step | File |
+//! |---|---|
+//! | It waits in its gateway's *queue* for that shard, until it is answered. | `tap` |
+//! | The leader appends the queue's bytes to the log, and sends them on. | `leader`, `follower`, `copy` |
+//! | Once all have them, each copy applies the command to its [`Room`], which is a [`ledger::Ledger`] in a gateway. | `machine` |
+//! | That adds an item to the *feed* of each gateway that it concerns. | `feed` |
+//! | The leader sends each feed, and the gateway's node tells its items as [`Event`]s. | `reader`, `tap` |
+//!
+//! After a change of leader or a new link, a gateway sends its queue again and asks for its feed from its *cursor*. So
+//! its members notice only a delay. A lone gateway runs the same code, with one copy:
+//!
+//! ```
+//! use moorline_log::ledger::{Command, Ledger};
+//! use moorline_log::{Event, Node, Part, RoomId};
+//!
+//! let mut node = Node::<Ledger>::lone(Part::new(0, 1), 0x5eed, Default::default());
+//! node.submit(RoomId::Players(7), 1, |out| Command::Post(b"hello").encode(out));
+//! let mut answered = None;
+//! node.flush(0, &mut |event| {
+//!     if let Event::Item { own: Some(own), .. } = event {
+//!         answered = Some(own.token);
+//!     }
+//! });
+//! assert_eq!(answered, Some(1));
+//! ```
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
