@@ -7,7 +7,8 @@ async fn main() {
         .unwrap()
         .build()
         .unwrap();
-    let builder = Server::builder(tls).workers(1).restart_hints(false).layer(moorline_web::WebTransport::at(["/"]).any_origin());
+    let builder =
+        Server::builder(tls).workers(1).restart_hints(false).layer(moorline_web::WebTransport::at(["/"]).any_origin());
     let listener = builder.listen("127.0.0.1:4433".parse().unwrap()).unwrap();
     let connection = listener.accept().await.unwrap();
     let mut send = connection.open_uni().await.unwrap();
