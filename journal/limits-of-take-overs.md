@@ -1,6 +1,10 @@
 # Three limits of a take-over
 
-Each was a known issue. These arguments are a model's, and **nobody else has checked them yet**.
+These arguments are a model's. Another model checked them, and **accepted none whole**, so all three stay among the known issues:
+
+- known-4's loss is a limit, but its silence is a choice: the successor knows of the death, and tells its application nothing. And the last paragraph is wrong, since a sender whose handler was saved lives on, and gets no error.
+- ledges-10 needs some bound, but those bytes are already held in the log. Reading it as the stream drains would cure it.
+- known-59's argument refutes one cure. Parked bytes could go to shared memory as they are parked.
 
 ## known-4: a replaced process that is killed loses what it had yet to relay
 

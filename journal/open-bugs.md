@@ -11,15 +11,13 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
-| unkept-500124 | In 1 of 500 simulated runs with many faults … | `a_living_gateways_message_is_heard_although_logs_have_one_copy` |
+| unkept-500124 | In 1 of 500 simulated runs with many faults … | `a_living_gateways_message_is_heard_although_logs_have_one_copy`, for the leak. **None** for the loss. |
 | heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
 | vigils-2 | A gateway that is cut off loses its phones' … | `a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once`, `an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut` |
 | annals-1 | In a cluster that is short of CPU, with … | Case `annals-1` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
 | known-4 | A replaced process loses what it has yet to … | Case `known-4` |
-| known-6 | `delivered` is `Ok` for bytes that a browser discards … | Case `known-6`. None for Firefox. |
-| web-12 | The bytes of an unfinished stream that came ahead … | `an_unfinished_stream_that_is_acknowledged_ahead_of_a_refused_request_is_read` |
-| parked-1 | In a take-over from or to 0.2.0, the successor's … | `a_successors_fin_follows_the_earlier_post_of_a_predecessor_without_a_log`, `a_successors_fin_follows_an_earlier_post_in_version_3` |
+| known-6 | Firefox drops a stream that the server opens while … | **None.** It was seen once. The rest of known-6 is [a limit](limits-of-endings.md). |
 
 ## Wrong answers
 
@@ -28,17 +26,9 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-7 | A start of all listed gateways while others run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster` |
 | asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one`, `a_message_that_is_accepted_after_a_members_greeting_does_not_wait_for_an_earlier_logs_keepers` |
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
-| partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. None for `ConnectionRef::close`. |
+| partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. |
 | diaries-2 | Behind a slow link, or after its gateway's pause … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
-| batons-4 | A member that a replaced process finishes can hear … | `a_member_does_not_hear_what_the_successor_publishes_after_its_late_finish` |
-| relays-4 | While an older process still publishes to its group … | `a_member_whose_finish_waits_for_an_older_publication_does_not_hear_its_own_processs_next` |
-| dials-6 | `Turn::post` passes what the same call has sent by … | `a_turns_post_follows_its_own_write_although_another_threads_waits_behind_a_closure` |
-| pages-4 | When a Firefox page is reloaded, a cut upload … | Case `pages-4` |
-| known-8 | quinn can take an upload that the server stopped … | **None.** It is quinn's, and `quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it` shows that. |
 | known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
-| known-14 | A close says `delivered: false` with nothing lost, for … | `a_drain_confirms_a_member_that_has_had_every_message`. None for the page. |
-| known-15 | A phone that was suspended while idle can be … | `a_notice_that_waited_through_an_idle_phones_pause_promises_no_more_than_the_server_did` |
-| ops-15 | A gateway that comes back without its cluster resets … | **None.** It needs 0.2.0's program. |
 | known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
 ## One stranger harms others
@@ -49,7 +39,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
 | known-37 | No budget counts handshakes once they are admitted, links' … | `they_do_so_when_others_take_memory_after_them`, for the handshakes |
 | known-34 | A start with an empty state directory holds a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
-| guards-5 | The reliable bytes of streams that are reset ahead … | `the_reliable_bytes_of_a_stream_that_was_reset_ahead_of_the_request_keep_to_the_rate` |
 
 ## Overload
 
@@ -75,13 +64,11 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
 | pockets-1 | A busy Chromium page can miss a reset that … | Case `pockets-1` |
-| web-14 | A WebTransport client other than a browser loses its … | **None.** It needs another stack, or 0.2.0. |
 |  | A gateway that loses half of its packets stalls … | `a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere` |
 | reckoners-1 | On links with a 40 ms round trip and … | **None.** |
 | surges-5 | Streams that poll `try_send` in frames of 50 ms … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | dials-11 | After new addresses, a phone whose UDP drops large … | `and_on_a_longer_path` |
-| handsets-5 | If a busy ferry of 0.2.0 is restarted, a … | **None.** It needs 0.2.0's program. |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
 | known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
 | dials-10 | If its ferry runs on Linux before 6.15, or … | Case `dials-10`, on such a system |
@@ -103,17 +90,15 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive`, `nor_do_they_if_the_others_restart_at_once_and_come_back` |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back`, `any_number_of_stopped_gateways_can_be_removed_at_once_under_faults` |
 |  | A split during a change of the list can … | `lists_that_are_one_judge_apart_leave_one_side_in_if_a_split_parts_them` |
-|  | A 0.2.0 gateway whose list has missed the removal … | `a_stale_list_on_the_last_release_puts_no_upgraded_gateway_out` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
 | quorums-5 | Three gateways cannot lose one for 1.3 s after … | `three_can_lose_one_as_soon_as_a_restarted_judge_is_in` |
 | stewards-1 | A gateway that has itself been out while a … | `nor_is_it_by_a_gateway_that_was_out_while_the_keepers_died` |
 | sextons-3 | A gateway that has been out waits at its … | `a_gateway_that_was_out_while_another_was_stopped_does_not_wait_for_it` |
 | sextons-1 | If a whole cluster is stopped while phones talk … | **None.** |
-| heirs-5 | If one of a room's keepers dies while the … | `a_dead_keeper_that_comes_back_on_the_last_release_is_not_waited_for` |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
 | known-27 | A process that is replaced or drained waits while … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection`, `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream` |
-| relays-3 | A member that `restore` does not rejoin gets a … | `a_member_that_is_not_brought_back_gets_its_own_groups_late_message_and_its_fin` |
+| relays-3 | A member that `restore` does not rejoin gets a … | **None.** The case in the freeze is fixed. |
 | ledges-10 | Over 16 MiB of late posts to one connection … | `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
 | known-59 | Megabytes of parked state that change just before the … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |

@@ -78,6 +78,6 @@ that row is not the gateway's alone.
 - **The last machines were last because their hosts took their cores.** Across lone gateways, an echo's p99 follows the stolen share with a correlation of 0.79. The 15 that lost under 2% had a median p99 of 3.7 ms.
 - **In a cluster, one slow machine is everybody's tail.** The machines that lost under 2% had echoes of 1.0 to 1.2 ms and a p99 of 3 ms with 20,000 phones, yet their rooms' p99 was 210 to 300 ms (four machines on the old layer, one on the new).
   Every room waits for each of its copies, and every gateway uses every other. Benching at 250 ms does nothing for a gateway that is 100 ms late. This is the hard case for a p99 of 10 ms, and it is about coordination, not CPU.
-- **A cluster's workers compute two thirds more than a lone one's,** which is 2.7 to 3.2 µs of user time for each delivered message. They also wait for a core a fifth of the time, which lone ones do not. We take that for the tunnel's threads, but did not trace it.
+- **A cluster's workers compute two thirds to three quarters more than a lone one's,** which is 2.8 to 3.2 µs of user time for each delivered message. They also wait for a core a fifth of the time, which lone ones do not. We take that for the tunnel's threads, but did not trace it.
 - **The new layer feeds an overload.** 2.5 times the phones took 3.7 times the bytes on links, where the old layer took twice, and shards were short of copies meanwhile. We guess that benched copies were being replaced. It is not traced.
 - **It also reset 63 members on 8 gateways with no fault,** whose rooms had waited 4 to 14 s, and logged nothing. An overload should reset nobody.
