@@ -12,7 +12,6 @@ use crate::endpoint::Mail;
 use crate::{Endpoint, Instant, MILLISECOND, Metric, Micros, Outbox, SECOND};
 use moorline_log::{Id, Member, Plan, Report, State};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::AcqRel, Ordering::Release};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Wake, Waker};
@@ -139,13 +138,15 @@ impl Cluster {
 pub(super) struct Membership {
     cluster: Cluster,
     waker: Waker,
+    /// The latest, which may be from before this process was admitted.
     plan: Option<Arc<Plan>>,
     view: Option<Arc<View>>,
     lease: Lease,
     /// When it last asked for a renewal.
     asked: Instant,
-    /// Siblings that are heard again, and have no link yet. They may still be sending on one that this end has given up.
-    returned: BTreeSet<u16>,
+    /// Siblings that are dialled unasked. One that is heard again may still be sending on a link that this end has given
+    /// up. And at a start, each tells where this number's connections have gone.
+    sought: BTreeSet<u16>,
     is_retired: bool,
     next_tick: Instant,
     next_reminder: Instant,
@@ -161,7 +162,7 @@ impl Membership {
             view: None,
             lease: Lease::default(),
             asked: Instant::default(),
-            returned: BTreeSet::new(),
+            sought: BTreeSet::new(),
             is_retired: false,
             next_tick: Instant::default(),
             next_reminder: Instant::default(),
@@ -207,17 +208,12 @@ impl Membership {
         let (id, last, lease) = (self.cluster.id(), self.plan.clone(), self.lease);
         for event in events {
             match event {
-                ControlEvent::Plan(plan) if plan.member(id).is_some() => self.plan = Some(plan),
-                // With no majority to admit it, it must still forward the others' packets.
-                ControlEvent::Plan(plan) if self.plan.is_none() => self.take_addresses(None, &plan),
-                ControlEvent::Plan(plan) if plan.members.contains_key(&id.number) => {
-                    return self.expel(cx, Expulsion::Replaced);
+                ControlEvent::Plan(plan) if plan.member(id).is_none() && self.own().is_some() => {
+                    let is_replaced = plan.members.contains_key(&id.number);
+                    return self.expel(cx, if is_replaced { Expulsion::Replaced } else { Expulsion::Removed });
                 }
-                ControlEvent::Plan(_) => return self.expel(cx, Expulsion::Removed),
-                ControlEvent::Renewed(asked) => {
-                    let own = self.plan.as_ref().and_then(|plan| plan.member(id));
-                    own.into_iter().for_each(|own| self.lease.renew(own, asked));
-                }
+                ControlEvent::Plan(plan) => self.plan = Some(plan),
+                ControlEvent::Renewed(asked) => self.own().into_iter().for_each(|own| self.lease.renew(&own, asked)),
                 ControlEvent::Expelled(reason) => return self.expel(cx, reason),
             }
         }
@@ -225,6 +221,12 @@ impl Membership {
         let is_new = last.as_ref().is_none_or(|last| !Arc::ptr_eq(last, &plan));
         if is_new {
             self.take_addresses(last.as_deref(), &plan);
+        }
+        // With no majority to admit it, it must still forward the others' packets, but it is not in.
+        if self.own().is_none() {
+            return;
+        }
+        if is_new {
             self.cluster.0.controlled.iter().for_each(|it| *lock(&it.plan) = Some(plan.clone()));
         }
         if lease.until <= now && lease.until < self.lease.until {
@@ -244,6 +246,10 @@ impl Membership {
         }
     }
 
+    fn own(&self) -> Option<Member> {
+        self.plan.as_ref()?.member(self.cluster.id()).copied()
+    }
+
     fn expel(&mut self, cx: &Context, reason: Expulsion) {
         tracing::error!(gateway = self.cluster.gateway(), "shutting down: {reason}");
         self.cluster.0.controlled.iter().for_each(|it| _ = it.expulsion.set(reason));
@@ -253,8 +259,9 @@ impl Membership {
     fn take_addresses(&mut self, last: Option<&Plan>, plan: &Plan) {
         let was = |member: &Member| last.and_then(|last| last.member(member.id)).map(|it| it.state);
         let fresh = plan.members.values().filter(|it| it.state == State::Up && was(it) != Some(State::Up));
-        let fresh = Vec::from_iter(fresh.filter(|it| last.is_some() && it.id != self.cluster.id()));
-        self.returned.extend(fresh.iter().filter(|it| was(it).is_some()).map(|it| it.id.number));
+        let fresh = Vec::from_iter(fresh.filter(|it| it.id.number != self.cluster.gateway()));
+        let is_sought = |member: &Member| was(member).is_some() || last.is_none() && self.cluster.moves().is_some();
+        self.sought.extend(fresh.iter().filter(|it| is_sought(it)).map(|it| it.id.number));
         self.cluster.follow_rolls(plan.members.values().map(|it| (it.id.into(), it.address)).collect());
         fresh.iter().for_each(|it| self.cluster.hasten_dial(it.id.number));
         // If a link is idle, nothing else would show that its other end has gone or has given it up.
@@ -275,19 +282,22 @@ impl Membership {
         };
         let wanted = *lock(&controlled.wanted);
         let is_due = self.lease.asked < wanted || self.lease.asked + RENEW_EVERY <= now || self.lease.until <= now;
-        if self.plan.is_some() && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
+        if self.view.is_some() && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
             self.asked = now;
             lock(&controlled.control).0.renew(now);
         }
     }
 
     fn tend_links(&mut self, cx: &Context, now: Instant, is_tick: bool, out: &mut Outbox) {
-        let is_up = |gateway| self.view.as_ref().is_some_and(|view| view.has(gateway));
+        let state_of = |gateway| Some(self.plan.as_ref()?.members.get(&gateway)?.state);
         self.cluster.pace_dials(self.plan.as_ref().map_or(0, |plan| plan.members.len()), is_tick, true);
-        self.returned.retain(|&gateway| is_up(gateway) && self.cluster.link(gateway).is_err());
+        self.sought.retain(|&gateway| state_of(gateway) == Some(State::Up) && self.cluster.link(gateway).is_err());
         // One that is silent may be cut off only from the voters.
-        let may_answer = |gateway| self.relays().any(|(it, _)| it == gateway);
-        let relays = || BTreeMap::from_iter(self.relays());
+        let may_answer = |gateway| state_of(gateway).is_some_and(|state| state != State::Lapsed);
+        let relays = || {
+            let members = self.plan.iter().flat_map(|plan| &plan.members);
+            BTreeMap::from_iter(members.filter(|&(&it, _)| may_answer(it)).map(|(&number, it)| (number, it.address)))
+        };
         for probe in self.cluster.take_probes(now, may_answer, is_tick, relays) {
             self.cluster.send_probe(cx, probe, out);
         }
@@ -295,11 +305,6 @@ impl Membership {
         let links = lock(&self.cluster.0.links);
         cx.metrics.set(Metric::ClusterDetours, links.detours.len() as u64);
         self.deadline = self.next_tick.min(links.detours.deadline());
-    }
-
-    fn relays(&self) -> impl Iterator<Item = (u16, SocketAddr)> {
-        let members = self.plan.iter().flat_map(|plan| plan.members.values());
-        members.filter(|it| it.state != State::Lapsed).map(|it| (it.id.number, it.address))
     }
 
     fn refuse_earlier_cluster(&mut self, now: Instant) {

@@ -20,7 +20,7 @@ impl Wait {
     pub fn log(&self) {
         let advice = match self.cause {
             Cause::FirstStart => {
-                "no cluster can form until these gateways run with this list; start them, or take them off it if they are stopped"
+                "no cluster can form until these gateways run with this list; start them, or take them off it if they are stopped. Gateways that run with --join never answer: to upgrade, start a second cluster at its own address, and drain this one"
             }
             Cause::NewList => {
                 "the earlier judges stay in force until these gateways run with this list; reload or start them, or take them off it"

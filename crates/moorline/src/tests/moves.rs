@@ -185,3 +185,44 @@ fn nor_do_its_successors() {
 fn nor_does_one_that_has_lost_its_state_directory() {
     move_and_leave_the_cluster(|next, address, _| next().restart_hints(false).serve(address, echo).unwrap());
 }
+
+/// The same as [`serve`], in a cluster that has a Raft group. The first server is everybody's seed.
+#[cfg(all(feature = "cluster", target_os = "linux"))]
+fn join(id: u16, list: &HashMap<u16, SocketAddr>, state: &std::path::Path, wanted: &Arc<AtomicU16>) -> Server {
+    let own = |id| SocketAddr::from(([127, 0, 0, 2], list[&id].port()));
+    let seeds = crate::cluster::Join::seeds([own(0).to_string()]).advertise(own(id));
+    let builder = server().workers(2).keyring(Keyring::single([1; 32])).gateway_id(id).state_dir(state);
+    let builder = builder.join_cluster(seeds).shared_addresses([Ipv4Addr::LOCALHOST.into()]).shared_port(443);
+    builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
+}
+
+#[cfg(all(feature = "cluster", target_os = "linux"))]
+#[test]
+fn under_a_raft_groups_lease_a_silent_phone_outlives_an_evacuation_and_its_sources_restart() {
+    let (states, wanted) = ([(); 3].map(|()| tempfile::tempdir().unwrap()), Arc::new(AtomicU16::new(0)));
+    let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
+    let start = |id: u16| join(id, &list, states[usize::from(id)].path(), &wanted);
+    let [source, others @ ..] = [0, 1, 2].map(start);
+    crate::cluster::init(list[&0], &Keyring::single([1; 32]), crate::cluster::FIRST_NUMBER).unwrap();
+    eventually(|| others.iter().chain([&source]).all(|it| it.cluster_members() == Some(vec![0, 1, 2])));
+    let (mut client, signal, port) = (client(), Faults::default(), Arc::new(AtomicU16::new(list[&0].port())));
+    client.settings.decorate = signal.decorator();
+    let client = client.bind(ANY_PORT).unwrap();
+    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    phone.expect_echo(10);
+
+    signal.change(|plan| plan.black_hole = true);
+    source.evacuate(100, Duration::from_secs(60));
+    assert_eq!(others.iter().map(|it| it.endpoint().total(Metric::ClusterMovesAdopted)).sum::<u64>(), 1);
+    drop(source);
+    let next = start(0);
+    // It resets an ID that nobody has, so its inquiry is over.
+    let keys =
+        moorline_core::keys::FleetKeys::new(&Keyring::single([1; 32]), &moorline_core::keys::Identity::Numbered(0));
+    let dead = [&[0x40], &keys.mint(0, 1, 1, &mut 0, &next.endpoint().steering(), 0).id[..], &[0; 40]].concat();
+    let stranger = UdpSocket::bind(ANY_PORT).unwrap();
+    eventually(|| stranger.send_to(&dead, list[&0]).is_ok() && next.endpoint().total(Metric::ResetsSent) > 0);
+    signal.change(|plan| plan.black_hole = false);
+    phone.expect_echo(10);
+    port.store(0, Relaxed);
+}

@@ -16,10 +16,11 @@ pub use scene::{IDLE_TIMEOUT, Scene};
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
-use crate::cluster::Layer;
+use crate::cluster::{Layer, Site};
 use crate::run::panics;
-use crate::world::{HostId, MS, SECOND};
+use crate::world::{Datagram, HostId, MS, SECOND};
 use moorline_core::cluster::ClusterSetup;
+use moorline_core::keys::{FleetKeys, Identity};
 use moorline_core::{Metric, Micros};
 use moorline_log::State;
 use rand::rngs::StdRng;
@@ -381,6 +382,9 @@ impl Run {
         self.mend();
         self.scene.site.wires.borrow_mut().loss = 0.0;
         self.scene.run_for(IN_WITHIN)?;
+        if self.scene.site.layer() == Layer::Control {
+            self.check_resets()?;
+        }
         self.scene.record().plan.is_quiet = true;
         self.scene.run_for(if self.is_mild { IN_WITHIN } else { IDLE_TIMEOUT })?;
         self.check_phones(false)?;
@@ -392,6 +396,21 @@ impl Run {
             }
         }
         self.check_phones(true)
+    }
+
+    /// Once all are heard again, no gateway may still hold its resets back.
+    fn check_resets(&mut self) -> Verdict {
+        for host in self.scene.gateways.clone() {
+            let world = &mut self.scene.site.world;
+            let keys = FleetKeys::new(&Site::first_keyring(), &Identity::Numbered(host.0.into()));
+            let id = keys.mint(0, 1, 1, &mut 0, &world[host].endpoint.steering(), 0).id;
+            let (packet, before) = ([&[0x40], &id[..], &[0; 40]].concat(), world[host].count(Metric::ResetsSent));
+            world.inject(0, Datagram::new((HostId(250).ip(0, 2), 999).into(), host.address(), packet));
+            self.scene.run_for(20 * MS)?;
+            let has_reset = self.scene.site.world[host].count(Metric::ResetsSent) > before;
+            demand!(has_reset, "P2 hang", "{host:?} does not reset an ID that it has never given");
+        }
+        Ok(())
     }
 
     fn check_phones(&self, even_lost_ones: bool) -> Verdict {

@@ -1,6 +1,6 @@
 //! One process has a number at a time, and only that one sends its resets.
 
-use super::moves::{ask_for, assert_served, run, scene};
+use super::moves::{ask_for, assert_served, enter_tunnel, run, scene};
 use moorline_core::cluster::Expulsion;
 use moorline_core::{ConnectionError, Metric};
 use moorline_sim::world::{MS, SECOND};
@@ -61,4 +61,19 @@ fn a_gateway_that_starts_without_a_majority_serves_and_forwards_and_resets_once_
     scene.site.mend_raft();
     run(&mut scene, 2 * SECOND);
     assert!(scene.count(Metric::ResetsSent) > 0);
+}
+
+#[test]
+fn it_also_passes_on_the_packets_of_a_connection_that_its_predecessor_moved_away() {
+    let (mut scene, [restarted, holder, _], phone) = scene();
+    enter_tunnel(&mut scene, phone);
+    ask_for(&mut scene, holder);
+    scene.site.raft_mut().is_down = true;
+    scene.restart(restarted, |_| {});
+    run(&mut scene, 500 * MS);
+    // The scene's stranger keeps sending it that connection's old IDs.
+    let before = scene.site.world[holder].count(Metric::DroppedUndecryptable);
+    run(&mut scene, 100 * MS);
+    assert!(scene.site.world[holder].count(Metric::DroppedUndecryptable) > before);
+    assert_served(&mut scene, phone, holder);
 }
