@@ -73,6 +73,9 @@ The prototype took one, three or five of those that it heard. That went wrong in
 - **A voter leaves just after another has died.** The dead one still looked heard, and one voter of three was left. A voter's exit is now recorded only once a majority has beaten *since* it asked.
 - **A gateway is cut off from the leader alone.** Other voters pass its beats on, and send it plans.
 - **A gateway can send but not receive.** It stayed up for 3.4 s. Its beats now say that it hears nobody.
+- **A gateway reaches the leader and no other voter.** It was chosen to vote, could never [vet its disk](old-disks.md), and held up a voter's exit. Only one whose Raft runs is chosen now.
+
+A gateway that advertised a wrong address was admitted, and logged nothing. A process is now admitted only once a plan has reached it, and says so if none does.
 
 ## Recovery
 

@@ -23,6 +23,10 @@ pub fn judge(state: &State, sightings: &Sightings, Sighting { process, beat, wai
     if listed.map_or_else(is_out, |(_, it)| it.process == *process) {
         return Verdict::Nothing;
     }
+    // Only a plan that has come shows that it can be reached at its address.
+    if beat.version == 0 {
+        return Verdict::Nothing;
+    }
     let own = listed.map(|it| *it.0).or(beat.claim.number()).or_else(|| {
         let is_free = |number: &u16| roster.holders.get(number).is_none_or(|it| it.process.disk == process.disk);
         roster.number_of(process.disk).filter(is_free)

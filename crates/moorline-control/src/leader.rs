@@ -105,9 +105,9 @@ fn place(planner: &mut Planner, state: &State, sightings: &Sightings) -> Option<
         let silence_us = if seen.beat.has_ended { Micros::MAX } else { seen.silence };
         Some(moorline_log::Sighting { id: member.id, silence_us, report: &seen.beat.report })
     };
-    planner
-        .plan(&state.plan, sightings.now, &Vec::from_iter(state.plan.members.values().filter_map(sighting)))
-        .map(Step::Plan)
+    // Its clock runs a little slow, so that neither a tick's length nor drift can end a lease early.
+    let now = sightings.now - sightings.now / 100;
+    planner.plan(&state.plan, now, &Vec::from_iter(state.plan.members.values().filter_map(sighting))).map(Step::Plan)
 }
 
 fn log(before: &State, step: &Step) {

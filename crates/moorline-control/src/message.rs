@@ -110,6 +110,8 @@ pub struct Beat {
     pub was_admitted: bool,
     pub has_ended: bool,
     pub can_vote: bool,
+    /// Its disk has been vetted, so it can be sent entries.
+    pub has_raft: bool,
     /// No voter's answers reach it, so it is as good as silent.
     pub is_deaf: bool,
     /// The leader has not answered it lately, so the other voters are to stand between them.

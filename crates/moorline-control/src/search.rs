@@ -225,7 +225,8 @@ impl Search {
         for round in rand::random::<u16>().into().. {
             let mut seeds = in_turn(node.host.seeds.addresses(), round, SEEDS_PER_ROUND);
             seeds.extend(self.inviter());
-            let greetings = join_all(seeds.into_iter().map(|address| self.greet(node, address, false))).await;
+            let greetings = join_all(seeds.iter().map(|&address| self.greet(node, address, false))).await;
+            let silent = Vec::from_iter(seeds.iter().zip(&greetings).filter(|it| it.1.is_none()).map(|it| *it.0));
             let found = Vec::from_iter(greetings.into_iter().flatten().filter_map(|it| Some((it.0.cluster?, it))));
             let newest = found.iter().reduce(|best, it| if it.0 > best.0 { it } else { best });
             if let Some((cluster, (stamp, hello))) = newest {
@@ -248,6 +249,12 @@ impl Search {
                 tracing::warn!(
                     "no seed knows a cluster. If this is a new one, found it once: moorline cluster init {me} --secret-file FILE"
                 );
+                if !silent.is_empty() {
+                    tracing::warn!(
+                        "the seeds {silent:?} do not answer. They are stopped, have another keyring, or are of a \
+                         cluster with a list. That kind cannot be joined: start a second cluster, and drain the first"
+                    );
+                }
             }
             sleep(SEARCH_EVERY).await;
         }

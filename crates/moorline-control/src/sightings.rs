@@ -25,6 +25,8 @@ pub struct Sighting {
     /// For how long it has said that it has ended.
     pub ended_for: Micros,
     pub is_getting_news: bool,
+    /// News has failed to reach it since its last beat.
+    pub has_missed_news: bool,
 }
 
 impl Sighting {
@@ -54,10 +56,11 @@ impl Sightings {
             waited: 0,
             ended_for: 0,
             is_getting_news: false,
+            has_missed_news: false,
         };
         let sighting = self.of.entry(process.run).or_insert_with(new);
         if beat.sequence > sighting.beat.sequence {
-            (sighting.process, sighting.beat) = (process, beat.clone());
+            (sighting.process, sighting.beat, sighting.has_missed_news) = (process, beat.clone(), false);
             sighting.silence = if beat.is_deaf { sighting.silence } else { 0 };
         }
         if is_direct && !beat.is_deaf {

@@ -25,7 +25,10 @@ fn candidates(state: &State, sightings: &Sightings, voters: &BTreeSet<DiskId>) -
         let (disk, sighting) = (holder.process.disk, sightings.get(holder.process.run));
         let (beat, is_voter) = (sighting.map(|it| &it.beat), voters.contains(&disk));
         let is_heard = sighting.is_some_and(|it| it.direct_silence < SILENT_AFTER);
-        let is_fit = is_heard || is_voter && sightings.silence(holder.process.run) < REPLACED_AFTER;
+        let is_fit = match is_voter {
+            true => sightings.silence(holder.process.run) < REPLACED_AFTER,
+            false => is_heard && beat.is_some_and(|it| it.has_raft),
+        };
         let has_ended = beat.is_some_and(|it| it.has_ended);
         let is_leaving = has_ended || beat.is_some_and(|it| it.report.is_leaving);
         let zone = state.plan.members[number].zone;

@@ -50,6 +50,8 @@ struct Heard {
     /// Of those that were due, since another voter last answered.
     unanswered_beats: u32,
     was_admitted: bool,
+    /// Since when it has had a leader and no plan.
+    unreached_since: Option<Instant>,
     has_lost_raft: bool,
 }
 
@@ -139,6 +141,7 @@ impl Watcher {
                 was_admitted,
                 has_ended,
                 can_vote: standing.can_vote,
+                has_raft: node.group.get().is_some(),
                 is_deaf: unanswered_beats >= DEAF_AFTER_BEATS && !node.leads(),
                 wants_relay: leader.is_none_or(|it| it.1.elapsed() > RELAY_AFTER),
                 wants_read: asked.is_some(),
@@ -275,9 +278,21 @@ impl Watcher {
         }
     }
 
+    fn note_unreached(&self, is_unreached: bool) -> Option<Instant> {
+        let since = &mut lock(&self.heard).unreached_since;
+        *since = since.or(Some(Instant::now())).filter(|_| is_unreached);
+        *since
+    }
+
     fn log_changes(&self, node: &Node, before: Standing, now: Standing) {
         if now.is_leader && !before.is_leader {
             tracing::info!("this gateway leads the cluster's Raft group");
+        }
+        let is_unreached = now.has_leader && node.known.borrow().version() == 0;
+        let since = self.note_unreached(is_unreached);
+        if since.is_some_and(|at| at.elapsed() > 2 * LATELY) && node.peers.is_time_to_warn("unreached") {
+            let me = node.peers.me.address;
+            tracing::error!("the cluster hears this gateway, but cannot reach it at {me}: advertise its right address");
         }
         if now.has_cluster && !self.had_leader_lately() && node.peers.is_time_to_warn("no leader") {
             let roster = node.latest().roster;

@@ -35,6 +35,11 @@ impl Arguments {
         self.cluster && (!join.is_empty() || zone.is_some() || advertise.is_some() || self.gateways.is_none())
     }
 
+    /// With `--take-over` the server binds that port, since its refusal says more than a port that is in use.
+    pub fn binds_metrics_early(&self) -> bool {
+        self.joins() && !self.take_over
+    }
+
     pub fn seeds(&self, list: Option<&HashMap<u16, SocketAddr>>) -> Vec<String> {
         let listed = list.into_iter().flat_map(HashMap::values).map(SocketAddr::to_string);
         self.joining.join.iter().cloned().chain(listed).collect()

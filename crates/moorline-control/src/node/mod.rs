@@ -67,7 +67,8 @@ impl Node {
         };
         let watch = async {
             self.watcher.run(&self).await;
-            let has_told_all = || lock(&self.sightings).heard().all(|it| !self.owes_news(it.process, &it.beat));
+            let has_told_all =
+                || lock(&self.sightings).heard().all(|it| it.has_missed_news || !self.owes_news(it.process, &it.beat));
             let linger = async {
                 while !has_told_all() {
                     sleep(TICK / 4).await;
@@ -212,8 +213,9 @@ impl Node {
                 () = self.has_beat.notified() => {}
             }
             let mut sightings = lock(&self.sightings);
-            for sighting in
-                sightings.heard_mut().filter(|it| !it.is_getting_news && self.owes_news(it.process, &it.beat))
+            for sighting in sightings
+                .heard_mut()
+                .filter(|it| !it.is_getting_news && !it.has_missed_news && self.owes_news(it.process, &it.beat))
             {
                 sighting.is_getting_news = true;
                 let (node, to, news) =
@@ -226,8 +228,7 @@ impl Node {
                             sighting.beat.version = version;
                             node.has_beat.notify_one();
                         } else {
-                            // Its next beat tries again.
-                            sighting.beat.version = u64::MAX;
+                            sighting.has_missed_news = true;
                         }
                     }
                 });

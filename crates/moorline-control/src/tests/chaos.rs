@@ -9,10 +9,16 @@ const FAULTS: usize = 30;
 
 fn play(seed: u64) {
     let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::new(seed));
-    world.grow(GATEWAYS);
+    world.grow(GATEWAYS / 2);
+    for number in 0..GATEWAYS / 2 {
+        let machine = world.add();
+        world.machines[machine].settings.number = Some(number as u16 + 1);
+        world.start(machine);
+    }
+    world.settle(20_000);
     let mut backup = None;
     for _ in 0..FAULTS {
-        let (mut machines, fault) = (world.all(), random.random_range(0..14));
+        let (mut machines, fault) = (world.all(), random.random_range(0..16));
         machines.shuffle(&mut random);
         let (victim, (few, rest)) = (machines[0], machines.split_at(random.random_range(1..4)));
         println!("seed {seed}, {} ms: fault {fault} for {few:?}", world.now_ms);
@@ -45,6 +51,12 @@ fn play(seed: u64) {
                 });
                 mend(&mut world);
             }
+            12 if is_running => world.begin_leaving(victim),
+            13 if !is_running && world.running().contains(&rest[0]) => {
+                let number = world.machines[victim].process.as_ref().and_then(|it| it.id()).map_or(0, |it| it.number);
+                world.kill(victim);
+                world.order(rest[0], async move |it| it.remove(number).await).ok();
+            }
             _ => revive(&mut world),
         }
         world.run(random.random_range(0..1500));
@@ -67,6 +79,11 @@ fn mend(world: &mut World) {
     world.machines.iter().for_each(|it| it.sync_ms.store(0, Relaxed));
     revive(world);
     world.run(2500);
+    for machine in world.running() {
+        if world.process(machine).is_leaving {
+            world.start(machine);
+        }
+    }
     revive(world);
     world.settle(20_000);
     world.until(10_000, "all five voters run", |world| world.voters().len() == 5);

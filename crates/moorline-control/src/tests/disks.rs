@@ -1,6 +1,8 @@
 use super::world::{World, copy_disk, empty_disk};
+use crate::disk::LOG;
 use moorline_core::cluster::Expulsion;
 use moorline_log::State;
+use redb::{Database, ReadableDatabase, ReadableTableMetadata};
 use std::sync::atomic::Ordering::Relaxed;
 
 #[test]
@@ -115,4 +117,27 @@ fn a_leader_whose_disk_freezes_stays_up_and_gives_up_its_vote() {
     world.until(5000, "the death is repaired", |world| world.state_of(victim_id) == Some(State::Silent));
     world.until(10_000, "it has no vote", |world| !world.standing(frozen).is_voter);
     assert!(world.plans.range(before..).all(|it| it.1.member(id).unwrap().state == State::Up));
+}
+
+#[test]
+fn a_long_log_is_cut_short_and_still_serves_a_restart_and_a_late_voter() {
+    let mut world = World::cluster(3);
+    let (late, logs) = (world.voters()[2], world.logs());
+    world.kill(late);
+    let restarted = world.add();
+    while world.plan().version < 500 {
+        world.start(restarted);
+        world.until(3000, "it is admitted", |world| {
+            world.process(restarted).id().is_some_and(|it| world.state_of(it).is_some())
+        });
+    }
+    let log_len = |disk: &Database| disk.begin_read().unwrap().open_table(LOG).unwrap().len().unwrap();
+    assert!(log_len(&world.machines[world.leader()].disk) < 300);
+    world.start(late);
+    world.settle(10_000);
+    assert!(world.logs() == logs);
+    let version = world.plan().version;
+    world.all().into_iter().for_each(|it| world.start(it));
+    world.settle(10_000);
+    assert!(world.plan().version > version);
 }

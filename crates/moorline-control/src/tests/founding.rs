@@ -130,3 +130,14 @@ fn votes_spread_to_a_zone_that_comes_later() {
     zones.sort();
     assert_eq!(zones, ["a", "a", "b", "b", "c"]);
 }
+
+#[test]
+fn a_gateway_that_cannot_be_reached_where_it_says_is_not_admitted() {
+    let mut world = World::cluster(2);
+    let misplaced = world.add();
+    world.machines[misplaced].advertised = Some(([10, 9, 9, 9], 4433).into());
+    world.start(misplaced);
+    world.run(3000);
+    assert!(world.standing(misplaced).has_leader);
+    assert!(world.plans.values().all(|plan| plan.members.len() <= 2));
+}

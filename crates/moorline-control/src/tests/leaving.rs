@@ -109,3 +109,15 @@ fn a_gateway_without_a_leader_does_not_wait_to_leave() {
     world.leave(2);
     world.until(20, "it has ended", |world| world.process(2).has_ended());
 }
+
+#[test]
+fn a_vote_is_not_passed_to_a_gateway_that_reaches_only_the_leader() {
+    let mut world = World::cluster(5);
+    let voters = world.voters();
+    let (leaver, others) = (voters[1], voters[1..].to_vec());
+    let newcomer = world.add();
+    world.cut(&[newcomer], &others);
+    world.start(newcomer);
+    world.until(5000, "it is admitted", |world| world.process(newcomer).id().is_some());
+    stop(&mut world, &[leaver]);
+}

@@ -52,6 +52,8 @@ fn runtime() -> Runtime {
 
 pub struct Machine {
     pub settings: Settings,
+    /// In place of the address that it has.
+    pub advertised: Option<SocketAddr>,
     pub keyring: Keyring,
     pub disk: Arc<Database>,
     pub sync_ms: Arc<AtomicU64>,
@@ -153,7 +155,14 @@ impl World {
         let (seeds, zone) = (vec![SEEDS.into()], format!("zone-{}", index % 3));
         let settings = Settings { state_dir: "".into(), seeds, zone, number: None, address, lease_s: LEASE_S };
         let keyring = self.keyring.clone();
-        self.machines.push(Machine { settings, keyring, disk: empty_disk(), sync_ms: Arc::default(), process: None });
+        self.machines.push(Machine {
+            settings,
+            advertised: None,
+            keyring,
+            disk: empty_disk(),
+            sync_ms: Arc::default(),
+            process: None,
+        });
         self.net.wires().names.entry(SEEDS.into()).or_default().push(address);
         index
     }
@@ -166,12 +175,13 @@ impl World {
 
     pub fn start(&mut self, machine: usize) {
         self.kill(machine);
-        let Machine { settings, keyring, disk, sync_ms, process } = &mut self.machines[machine];
+        let Machine { settings, advertised, keyring, disk, sync_ms, process } = &mut self.machines[machine];
         let (runtime, mailbox, sync_ms) = (runtime(), Arc::<Mailbox>::default(), sync_ms.clone());
         let entered = runtime.enter();
         let disk = Disk::new(disk.clone(), move || Duration::from_millis(sync_ms.load(Relaxed))).unwrap();
         let rpc = Rpc::new(self.net.bind(settings.address), keys(keyring));
-        let task = tokio::spawn(Host::new(settings.clone(), rpc, disk, mailbox.clone()).unwrap().run());
+        let settings = Settings { address: advertised.unwrap_or(settings.address), ..settings.clone() };
+        let task = tokio::spawn(Host::new(settings, rpc, disk, mailbox.clone()).unwrap().run());
         drop(entered);
         let (plan, expulsion, is_leaving, renewed_ms, paused_at, asked) = Default::default();
         *process = Some(Process { task, runtime, mailbox, plan, expulsion, is_leaving, renewed_ms, paused_at, asked });
