@@ -118,6 +118,11 @@ fn as_text(status: &Status) -> String {
     if let Some([none, one, two, three]) = status.shards_by_copies {
         _ = writeln!(text, "shards   {three} with three copies up, {two} with two, {one} with one, {none} with none");
     }
+    let awaited = status.gateways.iter().filter(|it| it.state != State::Up && it.copies > 0);
+    let awaited = Vec::from_iter(awaited.map(|it| it.number.to_string())).join(", ");
+    if !awaited.is_empty() {
+        _ = writeln!(text, "waiting  for gateways {awaited}: start them, or remove those that have ended for good");
+    }
     let header = ["NUMBER", "ADDRESS", "ZONE", "STATE", "VOTES", "COPIES", "LEADS"].map(String::from);
     let rows = status.gateways.iter().map(|it| {
         let zone = if it.zone.is_empty() { "-".into() } else { it.zone.escape_debug().to_string() };

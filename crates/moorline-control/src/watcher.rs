@@ -8,7 +8,7 @@ use crate::node::Node;
 use crate::state::{DiskId, Ending, State};
 use moorline_core::cluster::Expulsion;
 use moorline_log::Id;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -284,9 +284,26 @@ impl Watcher {
         *since
     }
 
+    fn warn_of_stranded_shards(node: &Node) {
+        let plan = node.known.borrow().plan.clone();
+        let stranded = || plan.rows.iter().filter(|row| row.is_stranded);
+        if stranded().next().is_some() && node.peers.is_time_to_warn("stranded") {
+            let copies = stranded().flat_map(|row| &row.copies).filter(|&&id| plan.member(id).is_some());
+            let awaited = Vec::from_iter(BTreeSet::from_iter(copies.map(|id| id.number)));
+            tracing::warn!(
+                "the rooms of {} shards wait for the silent gateways {awaited:?}. Start them, or if they have ended \
+                 for good, use `moorline cluster remove`",
+                stranded().count()
+            );
+        }
+    }
+
     fn log_changes(&self, node: &Node, before: Standing, now: Standing) {
         if now.is_leader && !before.is_leader {
             tracing::info!("this gateway leads the cluster's Raft group");
+        }
+        if now.has_leader {
+            Self::warn_of_stranded_shards(node);
         }
         let is_unreached = now.has_leader && node.known.borrow().version() == 0;
         let since = self.note_unreached(is_unreached);

@@ -156,6 +156,18 @@ fn a_removed_gateway_and_one_with_anothers_number_exit_with_the_reason() {
 }
 
 #[test]
+fn after_a_power_cut_rooms_wait_for_a_gateway_that_stays_away_until_it_is_removed() {
+    let (cluster, gateways) = Cluster::founded::<3>();
+    gateways.iter().for_each(|it| it.signal(Signal::STOP));
+    drop(gateways);
+    let gateways = [0, 1].map(|place| cluster.spawn(place, ""));
+    gateways[0].await_log("wait for the silent gateways [2]");
+    assert!(cluster.site.succeed(&cluster.order("status", 0)).contains("waiting  for gateways 2:"));
+    cluster.site.succeed(&(cluster.order("remove", 0) + " 2"));
+    cluster.await_status(1, |it| it["shards_by_copies_up"][2] == 2048);
+}
+
+#[test]
 fn a_recovery_names_the_lost_voters_first_and_rooms_work_after_it() {
     let (cluster, [survivor, second, third]) = Cluster::founded::<3>();
     assert!(cluster.site.fail(&cluster.order("recover", 0)).contains("has had a leader"));
