@@ -28,7 +28,7 @@ pub(crate) use places::Barrier;
 
 use crate::connection::{Context, Key};
 use crate::endpoint::{Mail, SeatIndex, WeakEndpoint, lock};
-use crate::{Endpoint, Instant, StreamId};
+use crate::{Endpoint, Instant, Micros, StreamId};
 use directory::Directory;
 use links::{Inbox, Links};
 use moorline_log::{Id, Node, Part, Report, RoomId, SHARDS};
@@ -59,7 +59,7 @@ struct Shared {
     reports: Mutex<Vec<Report>>,
     has_players: AtomicBool,
     /// Only [`Shards::new`] names it, so a program that is only a client links no log.
-    step: fn(&Shards, &Context, Instant),
+    step: fn(&Shards, &Context, Micros),
 }
 
 #[repr(align(128))]
@@ -165,8 +165,8 @@ impl Shards {
     }
 
     /// Serves the stripes that have work, and this partition's timers.
-    pub fn step(&self, cx: &Context, now: Instant) {
-        (self.0.step)(self, cx, now);
+    pub fn step(&self, cx: &Context, queue_delay: Micros) {
+        (self.0.step)(self, cx, queue_delay);
     }
 
     /// Work that is marked is no reason to end a pause, in which more gathers. It only keeps a worker from sleeping.

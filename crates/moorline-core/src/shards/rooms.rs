@@ -43,16 +43,20 @@ pub trait Listener: Send {
 }
 
 /// Why a seat can no longer be served here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Loss {
     /// This gateway hears no sibling. See [`Endpoint::is_cut_off`].
+    #[error("this gateway hears no sibling")]
     CutOff,
     /// The room's log has not answered for seconds, or none of its copies is heard.
+    #[error("the room's log does not answer")]
     Stalled,
     /// The seat was fenced, this gateway has missed entries, or the log is lost. It may join again here at once.
+    #[error("the room's log is lost, or this gateway has missed a part of it")]
     Broken,
     /// The endpoint has shut down, or handed over.
+    #[error("the endpoint has stopped")]
     Stopped,
 }
 

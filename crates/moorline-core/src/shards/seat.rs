@@ -18,9 +18,9 @@ pub(super) type OnDone = Box<dyn FnOnce(bool) + Send>;
 /// What a seat has submitted.
 pub(super) enum Kind {
     Join,
-    /// A player's message of that length. The phone keeps it, so an exit need not wait.
+    /// A player's message of that length.
     Say(usize),
-    /// A message of that length, of which this gateway is the last holder.
+    /// Any other message of that length, or a game server's order.
     Post(usize, Option<OnDone>),
     /// The `Leave` or `Detach` that ends its turn.
     End,
@@ -177,6 +177,11 @@ impl Seat {
     /// Only then may another seat have its index, and so its turn's number.
     pub fn is_unused(&self) -> bool {
         self.handle == Handle::Gone && self.turn == Turn::None && self.pending == 0
+    }
+
+    /// Whether an exit would lose that. A phone keeps its own, but a game server would end with the process.
+    pub fn is_last_holder(&self, kind: &Kind) -> bool {
+        matches!(kind, Kind::Post(..)) || matches!(kind, Kind::Say(_)) && self.stream.is_none()
     }
 
     pub fn may_say(&self) -> bool {

@@ -47,6 +47,8 @@ struct Shard {
     rooms: BTreeMap<RoomId, LocalRoom>,
     /// Ticks since its feed last brought anything. Counting them, a pause of this gateway's ends nothing.
     quiet: u32,
+    /// How many of the last of those found one of its copies with no link.
+    unlinked: u32,
     is_probed: bool,
     is_stranded: bool,
 }
@@ -114,6 +116,8 @@ pub(super) struct Rooms {
     pub bad_links: Vec<Id>,
     pub deferred: Deferred,
     pub figures: Figures,
+    /// The last cause of a shard's loss since the last tick, and how many members all have cost.
+    unreported: Option<(Loss, u64)>,
     /// Kept for its capacity.
     frame: Vec<u8>,
     charge: Charge,
@@ -193,9 +197,12 @@ impl Rooms {
 
     fn lose_shard(&mut self, shard: usize, cause: Loss, is_hit: impl Fn(RoomId) -> bool) {
         let rooms = self.shards[shard].rooms.iter().filter(|&(&id, _)| is_hit(id));
-        Vec::from_iter(rooms.flat_map(|(_, room)| room.seats.iter().copied()))
-            .into_iter()
-            .for_each(|index| self.lose(index, cause));
+        let seats = Vec::from_iter(rooms.flat_map(|(_, room)| room.seats.iter().copied()));
+        let before = self.figures.members_lost;
+        seats.into_iter().for_each(|index| self.lose(index, cause));
+        if let lost @ 1.. = self.figures.members_lost - before {
+            self.unreported = Some((cause, lost + self.unreported.map_or(0, |(_, earlier)| earlier)));
+        }
     }
 }
 
@@ -220,6 +227,7 @@ impl Stripe {
             bad_links: Vec::new(),
             deferred: Deferred::default(),
             figures: Figures::default(),
+            unreported: None,
             frame: Vec::new(),
             charge: shared.endpoint.charge(0),
             #[cfg(feature = "test-hooks")]
@@ -292,9 +300,10 @@ impl Stripe {
         let (seat, room) = rooms.seat_and_room(index);
         (seat.pending, seat.unconfirmed) = (seat.pending + 1, seat.unconfirmed + cost);
         room.unconfirmed += cost;
-        let (id, token) = (seat.room, rooms.next_token);
+        let (id, is_owed) = (seat.room, seat.is_last_holder(&kind));
+        let token = rooms.next_token;
         (rooms.next_token, rooms.unconfirmed) = (token + 1, rooms.unconfirmed + cost);
-        rooms.posts += usize::from(matches!(kind, Kind::Post(..)));
+        rooms.posts += usize::from(is_owed);
         rooms.pending.insert(token, Pending { seat: index, kind });
         self.node.submit(id, token, write);
     }

@@ -6,40 +6,45 @@ use super::{STRIPES, Shards, Stripe};
 use crate::cluster::Cluster;
 use crate::connection::Context;
 use crate::endpoint::lock;
-use crate::{Instant, MILLISECOND, Metric, Micros};
+use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
 use moorline_log::Report;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-/// A gateway whose work has waited so long says that it is slow, so that its siblings are not blamed for it.
-const SLOW: Micros = 100 * MILLISECOND;
+/// A gateway whose work waits so long says that it is slow. It is then no witness against a sibling, and while many are
+/// slow the planner moves no copy, which would only add to their work.
+const QUEUE_DELAY_MAX: Micros = 20 * MILLISECOND;
+/// So does one that has stood still for so long within the last second.
+const STALL_MAX: Micros = 100 * MILLISECOND;
 
 impl Shards {
-    pub(super) fn take_turn(&self, cx: &Context, now: Instant) {
-        let (mut has_ticked, cluster) = (false, cx.endpoint().cluster());
+    pub(super) fn take_turn(&self, cx: &Context, queue_delay: Micros) {
+        let has_stalled = cx.was_late.end - cx.was_late.start > STALL_MAX && cx.now - cx.was_late.end < SECOND;
+        let (is_slow, mut ticked) = (has_stalled || queue_delay > QUEUE_DELAY_MAX, 0);
         // Each worker begins with another, and leaves the rest marked for those that come meanwhile.
         for index in (0..STRIPES).map(|step| (cx.partition + step) % STRIPES) {
             let (slot, bit) = (&self.0.slots[index], 1 << index);
             let is_marked = self.0.marked.load(SeqCst) & bit != 0 && self.0.marked.fetch_and(!bit, SeqCst) & bit != 0;
             let is_own = index % cx.partitions == cx.partition;
-            if is_marked || is_own && slot.deadline.load(Relaxed) <= now.0 {
-                has_ticked |= self.with(index, |stripe| self.serve(cx, now, index, stripe, is_own)) == Some(true);
+            if is_marked || is_own && slot.deadline.load(Relaxed) <= cx.now.0 {
+                let has_ticked = self.with(index, |stripe| self.serve(cx, index, stripe, is_own, is_slow));
+                ticked |= if has_ticked == Some(true) { bit } else { 0 };
             }
         }
-        if !has_ticked {
+        if ticked == 0 {
             return;
         }
         self.publish_figures(cx);
         self.measure_links();
-        if let Some(cluster) = cluster.filter(|_| cx.partition == 0) {
-            self.tend_links(cluster, now);
-            self.tend_exit(cx.endpoint(), cluster, now);
+        if let Some(cluster) = cx.endpoint().cluster().filter(|_| ticked & 1 != 0) {
+            self.tend_links(cluster, cx.now);
+            self.tend_exit(cx.endpoint(), cluster, cx.now);
         }
     }
 
     /// Returns whether it has had a tick.
-    fn serve(&self, cx: &Context, now: Instant, index: usize, stripe: &mut Stripe, is_own: bool) -> bool {
+    fn serve(&self, cx: &Context, index: usize, stripe: &mut Stripe, is_own: bool, is_slow: bool) -> bool {
         // Another worker may have read its clock later, and come first.
-        stripe.now = stripe.now.max(now);
+        stripe.now = stripe.now.max(cx.now);
         let (now, cluster) = (stripe.now, cx.endpoint().cluster());
         let has_news = self.read_inbox(index, stripe, now);
         let is_tick = is_own && stripe.next_tick <= now;
@@ -58,7 +63,9 @@ impl Shards {
             // A shard with one copy left commits nothing until its recruit is reported.
             stripe.is_recruiting |= has_news;
             if is_tick || stripe.is_recruiting {
-                self.report(cx, cluster, index, stripe, is_tick);
+                // An idle stripe has no later tick in which to take that back.
+                let is_slow = is_slow && !stripe.is_idle();
+                self.report(cluster, index, stripe, is_tick.then_some(is_slow));
             }
         }
         if is_tick || stripe.next_tick == Instant::NEVER {
@@ -82,15 +89,12 @@ impl Shards {
         cluster.is_some() && (self.0.has_players.load(Relaxed) || self.0.exit.is_leaving())
     }
 
-    fn report(&self, cx: &Context, cluster: &Cluster, index: usize, stripe: &mut Stripe, is_tick: bool) {
+    /// Only a tick says whether it `is_slow`.
+    fn report(&self, cluster: &Cluster, index: usize, stripe: &mut Stripe, is_slow: Option<bool>) {
         let mut report = stripe.node.report(stripe.now.0);
         let mut reports = lock(&self.0.reports);
-        report.is_slow = if is_tick {
-            cx.was_late.end - cx.was_late.start > SLOW && stripe.now - cx.was_late.end < 10 * SLOW
-        } else {
-            reports[index].is_slow
-        };
-        if is_tick {
+        report.is_slow = is_slow.unwrap_or(reports[index].is_slow);
+        if is_slow.is_some() {
             let rows = (index as u16..self.0.shard_count).step_by(STRIPES).map(|shard| stripe.node.row(shard));
             let mut led = rows.filter(|row| row.leader() == Some(cluster.id()));
             stripe.rooms.figures.shards_led = led.clone().count() as u64;

@@ -1,6 +1,6 @@
 //! Faults of a room's copies, among phones that talk, judged by the seeds' checker. Homes and keepers failed most of these.
 
-use moorline_core::{Metric, Micros};
+use moorline_core::{Metric, Micros, Publisher, SendError};
 use moorline_sim::cluster::Layer;
 use moorline_sim::cluster::groups::{Ending, Layout, Mode, Plan, Scene, run_groups_on};
 use moorline_sim::world::{HostId, MS, SECOND};
@@ -297,4 +297,61 @@ fn a_fixed_set_of_seeds_of_each_mode_keeps_every_rule() {
     seeds.push((Mode::Mixed, 1_799_544_283_500_124));
     let failure = |(mode, seed)| Some((mode, seed, run_groups_on(Layer::Control, mode, seed).violation?));
     assert_eq!(seeds.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}
+
+fn outcome(publisher: &mut Publisher) -> Poll<Result<(), SendError>> {
+    publisher.poll_confirmed(&mut Context::from_waker(Waker::noop()))
+}
+
+#[test]
+fn each_game_server_is_told_once_that_its_own_message_was_lost_with_its_log() {
+    let (mut scene, copies, others) = room_of(7);
+    scene.record().plan.is_quiet = true;
+    let mut servers = [(); 3].map(|()| scene.site.world[others[0]].endpoint.cluster_group(ROOM).publisher());
+    pause(&mut scene, &copies, true);
+    servers[..2].iter_mut().for_each(|server| server.publish(b"in doubt").unwrap());
+    scene.run_for(10 * SECOND).unwrap();
+    assert_eq!(outcome(&mut servers[0]), Poll::Pending, "a copy may be alive");
+    copies.iter().for_each(|&it| scene.restart(it));
+    scene.run_for(3 * SECOND).unwrap();
+    let (lost, confirmed) = (Poll::Ready(Err(SendError::GroupLost)), Poll::Ready(Ok(())));
+    assert_eq!(servers.each_mut().map(outcome), [lost.clone(), lost, confirmed.clone()]);
+    servers[0].publish(b"next").unwrap();
+    scene.run_for(100 * MS).unwrap();
+    assert_eq!((outcome(&mut servers[0]), scene.count(Metric::ClusterMessagesLost)), (confirmed, 2));
+}
+
+#[test]
+fn a_phone_is_told_to_stop_once_a_message_of_its_member_is_lost_with_the_log() {
+    let (mut scene, copies, others) = room_of(7);
+    scene.record().plan.ignores_loss = true;
+    join_on(&mut scene, others[0]);
+    copies.iter().for_each(|&it| scene.kill(it));
+    scene.run_for(SECOND).unwrap();
+    assert!(!scene.record().parties.iter().any(|it| it.is_stopped));
+    copies.iter().for_each(|&it| scene.restart(it));
+    scene.run_for(3 * SECOND).unwrap();
+    assert!(scene.record().parties.iter().any(|it| it.is_stopped && it.ending == Some(Ending::Lost)));
+}
+
+/// The member sends more than its room takes, so some of its acknowledged messages are always unread.
+#[test]
+fn a_full_member_loses_no_message_when_its_move_is_unanswered() {
+    let (mut scene, _, others) = room_of(5);
+    let (source, target) = (others[0], others[1]);
+    join_on(&mut scene, source);
+    let slow = scene.gateways.iter().map(|&to| ((source, to), Some(if to == target { 60 * MS } else { 100 * MS })));
+    scene.site.wires.borrow_mut().faults.extend(slow);
+    scene.record().plan.bursts = 0.2;
+    scene.run_for(3 * SECOND).unwrap();
+    scene.record().plan.targets = vec![target.0.into()];
+    let has_arrived = |scene: &Scene| scene.site.world[target].count(Metric::ClusterMovesAdopted) > 0;
+    assert!(scene.run_until(10 * SECOND, |scene| scene.site.world[source].endpoint.owed().moves > 0).unwrap());
+    scene.site.wires.borrow_mut().cut_one_way(&[target], &[source]);
+    scene.record().plan.is_quiet = true;
+    assert!(scene.run_until(2 * SECOND, has_arrived).unwrap());
+    scene.record().plan.targets.clear();
+    scene.restart(target);
+    heal_and_judge(&mut scene);
+    assert_eq!([Metric::ClusterMovesLost, Metric::ClusterMessagesLost].map(|it| scene.count(it)), [1, 0]);
 }

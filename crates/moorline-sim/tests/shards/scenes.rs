@@ -113,3 +113,17 @@ fn members_notice_nothing_when_the_other_gateways_restart_in_turn() {
     }
     assert_eq!((&*listener.heard(), listener.ending(), talker.ending()), ("ababab", None, None));
 }
+
+#[test]
+fn a_gateway_gets_one_copy_however_many_members_it_has() {
+    let [one, many] = [1, 12].map(|count| {
+        let mut stage = Stage::new();
+        let members = Vec::from_iter((0..count).map(|_| stage.member(1)));
+        let before = stage.count(Metric::ClusterLinkBytesSent);
+        stage.group(0).publish(&[b'.'; 50_000]).unwrap();
+        stage.run(500 * MS);
+        assert!(members.iter().all(|member| member.heard().len() == 50_000));
+        stage.count(Metric::ClusterLinkBytesSent) - before
+    });
+    assert!(many < one + 10_000, "{one} and {many} bytes");
+}

@@ -207,13 +207,13 @@ impl Rooms {
         let (seat, room) = self.seat_and_room(index);
         (seat.pending, seat.unconfirmed) = (seat.pending - 1, seat.unconfirmed - cost);
         room.unconfirmed -= cost;
+        let was_owed = seat.is_last_holder(&kind);
         match kind {
             Kind::Post(_, on_done) => {
                 if !is_logged {
                     seat.lose_message(&room.group);
                 }
-                (self.posts, self.figures.messages_lost) =
-                    (self.posts - 1, self.figures.messages_lost + u64::from(!is_logged));
+                self.figures.messages_lost += u64::from(!is_logged);
                 self.deferred.outcomes.extend(on_done.map(|on_done| (on_done, is_logged)));
             }
             Kind::End => {
@@ -223,7 +223,7 @@ impl Rooms {
             }
             Kind::Join | Kind::Say(_) => {}
         }
-        self.unconfirmed -= cost;
+        (self.unconfirmed, self.posts) = (self.unconfirmed - cost, self.posts - usize::from(was_owed));
         self.figures.messages += u64::from(cost > 0 && is_logged);
         self.on_room_made(index);
         self.free_if_unused(index);

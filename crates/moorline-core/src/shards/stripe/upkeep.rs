@@ -21,6 +21,8 @@ pub(super) const PROBE: u64 = u64::MAX;
 const PROBE_TICKS: u32 = 20;
 /// Its members get code 3 after so many if one of its copies has no link. That leaves a second of the 7 that are promised.
 const STALL_TICKS: u32 = 60;
+/// A link that an overload has ended is dialled again within so many.
+const UNLINKED_TICKS: u32 = 10;
 /// If all have links, it is probably only slow, and an overload must reset nobody.
 const SLOW_TICKS: u32 = 600;
 /// A link that carries nothing is not found dead, so a quiet shard's copies are pinged this often.
@@ -47,6 +49,9 @@ impl Stripe {
         let time_min = self.limits.time_min + 4 * slack / MILLISECOND;
         self.node.set_settings(HistoryLimits { time_min, ..self.limits });
         self.rooms.oldest_wait(self.now);
+        if let Some((cause, members)) = self.rooms.unreported.take() {
+            tracing::warn!(members, "members of rooms were reset: {cause}");
+        }
         self.rooms.review_lines();
         for index in std::mem::take(&mut self.rooms.postponed) {
             let (seat, room) = self.rooms.seat_and_room(index);
@@ -77,6 +82,7 @@ impl Stripe {
             let Some((&room, _)) = shard.rooms.first_key_value() else { continue };
             shard.quiet += 1;
             if shard.quiet < PROBE_TICKS {
+                shard.unlinked = 0;
                 continue;
             }
             if !std::mem::replace(&mut shard.is_probed, true) {
@@ -85,9 +91,11 @@ impl Stripe {
             let copies = &self.node.row(self.node.shard_of(room)).copies;
             let others = || copies.iter().copied().filter(|&copy| copy != cluster.id());
             doubted.extend(others().filter(|_| shard.quiet > PROBE_TICKS && shard.quiet % PING_TICKS == 1));
+            let lacks_link = copies.is_empty() || others().any(|copy| !self.links.contains_key(&copy));
+            shard.unlinked = if lacks_link { shard.unlinked + 1 } else { 0 };
             let patience = match () {
                 () if shard.is_stranded => STRANDED_TICKS,
-                () if copies.is_empty() || others().any(|copy| !self.links.contains_key(&copy)) => STALL_TICKS,
+                () if shard.unlinked >= UNLINKED_TICKS => STALL_TICKS,
                 () => SLOW_TICKS,
             };
             if shard.quiet >= patience + slack {
