@@ -127,3 +127,18 @@ fn a_gateway_gets_one_copy_however_many_members_it_has() {
     });
     assert!(many < one + 10_000, "{one} and {many} bytes");
 }
+
+/// A congestion window that opens at that pace holds a burst up for many round trips.
+#[test]
+fn links_that_are_a_second_behind_reset_nobody() {
+    let mut stage = Stage::new();
+    let (talker, listener) = (stage.member(1), stage.member(2));
+    for backlog in (0..=SECOND).step_by(100 * MS as usize) {
+        stage.site.wires.borrow_mut().backlog = backlog;
+        assert!(talker.say(b"."));
+        stage.run(500 * MS);
+    }
+    stage.group(1).publish(&[b'.'; 1_000_000]).unwrap();
+    assert!(stage.site.run_until(90 * SECOND, |_| listener.heard().len() > 1_000_000).unwrap());
+    assert_eq!((talker.ending(), listener.ending()), (None, None));
+}
