@@ -63,6 +63,9 @@ pace queues for far longer than any multiple of the round trip. There were three
 
 The first two left 2 of 29, and all three left 1.
 
+**Another wrong guess.** Each node first had a sixteenth of the logs' memory. With a budget of 64 MiB, one message of 1 MB behind slow links then made its node
+short of memory, and it dropped the feed of a live reader, while the gateway was nearly empty. A node may now have whatever the others leave.
+
 ## Slow members
 
 No gateway slows another's publishers any more, short of a reader that is 4 MiB behind a shard. A member is judged beside those on its own gateway.

@@ -34,7 +34,7 @@ use links::{Inbox, Links};
 use moorline_log::{Id, Node, Part, Report, RoomId, SHARDS};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use stripe::Stripe;
 
@@ -58,6 +58,8 @@ struct Shared {
     /// The last of each stripe.
     reports: Mutex<Vec<Report>>,
     has_players: AtomicBool,
+    /// By all the nodes.
+    bytes_held: AtomicUsize,
     /// Only [`Shards::new`] names it, so a program that is only a client links no log.
     step: fn(&Shards, &Context, Micros),
 }
@@ -102,6 +104,7 @@ impl Shards {
             exit: Default::default(),
             reports: Mutex::new(vec![Report::default(); STRIPES]),
             has_players: AtomicBool::new(false),
+            bytes_held: AtomicUsize::new(0),
             step: Self::take_turn,
         }))
     }

@@ -83,6 +83,8 @@ pub(super) struct Stripe {
     /// At its last turn.
     pub now: Instant,
     pub next_tick: Instant,
+    /// The node's bytes, at the last tick.
+    held: usize,
     /// It may lead a shard that has a recruit.
     pub is_recruiting: bool,
 }
@@ -240,6 +242,7 @@ impl Stripe {
             links: BTreeMap::new(),
             now: Instant::default(),
             next_tick: Instant::NEVER,
+            held: 0,
             is_recruiting: false,
         }
     }

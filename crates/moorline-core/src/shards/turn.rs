@@ -56,7 +56,7 @@ impl Shards {
         }
         stripe.flush(now);
         if is_tick {
-            stripe.count_memory(cx.endpoint());
+            stripe.count_memory(cx.endpoint(), &self.0.bytes_held);
         }
         if let Some(cluster) = cluster {
             self.send(cluster, index, stripe);

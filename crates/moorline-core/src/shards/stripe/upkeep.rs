@@ -12,6 +12,7 @@ use crate::{Endpoint, MILLISECOND, Member, Micros};
 use moorline_log::RoomId;
 use moorline_log::ledger::{Command, HistoryLimits};
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 pub(crate) const TICK: Micros = 100 * MILLISECOND;
 /// The token of a `Mark` that only shows that a shard's feed works.
@@ -61,11 +62,15 @@ impl Stripe {
     }
 
     /// After each tick's flush, in which the node weighs itself.
-    pub fn count_memory(&mut self, endpoint: &Endpoint) {
-        // History yields before anything else does.
-        let (held, pressure) = (self.node.bytes_held(), Mark::Pressure.of(endpoint.config().memory_budget));
-        let share = (pressure / 2 / STRIPES as u64) as usize;
-        self.node.set_budget(if endpoint.is_under_pressure() { share / 4 } else { share });
+    /// `all` is what the gateway's nodes hold together.
+    pub fn count_memory(&mut self, endpoint: &Endpoint, all: &AtomicUsize) {
+        let held = self.node.bytes_held();
+        let last = std::mem::replace(&mut self.held, held);
+        let others = all.fetch_add(held.wrapping_sub(last), Relaxed) - last;
+        // History yields before anything else does. A busy node may have what the others leave.
+        let pressure = Mark::Pressure.of(endpoint.config().memory_budget) as usize;
+        let budget = if endpoint.is_under_pressure() { pressure / 8 } else { pressure / 2 };
+        self.node.set_budget(budget.saturating_sub(others).max(budget / STRIPES));
         self.rooms.charge.resize(held);
         self.rooms.figures.unconfirmed = self.rooms.unconfirmed as u64;
     }
