@@ -20,8 +20,10 @@ impl Shards {
     pub(super) fn take_turn(&self, cx: &Context, queue_delay: Micros) {
         let has_stalled = cx.was_late.end - cx.was_late.start > STALL_MAX && cx.now - cx.was_late.end < SECOND;
         let (is_slow, mut ticked) = (has_stalled || queue_delay > QUEUE_DELAY_MAX, 0);
-        // Each worker begins with another, and leaves the rest marked for those that come meanwhile.
-        for index in (0..STRIPES).map(|step| (cx.partition + step) % STRIPES) {
+        // It leaves the rest marked for workers that come meanwhile. Each turn begins elsewhere, or the first stripes
+        // would take all the room that a full link makes.
+        let first = cx.partition + (cx.now.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        for index in (0..STRIPES).map(|step| (first % STRIPES + step) % STRIPES) {
             let (slot, bit) = (&self.0.slots[index], 1 << index);
             let is_marked = self.0.marked.load(SeqCst) & bit != 0 && self.0.marked.fetch_and(!bit, SeqCst) & bit != 0;
             let is_own = index % cx.partitions == cx.partition;

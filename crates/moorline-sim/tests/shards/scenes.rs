@@ -142,3 +142,17 @@ fn links_that_are_a_second_behind_reset_nobody() {
     assert!(stage.site.run_until(90 * SECOND, |_| listener.heard().len() > 1_000_000).unwrap());
     assert_eq!((talker.ending(), listener.ending()), (None, None));
 }
+
+#[test]
+fn no_room_is_starved_of_a_link_that_other_rooms_keep_full() {
+    let mut stage = Stage::new();
+    let rooms = Vec::from_iter((0..).filter(|&room| Stage::home(&stage.site, room) == 0).take(24));
+    let mut servers = Vec::from_iter(rooms.iter().map(|&room| (stage.endpoint(1).cluster_group(room).publisher(), 0)));
+    stage.site.world[stage.gateways[1]].send_interval = 100;
+    for _ in 0..400 {
+        servers.iter_mut().for_each(|(server, count)| *count += u32::from(server.publish(&[0; 30_000]).is_ok()));
+        stage.run(10 * MS);
+    }
+    let counts = Vec::from_iter(servers.iter().map(|(_, count)| *count));
+    assert!(counts.iter().all(|&count| 8 * count > *counts.iter().max().unwrap()), "{counts:?}");
+}
