@@ -25,6 +25,9 @@ node `i`, and the driver never reads a frame. A submit or a link's bytes set the
 one at a time, just after it has read its sockets and just before its links and phones send. So a handler's message leaves in the round
 that read it, in one packet for each link. Workers that come meanwhile take the nodes that are still marked.
 
+Each turn begins at another node. In a fixed order, the first ones took all the room that a full link made: of 24 rooms that flooded one link, the least
+got 4 messages through and the most 163.
+
 A marked node keeps a worker from sleeping, but does not end its pause. With many workers some bit is nearly always set, and
 nobody would ever pause. Timers belong to one worker for each node, and all fall on multiples of 100 ms, so they share packets.
 

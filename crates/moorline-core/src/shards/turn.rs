@@ -10,16 +10,14 @@ use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
 use moorline_log::Report;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-/// A gateway whose work waits so long says that it is slow. It is then no witness against a sibling, and while many are
-/// slow the planner moves no copy, which would only add to their work.
-const QUEUE_DELAY_MAX: Micros = 20 * MILLISECOND;
-/// So does one that has stood still for so long within the last second.
-const STALL_MAX: Micros = 100 * MILLISECOND;
+/// A gateway whose work waits so long, or has within the last second, says that it is slow. It is then no witness against a
+/// sibling. While many are slow the planner moves no copy, so a gateway that is only busy must not say so.
+const SLOW: Micros = 100 * MILLISECOND;
 
 impl Shards {
     pub(super) fn take_turn(&self, cx: &Context, queue_delay: Micros) {
-        let has_stalled = cx.was_late.end - cx.was_late.start > STALL_MAX && cx.now - cx.was_late.end < SECOND;
-        let (is_slow, mut ticked) = (has_stalled || queue_delay > QUEUE_DELAY_MAX, 0);
+        let has_stalled = cx.was_late.end - cx.was_late.start > SLOW && cx.now - cx.was_late.end < SECOND;
+        let (is_slow, mut ticked) = (has_stalled || queue_delay > SLOW, 0);
         // It leaves the rest marked for workers that come meanwhile. Each turn begins elsewhere, or the first stripes
         // would take all the room that a full link makes.
         let first = cx.partition + (cx.now.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
