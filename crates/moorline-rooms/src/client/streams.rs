@@ -334,6 +334,8 @@ impl RoomStream {
                 member.advance(taken);
                 *has_sent |= taken > 0;
                 if taken < len {
+                    // The question has yet to leave, and the path is moving.
+                    self.owed_since.take_if(|_| taken > 0);
                     break;
                 }
             }

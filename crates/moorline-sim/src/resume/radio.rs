@@ -2,7 +2,7 @@
 
 use moorline_core::{Instant, Micros};
 use moorline_sim::cluster::Wires;
-use moorline_sim::world::{Datagram, HostId, MS, Network};
+use moorline_sim::world::{Bottleneck, Datagram, HostId, MS, Network};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::cell::RefCell;
@@ -41,6 +41,8 @@ pub struct Radio {
     pub loss: f64,
     /// The phones that are in a tunnel, and until when.
     pub tunnels: BTreeMap<HostId, (Tunnel, Instant)>,
+    /// What all phones send passes through this, if it is set.
+    pub uplink: Option<Bottleneck>,
     /// How many datagrams have left phones, and how many have left gateways for them.
     pub datagrams: [u64; 2],
     /// By gateway: the machine that has its address.
@@ -52,7 +54,7 @@ pub struct Radio {
 impl Radio {
     pub(super) fn new(seed: u64, wires: Rc<RefCell<Wires>>, machines: Vec<HostId>) -> Self {
         let (rng, tunnels) = (StdRng::seed_from_u64(seed), BTreeMap::new());
-        Self { one_way: 20 * MS, jitter: 0, loss: 0.0, tunnels, datagrams: [0; 2], machines, wires, rng }
+        Self { one_way: 20 * MS, jitter: 0, loss: 0.0, tunnels, uplink: None, datagrams: [0; 2], machines, wires, rng }
     }
 }
 
@@ -66,7 +68,9 @@ impl Network for Radio {
         self.datagrams[usize::from(passes == Tunnel::Mute)] += 1;
         let tunnel = HostId::owning(phone.ip()).and_then(|host| self.tunnels.get(&host));
         if tunnel.is_none_or(|&(kind, until)| kind == passes || until <= now) && !self.rng.random_bool(self.loss) {
-            deliver(self.one_way + self.rng.random_range(0..=self.jitter), datagram);
+            let uplink = self.uplink.as_mut().filter(|_| passes == Tunnel::Deaf);
+            let Some(queued) = uplink.map_or(Some(0), |it| it.enter(now, datagram.bytes.len())) else { return };
+            deliver(queued + self.one_way + self.rng.random_range(0..=self.jitter), datagram);
         }
     }
 

@@ -6,7 +6,7 @@ use moorline_core::{Dial, Direction, Handler, Member, Micros, StreamId, Turn};
 use moorline_rooms::{End, Event, Fate, SessionConfig, Start};
 use moorline_sim::Report;
 use moorline_sim::cluster::Site;
-use moorline_sim::world::{Credentials, MS, SECOND};
+use moorline_sim::world::{Bottleneck, Credentials, MS, SECOND};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -276,4 +276,16 @@ fn a_session_is_in_a_room_once_and_in_a_bounded_number_of_them() {
     assert_eq!(first(stays[0]), Event::Ended(End::AlreadyJoined));
     assert!(stays[1..64].iter().all(|&stay| matches!(first(stay), Event::Entered { .. })));
     assert_eq!(first(stays[64]), Event::Ended(End::Full("a session has at most 64 rooms".into())));
+}
+
+#[test]
+fn a_long_message_on_a_slow_uplink_is_not_taken_for_a_gateway_that_does_not_answer() {
+    let mut scene = rooms_of(2, 1, 1, 0, &SessionConfig::default());
+    let connections = scene.connections();
+    scene.radio.borrow_mut().uplink = Some(Bottleneck::new(8_000, 16_000));
+    assert!(scene.say(0, 65_536));
+    scene.rooms[0].hurry();
+    scene.run_for(15 * SECOND).unwrap();
+    assert_eq!(count(&scene, 0, |it| matches!(it, Event::Fate { fate: Fate::Confirmed, .. })), 1);
+    assert!(scene.connections() == connections, "the phone has dialled again");
 }
