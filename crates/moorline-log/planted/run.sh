@@ -27,7 +27,11 @@ trap 'rm -rf "$scratch"' EXIT
 cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$scratch"
 export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$root/target}" RUST_BACKTRACE=0
 
-tests() { cargo test --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-log "$@"; }
+# Another profile for this one crate, or a planted build would take the place of the real one. Dependencies are shared.
+tests() {
+    cargo test --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-log \
+        --config profile.dev.package.moorline-log.debug=false "$@"
+}
 
 # Prints "MODE, seed SEED: RULE" for the first mode that fails in those seeds.
 first_failure() {
