@@ -14,7 +14,7 @@ make an overload worse by moving copies. A wrong suspicion may cost work, but ne
 | A leaver | Drop it, or replace it first | Its lead passes at once, and its copy goes after the recruit is listed. |
 | A slow copy | The same choice | It is *benched*: dropped at once if two remain, for 5 s, and for up to 40 s if that soon recurs. |
 | Who is slow | Its own word, or its peers' | Its peers': a ping that is 250 ms late. The fewest gateways that explain all late links are blamed. |
-| An overload | | If more than a zone's worth are blamed or slow, nobody is benched and nothing is balanced for 2 s. Repairs go on. |
+| An overload | Count those in trouble at this instant, as the prototype did, or in the last 15 s | The last 15 s. With one or two, a blamed gateway is benched at once. With more, it must have been blamed for a second. With more than a zone's worth, only a link that is dead for 3 s counts, nothing is balanced, and a gateway takes 64 recruits at a time. |
 
 ## Mistakes
 
@@ -25,6 +25,9 @@ The prototype benched the last living copy for accusing two dead ones, made stor
 - **Two sick gateways accused a healthy one**, which was dropped before the others' reports came. That left a deaf copy leading a slow one, and it could bring no recruit up to date. A gateway that is slow, or finds
   most others late, is now no witness. One that has not answered for over a second never leads while another copy can.
 - The first form of that took a shard down to one copy when the rest were leaving. A scripted test caught it.
+- **An uneven overload was a storm.** On 40 oversubscribed machines with 50,000 phones each, gateways stalled in turn and seldom together, so each stall got a bench. Gateways that should lead 51 shards led 0 to 143,
+  up to 1,400 shards lacked a copy, and links carried 41 MB/s where the cluster with a list had 21. The simulation had only made all gateways slow at once. With stalls in turn it changed each row 18 to 40 times in five seeds,
+  and now at most 4 times. That has not been run on machines again.
 - A plan for one death among 100 gateways took 58 ms, on the thread that also holds elections of 120 to 200 ms. Looking the zones up once for each shard made it 13 ms.
   A plan whose inputs are unchanged is skipped.
 

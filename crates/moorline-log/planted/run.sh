@@ -30,7 +30,7 @@ export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$root/target}" RUST_BACKTRACE=0
 # Another profile for this one crate, or a planted build would take the place of the real one. Dependencies are shared.
 tests() {
     cargo test --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-log \
-        --config profile.dev.package.moorline-log.debug=false "$@"
+        --config profile.dev.package.moorline-log.opt-level=2 "$@"
 }
 
 # Prints "MODE, seed SEED: RULE" for the first mode that fails in those seeds.
@@ -41,7 +41,7 @@ first_failure() {
 
 # The few seeds that `cargo test` plays come first, since most bugs need no more.
 catcher() {
-    local modes=(one two late zone split rolling overload pair power chaos) found
+    local modes=(one two late zone split rolling overload stalls pair power chaos) found
     found=$(first_failure 0..10 "${modes[@]}")
     [[ $found ]] || found=$( (tests --no-fail-fast --test nodes --test planner 2>&1 || true) | sed -nE 's/^---- (.*) stdout ----/\1/p' | sed -n 1p)
     [[ $found ]] || found=$(first_failure "${SEEDS:-0..300}" "${modes[@]}")

@@ -58,7 +58,7 @@ impl Planner {
             (true, false) => (id, Fitness::Leaving),
             (false, false) => (id, Fitness::Sound),
         };
-        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded(now));
+        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded);
 
         // A leader's word holds even if it has since fallen silent, as it awaits the recruit for the rest of the epoch.
         let claims =

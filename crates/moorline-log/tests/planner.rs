@@ -119,13 +119,28 @@ fn nobody_is_benched_while_over_a_third_are_slow() {
     assert_eq!(cluster.run(10 * SECOND), 0);
 }
 
+/// Two gateways find those late for `late`, and then have their answers. Returns how many rows changed.
+fn accuse(cluster: &mut Cluster, accused: std::ops::Range<u16>, late: Micros, calm: Micros) -> usize {
+    cluster.reports[..2].iter_mut().for_each(|report| report.late = accused.clone().map(id).collect());
+    let changed = cluster.run(late);
+    cluster.reports[..2].iter_mut().for_each(|report| report.late.clear());
+    changed + cluster.run(calm)
+}
+
 #[test]
-fn nobody_is_benched_while_over_a_third_are_blamed() {
+fn while_over_a_third_are_blamed_only_dead_links_are_benched() {
     let mut cluster = Cluster::new(9);
-    for report in &mut cluster.reports[..2] {
-        report.late = (5..9).map(id).collect();
-    }
-    assert_eq!(cluster.run(10 * SECOND), 0);
+    (0..10).for_each(|_| assert_eq!(accuse(&mut cluster, 5..9, 2 * SECOND, TICK), 0));
+    accuse(&mut cluster, 8..9, 4 * SECOND, TICK);
+    assert_eq!((0..9).filter(|&number| cluster.load(number) == 0).collect::<Vec<_>>(), [8]);
+}
+
+#[test]
+fn more_than_two_are_benched_only_if_they_are_late_often() {
+    let mut cluster = Cluster::new(9);
+    (0..10).for_each(|_| assert_eq!(accuse(&mut cluster, 6..9, SECOND / 2, 3 * SECOND), 0));
+    (0..4).for_each(|_| _ = accuse(&mut cluster, 6..9, SECOND / 2, SECOND / 2));
+    assert_eq!([6, 7, 8].map(|number| cluster.load(number)), [0; 3]);
 }
 
 #[test]

@@ -179,7 +179,7 @@ impl<'a> Placement<'a> {
         }
         let recruit =
             old.recruit.filter(|&id| self.is_fit(id) && !is_ready).or_else(|| match self.fit(&heard) < self.wanted {
-                true => self.best(shard, &copies, &heard, if heard.len() < COPIES { usize::MAX } else { RECRUITS_MAX }),
+                true => self.best(shard, &copies, &heard, self.recruits_max(heard.len())),
                 false => self.better(shard, &heard),
             });
         // A new leader begins a recruit's snapshot again, so the lead moves for balance only when that costs nothing.
@@ -196,6 +196,16 @@ impl<'a> Placement<'a> {
             heard.extend(unheard);
         }
         Row { copies: heard, recruit, is_stranded: false, ..*old }
+    }
+
+    /// How many recruits a gateway may have, and still take one for a shard with so many copies. Snapshots share the links
+    /// with rooms, so only a shard that waits for one never waits its turn.
+    fn recruits_max(&self, copies: usize) -> usize {
+        match copies {
+            ..2 => usize::MAX,
+            2 if !self.is_overloaded => usize::MAX,
+            _ => RECRUITS_MAX,
+        }
     }
 
     /// A gateway that would do better than one of `copies`, by its zone or its load.

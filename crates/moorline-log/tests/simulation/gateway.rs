@@ -18,6 +18,8 @@ pub struct Gateway {
     /// Its workers run only this often, while its control thread goes on.
     pub round: Micros,
     next_round: Micros,
+    /// When its last stall ends.
+    stalled_until: Option<Micros>,
     pub is_leaving: bool,
     pub plans: VecDeque<(Micros, Rc<Plan>)>,
     pub plan_sent: u64,
@@ -40,6 +42,7 @@ impl Gateway {
             paused_until: 0,
             round: 0,
             next_round: 0,
+            stalled_until: None,
             is_leaving: false,
             plans: VecDeque::new(),
             plan_sent: 0,
@@ -63,6 +66,12 @@ impl Gateway {
             postcard::to_io(&Command { id, act }, &mut *out).unwrap();
             out.extend(padding(id, length));
         });
+    }
+
+    /// Stops its workers, but not its control thread.
+    pub fn stall(&mut self, until: Micros) {
+        self.next_round = self.next_round.max(until);
+        self.stalled_until = Some(self.next_round);
     }
 
     fn learn(&mut self, peer: Id, generation: u32) {
@@ -127,8 +136,11 @@ impl Gateway {
     }
 
     pub fn report(&self, now: Micros) -> Report {
-        let mut report = Report { is_leaving: self.is_leaving, is_slow: self.round > 0, ..Report::default() };
-        self.nodes.iter().for_each(|node| report.merge(&node.report(now + self.skew)));
+        // Workers learn of a stall only when it has ended.
+        let is_slow = self.round > 0 || self.stalled_until.is_some_and(|end| (end..end + 1000 * MS).contains(&now));
+        let mut report = Report { is_leaving: self.is_leaving, is_slow, ..Report::default() };
+        let as_of = if self.stalled_until > Some(now) { 0 } else { now + self.skew };
+        self.nodes.iter().for_each(|node| report.merge(&node.report(as_of)));
         report
     }
 

@@ -10,7 +10,7 @@ pub type Wait = (&'static str, Micros);
 
 pub type Mode = fn(u64) -> Result<Wait, Failure>;
 
-pub const MODES: [(&str, Mode); 11] = [
+pub const MODES: [(&str, Mode); 12] = [
     ("one", one),
     ("two", two),
     ("late", late),
@@ -18,6 +18,7 @@ pub const MODES: [(&str, Mode); 11] = [
     ("split", split),
     ("rolling", rolling),
     ("overload", overload),
+    ("stalls", stalls),
     ("pair", pair),
     ("power", power),
     ("chaos", chaos),
@@ -201,6 +202,21 @@ fn overload(seed: u64) -> Result<Wait, Failure> {
     let (changed, shards) = (world.control.rows_changed - before, world.control.plan.rows.len());
     demand!(changed <= 2 * shards, "storm", "{changed} changes of {shards} rows");
     unharmed(world, "overload", &[victim], 6000 * MS)
+}
+
+/// An uneven overload: now one gateway's workers stall and now another's, and seldom many at once.
+fn stalls(seed: u64) -> Result<Wait, Failure> {
+    let mut world = settled(seed, 9, 14, 3)?;
+    let (before, gap) = (world.control.rows_changed, world.random.between(300 * MS, 1500 * MS));
+    for _ in 0..40 {
+        let (victim, until) =
+            (world.random.pick(&world.living()), world.now + world.random.between(200 * MS, 900 * MS));
+        world.gateways.get_mut(&victim.number).unwrap().stall(until);
+        world.run(gap)?;
+    }
+    let (changed, shards) = (world.control.rows_changed - before, world.control.plan.rows.len());
+    demand!(changed <= 4 * shards, "storm", "{changed} changes of {shards} rows");
+    unharmed(world, "stalls", &[], 3000 * MS)
 }
 
 /// Two gateways, of which one is the only voter.
