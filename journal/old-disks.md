@@ -13,7 +13,7 @@ It can then help to elect a voter that lacks committed entries. In a test with t
 | **Count the writes that others rely on** | Built. |
 
 A disk counts its starts, votes, appends and snapshots as *promises*. Every message carries the count, and every gateway remembers the highest that it has seen of each disk, on its own disk too.
-A process that began at or below that count is told so. It drops its log and takes a new ID, and keeps its number. Beats go to all voters, so each knows within 100 ms.
+A process that began at or below that count is told so. It drops its log and takes a new ID, and keeps its number. Half of the ID stays, or a backup that was restored a second time would be taken for a stranger to that number. Beats go to all voters, so each knows within 100 ms.
 
 A process takes no part in Raft until most voters have answered it. A disk on which it is the only voter first asks its seeds and every member that it remembers. Without that, a founder's early backup elected itself and gave its workers an old plan.
 

@@ -2,7 +2,7 @@
 
 use crate::message::Claim;
 use crate::sightings::{Sighting, Sightings};
-use crate::state::{Holder, State, Step};
+use crate::state::{Holder, State, Step, are_copies};
 use moorline_log::{Id, Member, Micros, State::Up};
 
 /// A holder that is still heard after this long has not merely been restarted.
@@ -41,7 +41,12 @@ pub fn judge(state: &State, sightings: &Sightings, Sighting { process, beat, wai
         if is_same_disk && old.start >= process.start {
             return Verdict::Nothing;
         }
-        if !is_same_disk && ![Claim::Chosen(number), Claim::Given(number, old.disk)].contains(&beat.claim) {
+        let may_replace = match beat.claim {
+            Claim::Any => false,
+            Claim::Chosen(_) => true,
+            Claim::Given(_, disk) => are_copies(disk, old.disk),
+        };
+        if !is_same_disk && !may_replace {
             return Verdict::NumberInUse;
         }
         // The file's lock proves that the disk's last process has ended, unless the disk was copied to another host.

@@ -16,6 +16,17 @@ const NUMBERS_SKIPPED_BY_RECOVERY: u16 = 256;
 /// Raft's name for a voter. It is random and never used again, so a wiped disk cannot vote as its former self.
 pub type DiskId = u64;
 
+/// The half of an ID that a disk keeps when it takes a new one, so that all copies of a disk know each other.
+const LINEAGE: DiskId = !0 << 32;
+
+pub fn renewed(disk: DiskId) -> DiskId {
+    disk & LINEAGE | rand::random::<DiskId>() & !LINEAGE
+}
+
+pub fn are_copies(one: DiskId, other: DiskId) -> bool {
+    (one ^ other) & LINEAGE == 0
+}
+
 /// Of two with the same `id`, the greater has superseded the other.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct ClusterId {

@@ -121,7 +121,7 @@ impl Host {
                 tracing::warn!(
                     "the state directory is an old copy, or one of two, so this gateway joins as if it were empty"
                 );
-                (raft::erasure(), self.change_identity(|it| it.disk = rand::random()))
+                (raft::erasure(), self.change_identity(|it| it.disk = crate::state::renewed(disk)))
             }
         };
         writes.push(identity);

@@ -141,3 +141,19 @@ fn a_long_log_is_cut_short_and_still_serves_a_restart_and_a_late_voter() {
     world.settle(10_000);
     assert!(world.plan().version > version);
 }
+
+#[test]
+fn a_backup_keeps_its_number_however_often_it_is_restored() {
+    let mut world = World::cluster(3);
+    let (number, backup) = (world.id(1).number, copy_disk(&world.machines[1].disk, empty_disk()));
+    world.start(1);
+    for _ in 0..3 {
+        world.settle(10_000);
+        world.kill(1);
+        world.machines[1].disk = copy_disk(&backup, empty_disk());
+        world.start(1);
+        world.until(5000, "it is in", |world| world.state_of(world.id(1)).is_some());
+        assert_eq!(world.id(1).number, number);
+        world.until(10_000, "it votes", |world| world.voters().len() == 3);
+    }
+}
