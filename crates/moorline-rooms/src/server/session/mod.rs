@@ -128,7 +128,8 @@ impl Session {
     }
 
     pub fn prefetch(&self) {
-        std::hint::black_box(self.streams.first().map(|entry| entry.0));
+        let start = std::ptr::from_ref(self).cast::<u8>();
+        (0..size_of::<Self>() + 63).step_by(64).for_each(|at| branches::prefetch_read_data::<_, 0>(start.wrapping_add(at)));
     }
 
     pub fn on_data(&mut self, shared: &Shared, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
