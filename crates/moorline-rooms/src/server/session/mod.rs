@@ -128,8 +128,7 @@ impl Session {
     }
 
     pub fn prefetch(&self) {
-        let start = std::ptr::from_ref(self).cast::<u8>();
-        (0..size_of::<Self>() + 63).step_by(64).for_each(|at| branches::prefetch_read_data::<_, 0>(start.wrapping_add(at)));
+        std::hint::black_box(self.streams.first().map(|entry| entry.0));
     }
 
     pub fn on_data(&mut self, shared: &Shared, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {

@@ -22,7 +22,6 @@ pub(super) struct Seated {
     is_welcomed: bool,
     is_named: bool,
     is_leaving: bool,
-    gathering: (u8, u32),
 }
 
 impl Seated {
@@ -51,7 +50,7 @@ impl Seated {
         let news = Arc::<News>::default();
         let seat = turn.take_seat(stream, &turn.room(room, &Frames), join, Box::new(ForStream(news.clone())));
         turn.set_lasting(stream, true);
-        Some(Self { seat: seat.ok()?, room, news, is_welcomed: false, is_named, is_leaving: false, gathering: (0, 0) })
+        Some(Self { seat: seat.ok()?, room, news, is_welcomed: false, is_named, is_leaving: false })
     }
 
     pub fn room(&self) -> u64 {
@@ -74,7 +73,7 @@ impl Seated {
     pub fn on_frame(
         &mut self,
         Shared { hooks, limits }: &Shared,
-        turn: &mut Turn<'_>,
+        turn: &Turn<'_>,
         player: &Bytes,
         rate: &mut Rate,
         frame: Up<'_>,
@@ -90,18 +89,6 @@ impl Seated {
                     self.seat.postpone_reading();
                     return Ok(Err(Full));
                 }
-                static GATHERS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("GATHER").is_some());
-                let now_ms = (now.0 / 1000) as u32;
-                if now_ms.wrapping_sub(self.gathering.1) > 2000 {
-                    self.gathering = (0, now_ms);
-                }
-                self.gathering.0 += 1;
-                if self.gathering.0 == 8 && *GATHERS {
-                    self.gathering = (0, now_ms);
-                    // The worker that has the timers of the room's stripe.
-                    turn.move_to(usize::from(moorline_log::RoomId::Players(self.room).shard(moorline_log::SHARDS)) % 16);
-                }
-                self.gathering.0 %= 8;
                 let cost = (message.len() + player.len()) as u64 + MESSAGE_COST;
                 let published = self.publish(&**hooks, player, message, lifetime_ms);
                 return Ok(published.inspect(|()| rate.charge(now, per_second, cost)));
