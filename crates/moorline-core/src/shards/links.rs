@@ -28,8 +28,8 @@ const ASKED_AT_ONCE: usize = 3;
 const CUT_OFF_TICKS: u32 = 15;
 
 pub(super) enum Input {
-    /// A predecessor's node.
-    Saved(Vec<u8>),
+    /// A predecessor's node, and what it copied ahead of that.
+    Saved(Vec<u8>, Box<moorline_log::ledger::Histories>),
     Plan(Arc<Plan>),
     Link(Id, Option<Link>),
     /// So many of the inbox's next bytes.
@@ -154,7 +154,7 @@ impl Shards {
         let mut unread = &bytes[..];
         for input in inputs.drain(..) {
             match input {
-                Input::Saved(saved) => self.restore(index, stripe, &saved),
+                Input::Saved(saved, histories) => self.restore(index, stripe, &saved, *histories),
                 Input::Plan(plan) => {
                     assert_eq!(plan.rows.len(), self.0.shard_count.into(), "the cluster has another number of shards");
                     stripe.node.adopt(&plan, now.0);

@@ -7,8 +7,28 @@ use crate::connection::Context;
 use crate::endpoint::lock;
 use crate::take_over::record::{self, Kind};
 use moorline_log::Node;
+use moorline_log::ledger::Histories;
 
 impl Shards {
+    /// Those of this partition's stripes.
+    pub(crate) fn own_shards(&self, cx: &Context) -> Vec<u16> {
+        (0..self.0.shard_count).filter(|&shard| usize::from(shard) % STRIPES % cx.partitions == cx.partition).collect()
+    }
+
+    /// Appends the histories of a shard's rooms while they are still served. They are most of what passes, and would take a
+    /// large gateway longer than a freeze may.
+    pub(crate) fn copy_ahead(&self, shard: u16, out: &mut Vec<u8>) {
+        let index = usize::from(shard) % STRIPES;
+        self.with(index, |stripe| {
+            if stripe.node.rooms_of(shard).next().is_some() {
+                record::put(out, Kind::Histories, 0, |out| {
+                    out.push(index as u8);
+                    stripe.node.rooms_of(shard).for_each(|room| record::put_bytes(out, |out| room.copy_ahead(out)));
+                });
+            }
+        });
+    }
+
     /// Appends the records of this partition's stripes. The workers are frozen, so whatever is submitted later stays here, and
     /// is answered only if the take-over is abandoned.
     pub(crate) fn save(&self, cx: &Context, out: &mut Vec<u8>) {
@@ -25,8 +45,9 @@ impl Shards {
     }
 
     /// In the stripe's first turn, which keeps this out of the freeze.
-    pub(super) fn restore(&self, index: usize, stripe: &mut Stripe, saved: &[u8]) {
-        match Node::restore(part(index, self.0.shard_count), saved, stripe.limits, stripe.now.0) {
+    pub(super) fn restore(&self, index: usize, stripe: &mut Stripe, saved: &[u8], mut histories: Histories) {
+        let (part, complete) = (part(index, self.0.shard_count), |room: &mut _| histories.complete(room));
+        match Node::restore_with(part, saved, stripe.limits, stripe.now.0, complete) {
             Ok(node) => {
                 stripe.node = node;
                 stripe.rooms.lose_all();
@@ -40,10 +61,11 @@ impl Shards {
 
 impl Endpoint {
     /// `None` if the record is malformed.
-    pub(crate) fn restore_rooms(&self, record: &[u8]) -> Option<()> {
-        let (&index, saved) = record.split_first().filter(|_| self.cluster().is_none())?;
-        let shards = self.start_shards();
-        lock(&shards.0.slots.get(usize::from(index))?.inbox).inputs.push(Input::Saved(saved.to_vec()));
+    pub(crate) fn restore_rooms(&self, index: u8, saved: &[u8], histories: Histories) -> Option<()> {
+        let shards = self.cluster().is_none().then(|| self.start_shards())?;
+        lock(&shards.0.slots.get(usize::from(index))?.inbox)
+            .inputs
+            .push(Input::Saved(saved.to_vec(), Box::new(histories)));
         shards.mark(index.into());
         Some(())
     }

@@ -6,6 +6,7 @@ use crate::Endpoint;
 use crate::connection::Key;
 use crate::snapshot::Writer;
 use bytes::Buf;
+use moorline_log::ledger::Histories;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Default)]
@@ -23,13 +24,22 @@ pub struct Sorter {
     /// Records whose slot has changed partition, since its connection moved or another has taken it.
     held: BTreeMap<u32, Vec<u8>>,
     groups: Vec<Vec<u8>>,
+    /// By stripe, until its rooms come.
+    histories: BTreeMap<u8, Histories>,
     writer: Writer,
 }
 
 impl Sorter {
     /// For an endpoint that has a [`Heritage`](super::Heritage).
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, slots: Vec::new(), held: BTreeMap::new(), groups: Vec::new(), writer: Writer::local() }
+        Self {
+            endpoint,
+            slots: Vec::new(),
+            held: BTreeMap::new(),
+            groups: Vec::new(),
+            histories: Default::default(),
+            writer: Writer::local(),
+        }
     }
 
     /// What the workers need to read their records.
@@ -49,7 +59,17 @@ impl Sorter {
                 }
                 Kind::Datagram | Kind::ScopedDatagram => shares[record.partition].extend_from_slice(record.whole),
                 Kind::Group => self.groups.push(record.body.to_vec()),
-                Kind::Rooms => self.endpoint.restore_rooms(record.body).ok_or(Unfit::Unreadable)?,
+                Kind::Rooms => {
+                    let stripe = record.body.try_get_u8()?;
+                    let histories = self.histories.remove(&stripe).unwrap_or_default();
+                    self.endpoint.restore_rooms(stripe, record.body, histories).ok_or(Unfit::Unreadable)?
+                }
+                Kind::Histories => {
+                    let histories = self.histories.entry(record.body.try_get_u8()?).or_default();
+                    while !record.body.is_empty() {
+                        histories.add(record::take_bytes(&mut record.body)?).ok_or(Unfit::Unreadable)?;
+                    }
+                }
                 Kind::Chunk => self.writer.chunks.insert(record.body.try_get_u64()?, record.body),
             }
         }

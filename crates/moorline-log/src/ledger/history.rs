@@ -193,6 +193,16 @@ impl History {
         start.unwrap_or(mark)
     }
 
+    /// Puts `earlier` ahead of its own records, if that ends where they begin.
+    pub fn follow(&mut self, mut earlier: Self) {
+        if earlier.head == self.start {
+            earlier.seal();
+            earlier.chunks.append(&mut self.chunks);
+            (self.start, self.chunks) = (earlier.start, earlier.chunks);
+            self.chunks_len += earlier.chunks_len;
+        }
+    }
+
     /// `None` if a record is broken.
     pub fn load(start: Mark, mut packed: &[u8]) -> Option<Self> {
         let (mut history, mut mark) = (Self { start, head: start, ..Self::default() }, start);

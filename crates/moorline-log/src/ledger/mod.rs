@@ -22,11 +22,13 @@ mod tests;
 pub use command::{Command, Join, Position, Start, Turn};
 pub use event::{End, Entry, Event, Events, Welcome};
 pub use history::{HistoryLimits, Replay, Replayed};
+pub use saved::Histories;
 
 use crate::{Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
 use rules::Context;
 use seats::{Name, Seats, State};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 /// How long a player's seat is kept once it is not present. After that its undecided messages stay unknown.
@@ -44,6 +46,8 @@ pub struct Ledger {
     /// Those that the room has heard come, and not go. A join need not search a large room's seats for them.
     present: BTreeSet<Name>,
     history: History,
+    /// A successor has been given the history up to this index.
+    copied_ahead: Cell<u64>,
 }
 
 impl Room for Ledger {
@@ -59,6 +63,7 @@ impl Room for Ledger {
             seats: Seats::default(),
             present: BTreeSet::new(),
             history: History::default(),
+            copied_ahead: Cell::new(0),
         }
     }
 

@@ -372,6 +372,26 @@ fn a_restored_copy_goes_on_as_the_original_does() {
 }
 
 #[test]
+fn a_history_that_was_copied_ahead_is_left_out_and_joined_up_again() {
+    for later in [0, 1, 30] {
+        let (mut bench, mut ahead, mut histories) = (Bench::pair(), Vec::new(), Histories::default());
+        let message = |number: u64| number.to_string().repeat(100);
+        (1..=30).for_each(|number| bench.say(B, 2, number, &message(number)));
+        bench.ledger.copy_ahead(&mut ahead);
+        (31..31 + later).for_each(|number| bench.say(B, 2, number, &message(number)));
+        let (saved, original) = (bench.saved(), bench.resume(A, 3, "ada", 2));
+        assert!(saved.len() < 100 + 210 * later as usize && original[1].len() > 5000);
+
+        bench.ledger = Ledger::restore(&saved).unwrap();
+        assert!(bench.resume(A, 3, "ada", 2)[1].contains("gap"));
+        bench.ledger = Ledger::restore(&saved).unwrap();
+        histories.add(&ahead).unwrap();
+        histories.complete(&mut bench.ledger);
+        assert_eq!(bench.resume(A, 3, "ada", 2), original);
+    }
+}
+
+#[test]
 fn version_1_stays_readable_and_a_damaged_room_is_refused() {
     const SAMPLE: &[u8] = b"\x01\xc3\x8e\xc2\x9a\xdb\xb9\xeb\xda\x8a\x01\x00\x02\x02\
         \x03ada\x00\x01\x01\x01\x01\x01\x01\x01\x00\xb0\xea\x01\x01\

@@ -91,7 +91,23 @@ impl<R: Room> Node<R> {
     }
 
     /// A lone node that goes on with the saved logs. To their rooms it is a new gateway, and the old one has ended.
-    pub fn restore(part: Part, mut bytes: &[u8], settings: R::Settings, now: Micros) -> Result<Self, RestoreError> {
+    pub fn restore(part: Part, bytes: &[u8], settings: R::Settings, now: Micros) -> Result<Self, RestoreError> {
+        Self::restore_with(part, bytes, settings, now, |_| {})
+    }
+
+    /// The rooms of one of its shards, so that their bulk can be copied ahead of [`Self::save`] in bounded steps.
+    pub fn rooms_of(&self, shard: u16) -> impl Iterator<Item = &R> {
+        self.shards[self.place_of(shard)].copy().into_iter().flat_map(|copy| copy.machine.rooms().values())
+    }
+
+    /// [`Self::restore`], where `complete` gives each room what was copied ahead.
+    pub fn restore_with(
+        part: Part,
+        mut bytes: &[u8],
+        settings: R::Settings,
+        now: Micros,
+        mut complete: impl FnMut(&mut R),
+    ) -> Result<Self, RestoreError> {
         use RestoreError::Malformed;
         match wire::take(&mut bytes).ok_or(Malformed)? {
             VERSION => {}
@@ -108,7 +124,9 @@ impl<R: Room> Node<R> {
             (machine.index, machine.now) = (index, clock);
             for _ in 0..rooms {
                 let (id, room): (RoomId, &Bytes) = wire::take(&mut bytes).ok_or(Malformed)?;
-                machine.install(id, R::restore(room).ok_or(Malformed)?);
+                let mut room = R::restore(room).ok_or(Malformed)?;
+                complete(&mut room);
+                machine.install(id, room);
             }
             *shard = Shard::new(Some(Copy::new(machine, 0, clock, now)));
             logs.push(log);

@@ -85,6 +85,29 @@ mod take_overs {
     }
 
     #[tokio::test(flavor = "multi_thread")]
+    async fn each_rooms_history_passes_whole_through_one_take_over_after_another() {
+        let scene = Scene::new();
+        let mut servers = vec![start(&scene, ANY_PORT)];
+        let (at, message) = (servers[0].local_addr(), |number: usize| format!("{number:300}"));
+        let session = scene.session(at, "ada");
+        let rooms = Vec::from_iter((1..=20).map(|room| session.join(room)));
+        for round in 0..3 {
+            for room in &rooms {
+                (10 * round..10 * round + 10).for_each(|number| _ = room.publish(message(number)).unwrap());
+                soon(room.decided()).await;
+            }
+            servers.push(start(&scene, at));
+        }
+        let late = scene.session(at, "bo");
+        for room in (1..=20).map(|room| late.join_from(room, Start::Oldest)) {
+            expect(&room, &["in with ", "+ada"]).await;
+            for number in 0..30 {
+                assert_eq!(next(&room).await, format!("ada: {}", message(number)));
+            }
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
     async fn rooms_can_be_added_and_taken_away_again_with_no_raw_connection_lost() {
         let scene = Scene::new();
         let serve =
