@@ -1,0 +1,47 @@
+# The gateway's side of rooms
+
+## The problem
+
+A backend on raw streams framed its messages, parked its tasks with hand-made states, and dialled itself to hear a room. The guide's program took 151 lines.
+[The prototype](resuming-rooms.md) took those away, but it owned the whole connection, posted to each member, polled its rooms, and had no limits, moves or take-overs.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the layer stands | A `Layer` with its own ALPN, as WebTransport is, or a wrapper of the application's service. | The wrapper. Streams are told apart by their first four bytes, so it works under WebTransport, and in front of handlers and listeners alike. The price is that a raw stream is announced only at its first byte. |
+| How a late reply reaches the worker | A message to the handler, or a slot and a wake-up. | The slot. A message that is queued in a take-over's freeze closes its connection. The frame that asked stays unread, so a successor simply asks again, and nothing about the call is saved. |
+| What passes a move | Seats with their cursors, or only the login. | The login. Each room's stream is reset, and resumes by the path that every fault takes. |
+| The saved form | Always wrapped, or only if the connection has used rooms. | Only then, so that rooms can be added to a running server by a take-over, and taken away again. |
+| A game server's member | Its own queue and fates, or the phone's rules over a pipe. | The phone's rules. It costs a copy for each message, and there is one definition of a fate. |
+| A game server's name | A name of its choosing, as in the prototype. | None. A player who logged in as "referee" could have taken its seat. Names in the ledger begin with a byte that says which kind they are. |
+| A flood | The connection's receive rate, a rate for each seat, or one for each connection's rooms. | The last. The receive rate would slow raw uploads too, and a seat's allowance could be renewed by joining again. Without any, one player could push 4 MiB of history out in a moment, and give others gaps. |
+
+## Cost
+
+`moorline phones workloads/harbor.toml --phones 8000 --duration 10`, with `--failover` for raw groups and with `--rooms`, against one gateway of the `quick` profile.
+The runs alternated. The machine's 32 cores had a load of about 100, so caches were cold, and the phones' own lag made the runs' delays invalid.
+
+| Gateway's µs for each delivered message | Raw groups | Rooms | Ratio |
+|---|---|---|---|
+| Two workers, three runs | 18.5, 18.1, 17.9 | 21.1, 20.8, 21.0 | 1.15 |
+| The same, three more | 17.9, 18.0, 18.4 | 20.6, 21.5, 20.3 | 1.15 |
+| With a prefetch of the session | | 20.0, 21.0, 21.3 | 1.15 |
+| With that, and busy players moved to one worker for each room | | 19.5, 20.6, 20.9 | 1.12 |
+| One worker, two runs | 13.2, 13.7 | 14.8, 16.0 | 1.14 |
+
+Packets were the same within 1% from the gateway, and no more to it. A phone took about 7,700 bytes for 6,100, with 10 s of history.
+**The target of 1.1 times the CPU is missed.** Neither trial gained more than the runs' spread, so neither was kept.
+
+A lone gateway's raw group is only an append to a shared buffer. A room's message also goes through the log's node, the ledger and the history. Of 3,000 more samples
+in a profile, the node's flush had 218, the seat's submit with its lock 212, copying 206, the session's prefetch 117, finding the room 103 and finding the seat 88. The rest was spread thin.
+The next thing to try is to have a lone node apply a command as it is submitted, with no queue, log or feed between.
+
+## A take-over's freeze
+
+TAKEOVER
+
+## What else the tests found
+
+- A game server in a process that had handed over waited for ever, since that process's nodes stopped only at its shutdown.
+- A game server was not told who was present, since the list went only to members that were themselves announced.
