@@ -48,6 +48,18 @@ That still let one player ask for 128 replays at once. The gateway cannot charge
 So the ledger charges the member: the longest history in 10 s, after two at once, and past that a gap. The account is not replicated, which is safe because all that it
 can do is what trimming does. It is kept for each member and not for the room, or one player could give the others gaps.
 
+## A dead session's late join
+
+At first any first join of another instance took the seat. A test on real processes found the flaw. A session's join waited at a gateway that was cut off, the app
+was restarted and entered elsewhere, and when the cut healed the old join replaced the living session for good (1 of 144 phones).
+
+| Option | Why not, or what it costs |
+|---|---|
+| The gateway stamps the join with its clock | A paused gateway reads the dead join from its socket later, and stamps it as new. |
+| The phone stamps it | A device whose clock is behind could never take its seat. |
+| The ledger takes the instance's second join | Two gateways on the wrong side of a split may each hold one. |
+| The ledger names the seat, and only a join that names it too replaces it | Chosen. The gateway names it only in a JOIN that it reads after that answer, on the same connection. It costs a round trip when a player changes session, and clients need no change. |
+
 ## What it does not do
 
 - With a gap, a phone learns only the last refused number. Its earlier undecided messages are unknown, although the log has decided them.

@@ -101,8 +101,18 @@ fn measure(gateways: usize, shards: u16, rate: usize) {
             let (gateway, turn) = (below(gateways), members.len() as u64);
             let (member, start) = (&turn.to_le_bytes()[..], Start::Seat);
             let (is_first, sees_past, is_announced) = (true, false, false);
-            let join =
-                Join { turn, member, instance: 1, attempt: 1, is_first, start, sees_past, is_announced, grace_ms: 0 };
+            let join = Join {
+                turn,
+                member,
+                instance: 1,
+                attempt: 1,
+                is_first,
+                replaces: 0,
+                start,
+                sees_past,
+                is_announced,
+                grace_ms: 0,
+            };
             cluster.submit(gateway, room, Command::Join(join));
             members.push((gateway, room, 0));
         }

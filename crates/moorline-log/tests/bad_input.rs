@@ -37,6 +37,7 @@ fn play(place: usize, replacement: &[u8]) -> (usize, bool) {
                 attempt: 1,
                 is_first,
                 start,
+                replaces: 0,
                 sees_past,
                 is_announced,
                 grace_ms: 0,

@@ -30,6 +30,7 @@ impl Stripe {
             attempt: 0,
             is_first: true,
             start,
+            replaces: 0,
             sees_past: true,
             is_announced: false,
             grace_ms: MOVE_GRACE_MS,

@@ -40,6 +40,8 @@ pub struct Join<'a> {
     pub attempt: u64,
     /// Asks for a new seat, in place of any that the member has.
     pub is_first: bool,
+    /// The seat that an [`End::Contested`](super::End::Contested) has named, if the member asked again after that. Else 0.
+    pub replaces: u64,
     /// Where to hear from.
     pub start: Start,
     /// Whether it may hear entries from before its seat began.

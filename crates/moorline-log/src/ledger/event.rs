@@ -16,6 +16,9 @@ pub enum End {
     Replaced,
     /// The seat goes on without this turn: a later join has it, or may have it.
     Fenced,
+    /// A first join has found the seat with this number in another instance's hands. It may have waited at a gateway
+    /// since before that seat began, so it gets the seat only if its member is still there to ask again.
+    Contested(u64),
 }
 
 /// What takes a position in a room.

@@ -21,6 +21,9 @@ impl Ledger {
             Some(seat) if is_same && join.attempt <= seat.attempt => Some(End::Fenced),
             // Or two devices would take the seat from each other for ever, and one that was away would miss a kick.
             Some(_) if !is_same && !join.is_first => Some(End::Replaced),
+            Some(seat) if !is_same && seat.number != join.replaces && !matches!(seat.state, State::Ended { .. }) => {
+                Some(End::Contested(seat.number))
+            }
             _ => None,
         };
         if let Some(end) = refusal {

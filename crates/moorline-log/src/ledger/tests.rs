@@ -51,6 +51,7 @@ fn first(turn: Turn, member: &str) -> Join<'_> {
         instance: 1,
         attempt: turn,
         is_first: true,
+        replaces: 0,
         start,
         sees_past: true,
         is_announced: true,
@@ -174,10 +175,27 @@ fn a_second_device_replaces_the_first_for_good() {
     let mut bench = Bench::pair();
     bench.say(A, 1, 1, "old");
     bench.take(B);
-    bench.run(B, Command::Join(Join { instance: 2, attempt: 1, start: Start::Oldest, ..first(9, "ada") }));
+    bench.run(B, Command::Join(Join { instance: 2, attempt: 1, ..first(8, "ada") }));
+    assert_eq!(bench.take(B), ["Ended(8, Contested(1))"]);
+    bench.run(B, Command::Join(Join { instance: 2, attempt: 2, replaces: 1, start: Start::Oldest, ..first(9, "ada") }));
     assert_eq!(bench.take(A), ["3 old by 1", "Ended(1, Replaced)"]);
     assert_eq!(bench.take(B), ["welcome 9: seat 3 count 0 at 0 [+ada] [+bo] [old]"]);
     assert_eq!(bench.resume(A, 3, "ada", 3), ["Ended(3, Replaced)"]);
+}
+
+#[test]
+fn the_late_joins_of_a_dead_session_leave_the_living_one_its_seat() {
+    let mut bench = Bench::pair();
+    bench.run(A, Command::Join(Join { instance: 3, replaces: 1, ..first(3, "ada") }));
+    bench.run(A, Command::Detach(3));
+    bench.take(A);
+    // The second had been told of the seat before the living session took it.
+    for (turn, replaces) in [(4, 0), (5, 1)] {
+        bench.run(B, Command::Join(Join { instance: 2, replaces, ..first(turn, "ada") }));
+        assert_eq!(bench.take(B), [format!("Ended({turn}, Contested(3))")]);
+    }
+    bench.run(A, Command::Join(Join { instance: 3, ..bench.again(6, "ada", 2) }));
+    assert_eq!(bench.take(A), ["welcome 6: seat 3 count 0 at 2"]);
 }
 
 #[test]

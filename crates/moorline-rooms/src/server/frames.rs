@@ -5,7 +5,7 @@ use moorline_core::rooms::{Format, Listener, Loss};
 use moorline_log::ledger::{self, End, Entry, Start, Welcome};
 use smallvec::SmallVec;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Release};
 
 /// A member's name in a ledger begins with one of these, so that no player can take a game server's seat.
 const PLAYER: u8 = 0;
@@ -83,7 +83,7 @@ pub(super) fn put_end(end: End, out: &mut Vec<u8>) {
         End::Closed => (Cause::Kicked, "the room was closed"),
         End::Replaced => (Cause::Replaced, ""),
         // A FIN with no END has the phone join again.
-        End::Fenced => return,
+        End::Fenced | End::Contested(_) => return,
     };
     Down::End { cause, reason: reason.as_bytes() }.put(out);
 }
@@ -106,6 +106,8 @@ impl Format for Frames {
 pub(super) struct News {
     pub is_welcomed: AtomicBool,
     pub is_cut_off: AtomicBool,
+    /// The number of another session's seat that its join has met, or 0.
+    pub contested: AtomicU64,
 }
 
 /// Hears for a phone's stream.
@@ -118,6 +120,9 @@ impl Listener for ForStream {
     }
 
     fn on_ended(&mut self, end: End, out: &mut Vec<u8>) {
+        if let End::Contested(seat) = end {
+            self.0.contested.store(seat, Release);
+        }
         put_end(end, out);
     }
 

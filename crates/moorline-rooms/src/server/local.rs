@@ -123,6 +123,7 @@ impl Driver {
             instance: self.instance,
             attempt,
             is_first: asked.is_first,
+            replaces: 0,
             start: frames::start_of(&asked),
             sees_past: true,
             is_announced: false,

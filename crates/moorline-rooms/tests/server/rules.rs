@@ -104,6 +104,19 @@ async fn a_second_device_replaces_the_first_and_nobody_else_notices() {
 }
 
 #[tokio::test]
+async fn another_sessions_first_join_takes_the_seat_only_by_asking_again() {
+    let (scene, server) = Scene::started();
+    let living = scene.member(server.local_addr(), "ada", 1).await;
+    let other = scene.stock_phone(server.local_addr(), "ada").await;
+    assert_eq!(Frames::open(&other, &[first_join(1, 1)]).await.next().await.unwrap(), "FIN");
+    living.publish("still here").unwrap();
+    living.hurry();
+    expect(&living, &["Confirmed still here"]).await;
+    let _stream = Frames::joined(&other, 1, 2).await;
+    expect(&living, &["Replaced"]).await;
+}
+
+#[tokio::test]
 async fn a_phone_that_vanishes_leaves_after_its_grace() {
     let (scene, server) = Scene::started();
     let ada = scene.member(server.local_addr(), "ada", STRICT).await;

@@ -70,7 +70,18 @@ impl Listener for Heard {
 
 fn join(member: &[u8], attempt: u64) -> Join<'_> {
     let (is_first, start) = (attempt == 0, Start::Seat);
-    Join { turn: 0, member, instance: 1, attempt, is_first, start, sees_past: false, is_announced: false, grace_ms: 0 }
+    Join {
+        turn: 0,
+        member,
+        instance: 1,
+        attempt,
+        is_first,
+        replaces: 0,
+        start,
+        sees_past: false,
+        is_announced: false,
+        grace_ms: 0,
+    }
 }
 
 /// Seats each connection as the next that the test has named.

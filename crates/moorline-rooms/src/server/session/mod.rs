@@ -15,6 +15,8 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 const REASON_MAX: usize = 1024;
+/// A contest that is forgotten costs its join another round trip.
+const CONTESTS_MAX: usize = 64;
 
 #[derive(Default)]
 enum Login {
@@ -33,7 +35,8 @@ enum Role {
     Opening,
     /// In these three, its first frame stays unread until the application has replied.
     Login(Pending<Bytes>),
-    Join(Pending<Terms>),
+    /// With the seat that it may replace.
+    Join(Pending<Terms>, u64),
     Request(Pending<Bytes>),
     Seated(Seated),
     /// It has been finished or reset.
@@ -90,6 +93,8 @@ pub(super) struct Session {
     joins: Rate,
     /// For all of its rooms, so that joining again earns nothing.
     published: Rate,
+    /// Those of [`Seated::contest`] whose streams are gone, the oldest first.
+    contests: Vec<(u64, u64)>,
     askers: Vec<oneshot::Sender<Bytes>>,
 }
 
@@ -124,7 +129,7 @@ impl Session {
     }
 
     pub fn awaits_reply(&self) -> bool {
-        self.roles().any(|role| matches!(role, Role::Login(_) | Role::Join(_) | Role::Request(_)))
+        self.roles().any(|role| matches!(role, Role::Login(_) | Role::Join(..) | Role::Request(_)))
     }
 
     pub fn prefetch(&self) {
@@ -212,8 +217,8 @@ impl Session {
                 Some(answer) => self.on_login_reply(turn, instance, answer),
                 None => Step::Wait,
             },
-            (Role::Join(pending), Up::Join(join)) => match pending.poll(turn, stream) {
-                Some(Ok(terms)) => self.seat(turn, stream, &join, terms),
+            (Role::Join(pending, replaces), Up::Join(join)) => match pending.poll(turn, stream) {
+                Some(Ok(terms)) => self.seat(turn, stream, (&join, *replaces), terms),
                 Some(Err(refusal)) => Step::refuse(refusal),
                 None => Step::Wait,
             },
@@ -245,7 +250,7 @@ impl Session {
             (Up::Join(join), Login::Passed { player, .. }) => {
                 let is_in_room = |role: &&Role| match role {
                     Role::Seated(seated) => !seated.is_leaving() && seated.room() != join.room,
-                    other => matches!(other, Role::Join(_)),
+                    other => matches!(other, Role::Join(..)),
                 };
                 if self.roles().filter(is_in_room).count() >= limits.rooms {
                     Step::end(Cause::Full, &format!("a connection may be in {} rooms", limits.rooms))
@@ -257,7 +262,8 @@ impl Session {
                     Step::TryAgain
                 } else {
                     self.joins.charge(turn.now(), limits.joins_per_second, 1);
-                    Step::Become(Role::Join(Pending::ask(&self.calls, |reply| hooks.on_join(player, join.room, reply))))
+                    let pending = Pending::ask(&self.calls, |reply| hooks.on_join(player, join.room, reply));
+                    Step::Become(Role::Join(pending, self.contested_seat(join.room)))
                 }
             }
             (Up::Request { number, body }, &Login::Passed { instance, ref player }) => {
@@ -265,6 +271,18 @@ impl Session {
                 Step::Become(Role::Request(Pending::ask(&self.calls, ask)))
             }
         })
+    }
+
+    /// A JOIN that is read after the log has named another session's seat shows that this phone was alive since that began.
+    fn contested_seat(&self, room: u64) -> u64 {
+        let open =
+            self.roles().filter_map(|role| if let Role::Seated(seated) = role { seated.contest() } else { None });
+        self.contests.iter().copied().chain(open).filter(|it| it.0 == room).last().map_or(0, |it| it.1)
+    }
+
+    fn note_contest(&mut self, seated: &Seated) {
+        self.contests.extend(seated.contest());
+        self.contests.drain(..self.contests.len().saturating_sub(CONTESTS_MAX));
     }
 
     fn on_login_reply(&mut self, turn: &mut Turn<'_>, instance: u64, answer: Result<Bytes, Refusal>) -> Step {
@@ -292,7 +310,7 @@ impl Session {
         Step::answer(Down::Hello)
     }
 
-    fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: &Join, terms: Terms) -> Step {
+    fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: (&Join, u64), terms: Terms) -> Step {
         let Login::Passed { instance, player } = &self.login else { unreachable!("a join waits for the login") };
         if !turn.has_rooms() {
             return Step::end(Cause::Denied, NO_ROOMS);
@@ -307,7 +325,10 @@ impl Session {
         match std::mem::replace(&mut self.streams[at].1, Role::Done) {
             // Its answer may still be read.
             Role::Done => return,
-            Role::Seated(seated) => seated.reset(),
+            Role::Seated(seated) => {
+                self.note_contest(&seated);
+                seated.reset();
+            }
             _ => {}
         }
         turn.reset(stream, CODE_AGAIN);
@@ -317,6 +338,9 @@ impl Session {
     pub fn on_send_ended(&mut self, turn: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
         let at = self.at(stream);
         let (_, role) = self.streams.remove(at);
+        if let Role::Seated(seated) = &role {
+            self.note_contest(seated);
+        }
         if self.streams.len() <= self.streams.inline_size() {
             self.streams.shrink_to_fit();
         }
@@ -335,7 +359,7 @@ impl Session {
 
     pub fn save(&self) -> Saved {
         let saved_role = |role: &Role| match role {
-            Role::Opening | Role::Login(_) | Role::Join(_) | Role::Request(_) => SavedRole::Opening,
+            Role::Opening | Role::Login(_) | Role::Join(..) | Role::Request(_) => SavedRole::Opening,
             Role::Seated(_) => SavedRole::Seated,
             Role::Done => SavedRole::Done,
         };

@@ -31,7 +31,7 @@ impl Seated {
         stream: StreamId,
         player: &[u8],
         instance: u64,
-        join: &wire::Join,
+        (join, replaces): (&wire::Join, u64),
         Terms { has_presence, is_named, sees_past, grace_ms }: Terms,
     ) -> Option<Self> {
         let (member, start) = (&frames::player_member(player), frames::start_of(join));
@@ -42,6 +42,7 @@ impl Seated {
             instance,
             attempt,
             is_first,
+            replaces,
             start,
             sees_past,
             is_announced: has_presence,
@@ -59,6 +60,11 @@ impl Seated {
 
     pub fn is_leaving(&self) -> bool {
         self.is_leaving
+    }
+
+    /// Its room, and the other session's seat there that has kept it out.
+    pub fn contest(&self) -> Option<(u64, u64)> {
+        Some((self.room, self.news.contested.load(Acquire))).filter(|contest| contest.1 != 0)
     }
 
     pub fn is_cut_off(&self) -> bool {
