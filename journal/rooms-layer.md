@@ -39,7 +39,12 @@ The next thing to try is to have a lone node apply a command as it is submitted,
 
 ## A take-over's freeze
 
-TAKEOVER
+A lone gateway's ledgers first passed whole, in the freeze. Tests with a few rooms could not show what that cost. With `workloads/deploy.toml` and 5,000 phones on that machine,
+three take-overs froze for 35, 76 and 112 ms, at 5, 13 and 21 s. With raw groups they took 13, 38 and 10 ms. The freeze grew with the history, and past 400 ms it is abandoned,
+so a full gateway could never have been replaced.
+
+Passing only the newest history would have bounded it, at the price of gaps. So each room's history is copied in the first round instead, a shard at a time, while the gateway
+serves. The freeze has the seats and what came since, and the successor joins the two. If they do not meet, the room only has less history.
 
 ## What else the tests found
 
