@@ -626,3 +626,19 @@ fn a_members_finish_at_a_second_commit_is_not_dropped_while_an_older_log_is_unre
     read_logs(&scene.world[scene.gateway].endpoint);
     Ending::MembersFinish.check(&mut scene, &phone);
 }
+
+/// A known issue: the logs are still suspended while `on_taken_over` runs.
+#[test]
+#[should_panic(expected = "it has heard more")]
+fn a_member_that_is_finished_after_the_last_records_does_not_hear_what_on_taken_over_publishes() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let (mut member, successor) = (Some(host.take_member()), host.clone());
+    scene.before_commit = Box::new(move || {
+        member.take().unwrap().finish();
+        successor.latest().group(0).publish(b"secret").unwrap();
+    });
+    scene.deploy();
+    scene.world.run_for(SECOND);
+    assert_eq!(phone.read_end(STREAM), Some(Ok(())));
+    assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
+}
