@@ -31,10 +31,10 @@ Of control:
 - **C4.** A member becomes `Lapsed` only after the committed plan has had it `Silent` for all of its `lease_s`, by one leader's clock. Each new leader counts afresh.
 - **C5.** `Renewed(t)` follows a plan that was current at some time after `t`. That is a Raft read. The leader remembers nothing of it.
 
-Of the world: clocks' rates differ by under an eighth, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
+Of the world: clocks' rates differ by under an eighth, no clock stops while its machine is suspended, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
 
 An operator's word can be wrong. The process that was taken for ended then goes on serving behind its cut, and its successor may reset its phones. It shuts down as soon as it hears a plan without itself.
-No design can do better and also keep a gateway's own connections independent of the cluster.
+The same holds after a `recover` that has lost a member's admission. No design can do better and also keep a gateway's own connections independent of the cluster.
 
 ## The rules
 
@@ -98,4 +98,38 @@ Its control is one plan, changed in one order by the real planner. Beats and ans
 - **My first rule for a target was that the plan must have it `Up`.** A pause of 400 ms then stopped moves to it until Raft had committed its return. Its grant already shows that it runs, so it need only be a holder.
 - **A link to a removed process was left to its probes**, so removal took 2.3 s more to end the wait.
 - **A dial that reaches the wrong process fails in a millisecond.** Among judges that lasted a second. A plan keeps a silent member's address for minutes, so such a dial now waits 300 ms before the next.
+- **A gateway that restarted with no majority did not know where its moved connections were.** This one was found by reading. It now dials its siblings at its first plan, and they tell it.
 - An evacuation whose siblings were all full could begin its drain a second late, on either layer. It counted a sibling that had just declined as a place to go.
+
+With those fixes, 3,000 fresh seeds of `--cluster --control` and 3,000 of `--moves --control` passed. A harsh seed no longer excuses a connection that was closed because its gateway went out.
+
+| planted bug | caught by |
+|---|---|
+| Connections are adopted with no lease | P2 reset, within 15 seeds |
+| A lease lasts twice as long as the plan waits | P2 reset, within 15 |
+| An inquiry does not ask the silent | P2 reset, within 4 |
+| An inquiry waits for a process that has ended | Not in 400 seeds, until they demanded that resets resume. Then the first. |
+| A view runs out | The first seed |
+| A gateway that is not admitted forwards nothing | A needless end, within 116 |
+| Two dials at once give two links | The first seed |
+| The pass outlasts a lapse | A scripted test |
+| A record is given back once its target is silent | Three scripted tests, and not 400 seeds |
+| A new link replaces one that nobody has given up | Three scripted tests, and not 300 seeds |
+| Nobody dials a gateway that has returned | A scripted test |
+| Resets before admission | A scripted test. Its first form missed this, since IDs that may move are spared anyway. |
+
+No test aims at R6's demand for a fresh plan, or at R2's that the plan has the gateway `Up`. Those rest on the argument alone.
+
+## Exits
+
+A gateway leaves the plan when its last partition has shut down, since the others take its absence for its end.
+These are single runs of real processes with no phones, on a busy machine, with the default drain timeout of 25 s. All exited with 0.
+
+| stopped | time |
+|---|---|
+| All five, or three of six | 1.1 s |
+| One of five, beside a dead one | 1.1 s |
+| The other four, beside a dead one | 25.2 s |
+| The last of three, beside two dead ones | 25.1 s |
+
+In the last two, the silent gateway may be cut off with unconfirmed messages, so the last copies stay until their deadline.

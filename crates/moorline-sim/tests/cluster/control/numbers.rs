@@ -2,22 +2,29 @@
 
 use super::moves::{ask_for, assert_served, enter_tunnel, run, scene};
 use moorline_core::cluster::Expulsion;
+use moorline_core::driver::EndpointSetup;
 use moorline_core::{ConnectionError, Metric};
 use moorline_sim::world::{MS, SECOND};
 
 #[test]
 fn a_second_gateway_with_a_members_number_resets_none_of_its_phones_and_is_stopped() {
     for shares_addresses in [true, false] {
-        let (mut scene, [holder, _, twin], phone) = scene();
+        let (mut scene, [holder, _, twin], _) = scene();
+        // IDs that may move are spared for that reason too.
+        let adjust =
+            |it: &mut EndpointSetup| it.cluster.as_mut().unwrap().shared_addresses.retain(|_| shares_addresses);
+        scene.restart(holder, adjust);
+        let phone = scene.dial();
+        run(&mut scene, SECOND);
         scene.site.world[twin].endpoint.shut_down();
         run(&mut scene, 100 * MS);
         scene.site.machines[usize::from(twin.0)].number = holder.0.into();
-        scene.restart(twin, |it| it.cluster.as_mut().unwrap().shared_addresses.retain(|_| shares_addresses));
+        scene.restart(twin, adjust);
         scene.balancer.borrow_mut().pool = vec![twin];
         run(&mut scene, SECOND);
         scene.balancer.borrow_mut().pool = vec![holder];
         assert_served(&mut scene, phone, holder);
-        assert_eq!(scene.count(Metric::ResetsSent), 0);
+        assert_eq!(scene.site.world[twin].count(Metric::ResetsSent), 0);
         assert_eq!(scene.site.cluster(twin).expulsion(), Some(Expulsion::NumberInUse));
         assert!(scene.site.world[twin].endpoint.is_shut_down());
     }
