@@ -47,10 +47,13 @@ A connection that passes through a take-over during such a close says `Incomplet
 
 ## partings-3: `ConnectionRef::close` and later messages
 
-**Fixed** for a close with no earlier message or closure outstanding: members' ends are now fixed at the call. The review proposed that for every close, which is [partings-1](bugs/partings-1-close-passes-a-queued-message.md) again, and lost a result in 53 of 60 runs.
+The review proposed to fix members' ends at the call for every close, which is [partings-1](bugs/partings-1-close-passes-a-queued-message.md) again, and lost a result in 53 of 60 runs.
+
+**Tried, and taken back:** doing so only while no earlier message or closure is outstanding. A tester showed that `turn.handle().close(..)` and then `group.publish(..)` in `on_data` now lost that message, with `delivered: true`.
+The rustdoc of 0.2.1 promises it. So `close` is as it was, and `close_with_members` is public, for a caller that wants the cut.
 
 **The limit.** Let a thread queue a message, close, and publish S, and let the handler then publish R for that message. The log has S before R, and a member hears an unbroken run of the log. So it hears S, or misses R.
-The close promises R, and no call may wait for the worker. To cut the member off at once, `reset` it.
+The close promises R, and no call may wait for the worker. Only the caller knows which it wants.
 
 ## known-15: a drain's time after a suspend
 

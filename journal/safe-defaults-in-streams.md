@@ -23,7 +23,7 @@ A request with no `origin` header passes. Browsers always send one, and any othe
 
 ## A drain's code
 
-A failover stopped at any code but 0, so `drain` with a code such as 503 sent every phone home. It now dials again if the close's reason is the drain's, which 0.2.1's servers also send.
+A failover stopped at any code but 0, so `drain` with a code such as 503 sent every phone home. We made it dial again if the close's reason is the drain's, and took that back: the manual of 0.2.1 offers such a code as the way to end a failover, and a program that uses it would have changed with no error. `ConnectionError::is_drain` stays, and a session of rooms dials again after any drain.
 The notice would not do as the sign, because a phone with no unfinished stream gets none. A server that wants its phones to stop closes them with a code of its own.
 
 ## Two ends that wait for each other

@@ -11,4 +11,4 @@ Only a confirmation that waits for every attached gateway gives both, as in [dia
 
 **Test.** `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards` is expected to fail.
 
-**`ConnectionRef::close`** on one gateway is [fixed, but for a limit](../limits-of-endings.md#partings-3-connectionrefclose-and-later-messages).
+**`ConnectionRef::close`** on one gateway has [a limit, and a second call for the other choice](../limits-of-endings.md#partings-3-connectionrefclose-and-later-messages).

@@ -130,7 +130,9 @@ fn a_gateway_that_is_leaving_takes_a_list_that_lacks_it() {
 fn a_second_signal_that_drops_unread_messages_says_so() {
     let site = Site::new();
     let (addresses, client) = (list::<1>(&site), site.client());
-    let mut gateway = start(&site, &addresses, 0, "--cluster --receive-rate 200");
+    // A drain would read the messages at once. With a shared address it begins only after 3 s.
+    let shared = addresses[0].ip();
+    let mut gateway = start(&site, &addresses, 0, &format!("--cluster --receive-rate 200 --shared-address {shared}"));
     await_members(&[&gateway], 1);
     block_on(async {
         let connections = [gateway.connect(&client).await, gateway.connect(&client).await];

@@ -42,8 +42,7 @@ pub struct FailoverConfig {
     /// [`ConnectionError::TimedOut`].
     pub replaced_code: u64,
     /// Whether to dial again after the connection has ended so. By default yes, unless this end's application closed
-    /// it, or the server's did with a code other than 0. A [drain](ConnectionError::is_drain) is followed by a dial whatever
-    /// its code.
+    /// it, or the server's did with a code other than 0.
     pub redials_after: fn(&ConnectionError) -> bool,
 }
 
@@ -55,8 +54,7 @@ impl Default for FailoverConfig {
             backoff_max: Duration::from_secs(8),
             replaced_code: 0,
             redials_after: |error| {
-                error.is_drain()
-                    || !matches!(error, ConnectionError::Closed { .. } | ConnectionError::PeerClosed { code: 1.., .. })
+                !matches!(error, ConnectionError::Closed { .. } | ConnectionError::PeerClosed { code: 1.., .. })
             },
         }
     }

@@ -13,7 +13,18 @@ impl Connection {
         if self.is_paused(cx, stream) {
             return self.streams.note_pause(stream);
         }
-        if (full.is_own && self.streams.widen(stream)) || full.for_ms < self.stall_timeout_ms() {
+        if full.is_own && self.streams.widen(stream) {
+            return;
+        }
+        // Once, since a peer can cause it at will.
+        static WARNED: std::sync::Once = std::sync::Once::new();
+        WARNED.call_once(|| {
+            tracing::warn!(
+                "a handler takes nothing of a window that cannot grow, so its stream will be stopped; \
+                 if it leaves bytes to slow its peer, have it return true from Handler::is_paused"
+            );
+        });
+        if full.for_ms < self.stall_timeout_ms() {
             return;
         }
         // The connection's credit returns when any of its paused readers goes on.

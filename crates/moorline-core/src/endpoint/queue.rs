@@ -54,11 +54,6 @@ pub(crate) trait Queued {
         false
     }
 
-    /// Whether it is a message or a closure of the application's.
-    fn is_call(&self) -> bool {
-        false
-    }
-
     /// Whether it ends a stream or the connection gracefully.
     fn is_ending(&self) -> bool {
         false

@@ -162,26 +162,23 @@ fn messages_that_wait_long_for_room_are_not_evicted_as_half_messages() {
 }
 
 #[test]
-fn a_queued_close_cuts_members_off_at_its_call_unless_an_earlier_closure_may_still_publish() {
-    for has_closure in [false, true] {
+fn a_queued_close_lets_members_hear_on_until_its_turn_unless_it_is_asked_to_cut_them_off() {
+    for cuts_off in [false, true] {
         let (mut world, group, phones) = room(1, |_| {});
         let Phone { client, server, stream, .. } = &phones[0];
-        // One that has finished holds nothing back.
-        world.turn(server, |_| {});
-        let in_closure = group.clone();
-        match has_closure {
-            true => server.connection.run(move |_| in_closure.publish(b"result").unwrap()).unwrap(),
-            false => group.publish(b"result").unwrap(),
+        group.publish(b"first").unwrap();
+        match cuts_off {
+            true => server.connection.close_with_members(0, "").unwrap(),
+            false => server.connection.close(0, "").unwrap(),
         }
-        server.connection.close(0, "").unwrap();
-        (!has_closure).then(|| group.publish(b"secret").unwrap());
+        group.publish(b", second").unwrap();
         world.quieten();
-        assert_eq!(client.read(*stream).data, b"result");
+        assert_eq!(client.read(*stream).data, if cuts_off { &b"first"[..] } else { b"first, second" });
     }
 }
 
 #[test]
-fn so_does_a_close_that_is_called_while_the_worker_runs_such_a_closure() {
+fn a_close_that_a_turn_queues_follows_what_that_turn_publishes() {
     let (mut world, group, phones) = room(1, |_| {});
     let Phone { client, server, stream, .. } = &phones[0];
     world.turn(server, move |turn| {

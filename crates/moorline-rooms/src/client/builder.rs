@@ -31,6 +31,7 @@ impl Default for SessionConfig {
     fn default() -> Self {
         let mut failover = FailoverConfig::default();
         failover.backoff_min = Duration::from_millis(250);
+        failover.redials_after = |error| error.is_drain() || (FailoverConfig::default().redials_after)(error);
         Self {
             room: RoomConfig::default(),
             failover,

@@ -149,6 +149,9 @@ async fn a_stateless_reset_is_not_the_end_of_a_stream() {
     let heal = async {
         server.closed().await;
         until(async || ends.listener.endpoint().total(moorline::Metric::Connections) == 0).await;
+        // The abort's last copy leaves as the server forgets. The client reads its socket between two probes, and loses it.
+        let sent = ends.loss.sent();
+        until(async || ends.loss.sent() >= sent + 3).await;
         ends.loss.set_percent(0);
     };
     assert_eq!(tokio::join!(read_across(&server, &client, forget), heal).0, ConnectionError::Reset);

@@ -77,11 +77,19 @@ impl Identity {
 
 /// The share of the client's datagrams that are lost, each way.
 #[derive(Clone, Default)]
-pub struct Loss(Arc<AtomicU32>);
+pub struct Loss {
+    percent: Arc<AtomicU32>,
+    sent: Arc<AtomicU32>,
+}
 
 impl Loss {
     pub fn set_percent(&self, percent: u32) {
-        self.0.store(percent, Relaxed);
+        self.percent.store(percent, Relaxed);
+    }
+
+    /// The client's datagrams so far, lost ones too.
+    pub fn sent(&self) -> u32 {
+        self.sent.load(Relaxed)
     }
 }
 
@@ -89,7 +97,8 @@ struct LossyLink(Loss, StdRng);
 
 impl Link for LossyLink {
     fn carry(&mut self, _: Instant, way: Way, route: Route, datagram: &[u8], pass: &mut dyn FnMut(Way, Route, &[u8])) {
-        if !self.1.random_ratio(self.0.0.load(Relaxed), 100) {
+        self.0.sent.fetch_add(u32::from(way == Way::Out), Relaxed);
+        if !self.1.random_ratio(self.0.percent.load(Relaxed), 100) {
             pass(way, route, datagram);
         }
     }
