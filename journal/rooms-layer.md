@@ -46,6 +46,14 @@ so a full gateway could never have been replaced.
 Passing only the newest history would have bounded it, at the price of gaps. So each room's history is copied in the first round instead, a shard at a time, while the gateway
 serves. The freeze has the seats and what came since, and the successor joins the two. If they do not meet, the room only has less history.
 
+| One run each, take-overs at 5, 21 and 45 s | Freeze, ms | Worst message, ms |
+|---|---|---|
+| Whole in the freeze | 30, 118, 59 | 129, 313, 177 |
+| Copied ahead | 15, 25, 35 | 193, 220, 167 |
+
+No message was lost in either. The freeze still grows, probably with the seats of players who have left. The worst delay is now mostly after the freeze, when all rooms join again at once.
+With raw groups it was 17 to 52 ms. A full gateway has not been tried.
+
 ## What else the tests found
 
 - A game server in a process that had handed over waited for ever, since that process's nodes stopped only at its shutdown.
