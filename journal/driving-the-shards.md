@@ -92,3 +92,7 @@ The groups' checker is unchanged, but for its count of leftovers: a shard's tabl
 
 - A shutdown ended a member's feed with no reset. A close that was waiting for that member's FIN then said that all was delivered. It showed in 2 of the first 100 seeds.
 - Two gateways of five that can send and cannot receive stalled others' rooms, in 5 of 120 seeds with two faults. The planner took two slow gateways of five for an overload.
+- With every link a second behind, the planner benched one gateway after another for as long as that lasted: 36 epochs of one shard in 90 s.
+
+Five planted bugs (`planted/shards/`) were each caught within 22 seeds: no barrier at a move, a mover's own messages replayed, its owed bytes left
+behind, a FIN ahead of its leave, and an exit with two messages unconfirmed.

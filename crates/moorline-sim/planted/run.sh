@@ -2,7 +2,7 @@
 # Plants each bug in turn in a scratch copy of the source, and prints after how many seeds the simulator catches it.
 # Those in crowd/ are looked for with crowds, those in room/ with rooms, those in cluster/ with clusters, those in
 # moves/ with moves, those in ferry/ with 2000 seeds of ferries, and those in groups/, succession/ and unkept/ with a cluster's groups.
-# Those in leases/ and pairs/ are looked for with moves and with clusters that have a control.
+# Those in leases/, pairs/ and shards/ are looked for with moves, clusters and groups that have a control.
 # Those in resume/ are looked for with RESUMES seeds (default 500) of rooms that resume.
 #
 # Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives SEEDS seeds (default
@@ -46,6 +46,7 @@ first_failure() {
     if [[ $1 == groups/* || $1 == */planted/groups/* ]]; then options=(--groups --seeds "0..${SPANS:-2000}"); fi
     if [[ $1 == *succession/* ]]; then options=(--groups --succession --seeds "0..${SPANS:-2000}"); fi
     if [[ $1 == *unkept/* ]]; then options=(--groups --unkept --seeds "0..${SPANS:-2000}"); fi
+    if [[ $1 == shards/* || $1 == */planted/shards/* ]]; then options=(--groups --control --seeds "0..${SPANS:-2000}"); fi
     if [[ $1 == *resume/* ]]; then options=(--resume --control --seeds "0..${RESUMES:-500}"); fi
     ("$CARGO_TARGET_DIR/quick/moorline-sim" "${options[@]}" --failures-max 1 2>/dev/null || true) |
         sed -nE 's/^seed ([0-9]+) failed: ([^:]+):.*/\1 \2/p' | sed -n 1p
@@ -55,7 +56,7 @@ first_failure() {
 build
 failure=$(first_failure seeds/)$(first_failure crowd/)$(first_failure room/)$(first_failure cluster/)$(first_failure moves/)
 failure+=$(first_failure groups/)$(first_failure succession/)$(first_failure unkept/)$(first_failure ferry/)$(first_failure resume/)
-failure+=$(first_failure leases/)$(first_failure pairs/)
+failure+=$(first_failure leases/)$(first_failure pairs/)$(first_failure shards/)
 if [[ $failure ]]; then echo "seed $failure fails with nothing planted" && exit 1; fi
 
 echo "| Planted bug | Seeds to catch it | Caught by |"
