@@ -78,18 +78,11 @@ fn shrink_a_log_on_a_slow_gateway(start: Micros) -> usize {
     behind.iter().filter(|it| it.ending() == TOO_SLOW).count()
 }
 
-fn members_lost_in_24_starts() -> usize {
+pub fn members_lost_in_24_starts() -> usize {
     (0..24u64).into_par_iter().map(|start| shrink_a_log_on_a_slow_gateway(start * 37 * MS)).sum()
 }
 
 #[test]
 fn a_room_goes_on_while_one_gateways_log_shrinks_to_a_bound_that_was_cut() {
-    assert!(members_lost_in_24_starts() <= 5, "the known issue below has become worse");
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "a member that reads at once was reset")]
-fn and_keeps_all_of_its_members_whenever_that_begins() {
-    assert_eq!(members_lost_in_24_starts(), 0, "a member that reads at once was reset");
+    assert!(members_lost_in_24_starts() <= 5, "the known issue has become worse");
 }
