@@ -28,6 +28,7 @@ The prototype benched the last living copy for accusing two dead ones, made stor
 - **An uneven overload was a storm.** On 40 oversubscribed machines with 50,000 phones each, gateways stalled in turn and seldom together, so each stall got a bench. Gateways that should lead 51 shards led 0 to 143,
   up to 1,400 shards lacked a copy, and links carried 41 MB/s where the cluster with a list had 21. The simulation had only made all gateways slow at once. With stalls in turn it changed each row 18 to 40 times in five seeds,
   and now at most 4 times. That has not been run on machines again.
+- Two that accused only each other were believed at once, and the tie went against the healthy one. That now needs a second, as one accuser does.
 - A plan for one death among 100 gateways took 58 ms, on the thread that also holds elections of 120 to 200 ms. Looking the zones up once for each shard made it 13 ms.
   A plan whose inputs are unchanged is skipped.
 

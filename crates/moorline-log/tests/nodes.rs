@@ -201,6 +201,20 @@ fn a_gateway_is_gone_only_if_its_links_are_silent_too() {
 }
 
 #[test]
+fn a_new_leader_drops_the_half_of_an_entry_that_it_has() {
+    let mut cluster = Cluster::new(2, 1, &[0, 1]);
+    cluster.settle(&[0, 1]);
+    submit(&mut cluster.nodes[0], ROOM, 1, Act::Say, 50_000);
+    let bytes = cluster.take(0, 1);
+    cluster.nodes[1].receive(id(0), &bytes[..20_000]);
+    assert!(cluster.pass(1, 0) > 0, "it has taken the first frame");
+    cluster.place(1, &[1], None, &[1]);
+    cluster.submit(1, 2, Act::Join);
+    cluster.settle(&[1]);
+    assert_eq!(cluster.heard[1], [Heard::Item(2, 1)]);
+}
+
+#[test]
 fn a_deposed_leader_commits_nothing_and_learns_of_it_from_its_followers() {
     let mut cluster = Cluster::new(3, 1, &[0, 1, 2]);
     cluster.submit(0, 1, Act::Join);

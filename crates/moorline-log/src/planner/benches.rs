@@ -110,9 +110,8 @@ impl Benches {
             let mut accusers = BTreeMap::<Id, usize>::new();
             links.keys().for_each(|link| *accusers.entry(link.1).or_default() += 1);
             // Nobody is blamed for accusing: the last living copy accuses both others.
-            let is_credible = |&(&(from, to), &since): &(&(Id, Id), &Micros)| {
-                accusers[&to] > 1 || links.contains_key(&(to, from)) || since + INSISTED < now
-            };
+            // Two that accuse only each other give no clue which is at fault, so that needs insisting too.
+            let is_credible = |&(&(_, to), &since): &(&(Id, Id), &Micros)| accusers[&to] > 1 || since + INSISTED < now;
             let suspects = links.iter().filter(is_credible).map(|(link, _)| link.1);
             let Some(worst) = suspects.max_by_key(|&id| (accusers[&id], self.has(id, now))) else { return blamed };
             links.retain(|link, _| link.0 != worst && link.1 != worst);

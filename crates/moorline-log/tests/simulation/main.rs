@@ -46,10 +46,9 @@ fn sweep(name: &str, seeds: Range<u64>) {
         let (start, end) = text.split_once("..").expect("SEEDS is START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let mode = modes::MODES.iter().find(|mode| mode.0 == name).unwrap().1;
     let mut waits = BTreeMap::<_, Vec<_>>::new();
     for seed in seeds {
-        match std::panic::catch_unwind(|| mode(seed)).unwrap_or(Err(("panic", "see above".into()))) {
+        match std::panic::catch_unwind(|| play(name, seed)).unwrap_or(Err(("panic", "see above".into()))) {
             Ok((faults, wait)) => waits.entry(faults).or_default().push(wait / MS),
             Err((rule, why)) => panic!("seed {seed} of {name} failed: {rule}: {why:.3000}"),
         }
@@ -81,4 +80,23 @@ pair: 0..10,
     chaos: 0..20,
     #[ignore = "takes long, with 100 gateways"]
     large: 0..1,
+}
+
+fn play(name: &str, seed: u64) -> Result<modes::Wait, checker::Failure> {
+    modes::MODES.iter().find(|mode| mode.0 == name).unwrap().1(seed)
+}
+
+#[test]
+fn seeds_that_once_failed() {
+    for (name, seed) in [("chaos", 23), ("late", 148), ("late", 1244)] {
+        play(name, seed).unwrap();
+    }
+}
+
+/// A queue is bounded in bytes and not in time. So when links carry less than is offered, waits grow past the mode's limit
+/// before any publisher is held back.
+#[test]
+#[should_panic(expected = "overload made others wait")]
+fn known_issue_saturated_links_make_long_waits() {
+    play("overload", 1118).unwrap();
 }
