@@ -11,9 +11,10 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
-| unkept-500124 | In 1 of 500 simulated runs with many faults … | `a_living_gateways_message_is_heard_although_logs_have_one_copy`, for the leak. **None** for the loss. |
+| unkept-500124 | In 1 of 500 simulated runs with many faults … | `a_living_gateways_message_is_heard_although_logs_have_one_copy`, for the stall. **None** for the loss. |
 | heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
 | vigils-2 | A gateway that is cut off loses its phones' … | `a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once`, `an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut` |
+| vigils-2, on shards | In a cluster that runs itself, a gateway that … | `and_its_messages_outlast_that_deadline` |
 | annals-1 | In a cluster that is short of CPU, with … | Case `annals-1` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
 | known-4 | A replaced process loses what it has yet to … | Case `known-4` |
@@ -28,6 +29,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. |
 | diaries-2 | Behind a slow link, or after its gateway's pause … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
+| batons-4 | A member that is finished in a take-over's last … | `a_member_that_is_finished_after_the_last_records_does_not_hear_what_on_taken_over_publishes` |
 | known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
 | known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
@@ -88,6 +90,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive`, `nor_do_they_if_the_others_restart_at_once_and_come_back` |
+|  | In a cluster that runs itself, a machine that … | **None.** It follows from [never replacing a log that may be alive](in-sync-copies.md). |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back`, `any_number_of_stopped_gateways_can_be_removed_at_once_under_faults` |
 |  | A split during a change of the list can … | `lists_that_are_one_judge_apart_leave_one_side_in_if_a_split_parts_them` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |

@@ -49,7 +49,7 @@ That matters only while that queue has a backlog, and is unchanged.
 The PEM parser takes all that it does not know for a comment. Refusing labels one by one had been tried, and the next tester found four more forms.
 The rule is now about the content. A file may have no zero byte, which UTF-16 and DER always have. Outside the sections that we read or know to be
 harmless, it may have no word that begins as DER does in base64. That covers quoted mail, dashes that an editor has joined, PKCS7, and base64 with no markers.
-Lines that begin with `#` are comments on purpose. We do not decode the other forms: a file of mixed encodings has no single right reading.
+Our first version dropped the older check for an END with no BEGIN as redundant, and a tester showed that a paste which had lost its first lines then passed. Both are in. Lines that begin with `#` are comments on purpose. We do not decode the other forms: a file of mixed encodings has no single right reading.
 
 Repeats were counted as different paths, which doubled the search at each level. Raising its bound would only have moved the refusal to the next longer bundle.
 A gateway now drops repeats from its own chain, and every verifier that we build is wrapped, so that it sees each issuer once. That wrapper also has the bound,

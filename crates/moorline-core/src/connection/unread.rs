@@ -20,7 +20,7 @@ impl Connection {
         static WARNED: std::sync::Once = std::sync::Once::new();
         WARNED.call_once(|| {
             tracing::warn!(
-                "a handler takes nothing of a window that cannot grow, so its stream will be stopped; \
+                "a handler takes nothing of a window that cannot grow, so its stream may be stopped; \
                  if it leaves bytes to slow its peer, have it return true from Handler::is_paused"
             );
         });

@@ -69,6 +69,7 @@ fn read_certificates(text: &[u8], may_skip: &[&str]) -> Result<Vec<CertificateDe
 
 /// The parser takes all that it does not know for a comment. This says how a certificate has hidden there.
 fn find_skipped(text: &[u8], may_skip: &[&str]) -> Option<String> {
+    const NO_BEGIN: &str = "a PEM section has no BEGIN line, or that line is quoted or altered";
     const NOT_CERTIFICATES: [&str; 4] = [" KEY", " PARAMETERS", " REQUEST", " CRL"];
     // UTF-16 and DER always have zeros. Those at the end are padding, or a C string's.
     if text.iter().rev().skip_while(|&&byte| byte == 0).any(|&byte| byte == 0) {
@@ -79,10 +80,12 @@ fn find_skipped(text: &[u8], may_skip: &[&str]) -> Option<String> {
         if let Some(rest) = line.strip_prefix(b"-----BEGIN ") {
             label = rest.split(|&byte| byte == b'-').next().map(String::from_utf8_lossy);
         } else if line.starts_with(b"-----END ") {
-            label = None;
+            if label.take().is_none() && line.starts_with(b"-----END CERTIFICATE-") {
+                return Some(NO_BEGIN.into());
+            }
         } else if !line.starts_with(b"#") && begins_der(line) {
             match label.as_deref() {
-                None => return Some("a PEM section has no BEGIN line, or that line is quoted or altered".into()),
+                None => return Some(NO_BEGIN.into()),
                 Some("CERTIFICATE") => {}
                 Some(it) if may_skip.contains(&it) || NOT_CERTIFICATES.iter().any(|end| it.ends_with(end)) => {}
                 Some(it) => {

@@ -86,10 +86,11 @@ fn no_form_of_an_intermediate_is_skipped_in_silence() {
     let chain = chain(VALID, VALID);
     let (text, der) = (&chain.intermediate, pem::parse(&chain.intermediate).unwrap().into_contents());
     let each_line = |change: fn(&str) -> String| text.lines().map(change).collect::<String>().into_bytes();
-    let forms: [(Vec<u8>, &str); 9] = [
+    let forms: [(Vec<u8>, &str); 10] = [
         (text.encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
         (text.encode_utf16().flat_map(u16::to_be_bytes).collect(), "UTF-16"),
         (der, "DER"),
+        (text.lines().skip(2).map(|line| format!("{line}\n")).collect::<String>().into(), "no BEGIN line"),
         (text.replace("CERTIFICATE", "PKCS7").into(), "PKCS7"),
         (text.replace("CERTIFICATE", "X.509 CERTIFICATE").into(), "X.509 CERTIFICATE"),
         (text.replace("CERTIFICATE", "TRUSTED CERTIFICATE").replace('\n', "\r").into(), "TRUSTED"),
