@@ -64,7 +64,7 @@ pace queues for far longer than any multiple of the round trip. There were three
 | A mover's position had left the 10 s of history | A gateway whose links are slow keeps history for longer, by twelve round trips. |
 | The log dropped the feed of a reader that was 10 s behind | It keeps a feed while its gateway is heard. |
 
-The first two left 2 of 29, and all three left 1.
+The first two left 2 of 29, and all three left 1. None failed once nodes shared their memory (below) and the planner benched less.
 
 **Another wrong guess.** Each node first had a sixteenth of the logs' memory. With a budget of 64 MiB, one message of 1 MB behind slow links then made its node
 short of memory, and it dropped the feed of a live reader, while the gateway was nearly empty. A node may now have whatever the others leave.
@@ -91,8 +91,10 @@ unconfirmed messages are given up with an error. Sending them to the next log co
 The groups' checker is unchanged, but for its count of leftovers: a shard's tables stay when its rooms have gone, and a ledger keeps a room for a minute after a move.
 
 - A shutdown ended a member's feed with no reset. A close that was waiting for that member's FIN then said that all was delivered. It showed in 2 of the first 100 seeds.
-- Two gateways of five that can send and cannot receive stalled others' rooms, in 5 of 120 seeds with two faults. The planner took two slow gateways of five for an overload.
+- Two gateways of five that can send and cannot receive stalled others' rooms, in 5 of 120 seeds with two faults. The planner took two slow gateways of five for an overload. It now benches both, and those 120 seeds pass.
 - With every link a second behind, the planner benched one gateway after another for as long as that lasted: 36 epochs of one shard in 90 s.
+
+After those fixes but the last, 100 fresh seeds of each of the seven modes passed. Phones a core have not been measured with this driver.
 
 Five planted bugs (`planted/shards/`) were each caught within 22 seeds: no barrier at a move, a mover's own messages replayed, its owed bytes left
 behind, a FIN ahead of its leave, and an exit with two messages unconfirmed.
