@@ -61,6 +61,8 @@ So a member resumes only if it has published a brief message itself, or its appl
 - A member that was leaving with a full inbox skipped messages at once, so that a close could not hang. One burst then gave a prompt reader a gap. It now skips only after 3 s with no event taken.
 - While skipping, it also hid a later gap that explained its unknown fates. The checker had a fault there too: it took a join from the oldest entry to be up to date at its join.
 - A 64 KiB message on an uplink of 8 KB/s outlasted the 5 s that a gateway has to answer, so the phone dialled again and began anew. That time now runs only once the stream has stopped taking the message.
+- A rolling restart followed phones down their lists. Each connection lasted under 10 s, so the failover's wait doubled: they were away for 41, 41, 41, 463 and 2,570 ms. A drain no longer adds to the wait.
+- Seed 2087 of a cluster was the scene's fault. It drained one of two gateways just after cutting them apart, and killed it 5 s later, when it had the only copies. The scene now notes that as a lost log, and only behind a cut.
 
 The checker's main rule is that whoever hears a message hears the same one next, unless it is told of a gap. That finds loss, reordering and two orders at once, with no positions.
 

@@ -380,7 +380,8 @@ impl Member {
             Some(candidate) => signal(candidate, Signal::Succeed),
             None if was_rejected => self.dial_after_failure(state, error),
             None => {
-                let wait = state.order.on_lost(now - since);
+                let age = now - since;
+                let wait = if error.is_drain() { state.order.on_drained(age) } else { state.order.on_lost(age) };
                 self.failover.dial(state, wait);
             }
         }

@@ -109,9 +109,18 @@ impl Order {
         self.draw_wait()
     }
 
+    /// The same for a drain's close. That is no sign of trouble, and a rolling restart may follow a client down its list, so
+    /// the wait does not grow.
+    pub fn on_drained(&mut self, age: Micros) -> Micros {
+        let backoff = if age >= LASTING { self.backoff_min } else { self.backoff };
+        let wait = self.on_lost(age);
+        self.backoff = backoff;
+        wait
+    }
+
     /// The same for a server's notice of its drain. The server paces those, so only a short-lived connection waits.
     pub fn on_drain_notice(&mut self, age: Micros) -> Micros {
-        let wait = self.on_lost(age);
+        let wait = self.on_drained(age);
         if age >= LASTING { 0 } else { wait }
     }
 

@@ -155,6 +155,10 @@ impl Run {
                 }
                 self.scene.record().reach("a gateway was emptied");
                 self.chat_for(span.min(5 * SECOND))?;
+                if self.has_only_copies_behind_a_cut(machines[gateway]) {
+                    self.note("it has the only copy of some logs");
+                    self.scene.record().log_losses.push(self.scene.now());
+                }
                 self.kill(machines[gateway]);
                 self.scene.restart(gateway);
             }
@@ -189,6 +193,13 @@ impl Run {
     fn draw_span(&mut self) -> Micros {
         let span = pick(&mut self.rng, &[300 * MS, 2 * SECOND, 8 * SECOND]);
         self.rng.random_range(span / 4..span)
+    }
+
+    /// A cluster that is cut in two goes on with the copies of one side, which may be a single gateway.
+    fn has_only_copies_behind_a_cut(&self, machine: HostId) -> bool {
+        let (site, number) = (&self.scene.site, self.scene.site.machine(machine).number);
+        let is_alone = |row: &moorline_log::Row| row.copies.iter().all(|copy| copy.number == number);
+        !site.wires.borrow().faults.is_empty() && site.raft().plan().rows.iter().any(is_alone)
     }
 
     fn is_running(&self, machine: HostId) -> bool {

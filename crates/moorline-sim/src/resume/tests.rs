@@ -289,3 +289,50 @@ fn a_long_message_on_a_slow_uplink_is_not_taken_for_a_gateway_that_does_not_answ
     assert_eq!(count(&scene, 0, |it| matches!(it, Event::Fate { fate: Fate::Confirmed, .. })), 1);
     assert!(scene.connections() == connections, "the phone has dialled again");
 }
+
+#[test]
+fn drains_that_follow_a_phone_down_its_list_do_not_make_it_wait_ever_longer() {
+    let mut scene = rooms_of(0, 0, 7, 0, &SessionConfig::default());
+    for number in 0..4 {
+        let phone = scene.add_phone(&format!("player {number}"), 0, SessionConfig::default());
+        scene.join(phone, 0, Start::Now);
+    }
+    for machine in scene.machines().into_iter().take(6) {
+        scene.run_for(3 * SECOND).unwrap();
+        scene.site.world[machine].endpoint.drain(1000, Duration::from_secs(10), 0);
+    }
+    scene.run_for(10 * SECOND).unwrap();
+    for stay in &scene.record().stays {
+        let times = Vec::from_iter(stay.events.iter().filter(|it| matches!(it.1, Event::Away | Event::Back)));
+        let aways = Vec::from_iter(times.chunks(2).map(|pair| (pair[1].0 - pair[0].0) / MS));
+        assert!(aways.len() == 6 && aways.iter().all(|&ms| ms < 100), "it was away for {aways:?} ms");
+    }
+}
+
+/// The dead session's join waits in a gateway that is cut off or paused, and reaches the log after its successor's.
+#[test]
+fn a_session_that_has_ended_does_not_replace_its_successor() {
+    for (room, is_paused) in (0..4).flat_map(|room| [(room, false), (room, true)]) {
+        let mut scene = rooms_of(0, 0, 4, 0, &SessionConfig::default());
+        let (machines, dead) = (scene.machines(), scene.add_phone("Ada", 0, SessionConfig::default()));
+        scene.run_for(SECOND).unwrap();
+        scene.site.world[machines[0]].paused = is_paused;
+        if !is_paused {
+            scene.site.wires.borrow_mut().cut(&machines[..1], &machines[1..]);
+        }
+        scene.join(dead, room, Start::Now);
+        scene.run_for(50 * MS).unwrap();
+        enter_tunnel(&scene, dead, 1000 * SECOND);
+        _ = scene.phones[dead].session.abort();
+        let phone = scene.add_phone("Ada", 1, SessionConfig::default());
+        let stay = scene.join(phone, room, Start::Now);
+        while count(&scene, stay, |_| true) == 0 {
+            scene.run_for(10 * MS).unwrap();
+        }
+        scene.site.world[machines[0]].paused = false;
+        scene.site.wires.borrow_mut().faults.clear();
+        scene.run_for(5 * SECOND).unwrap();
+        let last = scene.record().stays[stay].events.pop().unwrap().1;
+        assert!(!matches!(last, Event::Ended(_)), "a dead session's join has ended the living one: {last:?}");
+    }
+}
