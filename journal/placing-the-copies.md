@@ -32,4 +32,4 @@ The prototype benched the last living copy for accusing two dead ones, made stor
 - A plan for one death among 100 gateways took 58 ms, on the thread that also holds elections of 120 to 200 ms. Looking the zones up once for each shard made it 13 ms.
   A plan whose inputs are unchanged is skipped.
 
-
+The waits that result are in [checking the log](checking-the-log.md).
