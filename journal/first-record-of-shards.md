@@ -15,11 +15,14 @@ checked the record. It also read the log, control, the shards' driver and the ro
 2. **A dead session replaced the living one of the same player.** Its first join had waited at a gateway that was cut off. The session gave up,
    the next one entered, and 0.1 s later the cut healed. The old join then reached the log, and the new session got `End::Replaced` for good.
    Reading `joining.rs` suggested it, and a split of 14 s showed it once among 144 phones. Now a session takes another's seat only by asking again.
+   A scripted case with `moorline room` failed before that change, and passes after it.
 3. **A rolling restart made sessions back off.** A drain sends a session to the next address in its list, which is the next to be stopped. Each of those
    connections lasts under 10 s, which doubled the wait: 0.01 s away at the first gateway, and 2.8 s at the fifth.
 4. **Each further dead address in a session's list costs 2 s**, the dial's timeout. See the delays below.
 5. **A gateway with no `--id` that is restored twice from one backup exits**, and says that a running gateway has its number. None does.
    Its claim names the disk's first ID, which the first restore has replaced.
+6. **A game server's `Room` that was dropped with a full inbox kept its task for ever**, with about 3 MiB. Its driver never waited for the member's deadline.
+   Reading `local.rs` suggested it. Of 20 such rooms, 20 tasks were alive 6 s later.
 
 Three smaller things are by design, but may surprise:
 
@@ -73,6 +76,15 @@ Each is one run.
 The rest were a pause of 15 s, a pause of all, the power cut, `remove`, `recover`, stops, a lone gateway's take-overs, drain and kill, clusters of two and three,
 and eight runs of random faults. Those also drew one-way cuts, loss and old disks, and one did not wait for copies between its faults.
 
+Four later runs added these:
+
+- Six gateways on one core with 2,800 phones, and a kill. Rooms waited up to 6 s and dials were refused, but no member of a living gateway was reset, and nothing confirmed was lost.
+- A second split, in which the raw checker called one acknowledged message lost. Its sender got a stop 1.06 ms after the ACK, and the checker takes only 1 ms for one packet.
+  So it is probably no loss, but no packet trace shows that.
+- A copy of a running gateway's disk, which exited and disturbed nobody, and more random faults.
+
+Scripts with no load also passed: stops one at a time, disks that swap addresses, a keyring's roll, and the removal of a paused gateway.
+
 ## Method
 
 `testbed/resume` has the sessions' recorder, the faults and the checker, which sees only what applications said and heard. It caught 16 of 16 planted lies, in each of two records.
@@ -82,5 +94,5 @@ That checker takes a phone's gateway from its first dial. So in two runs with ro
 Those that were traced had been at a killed gateway's address shortly before the kill, which can move a connection there.
 In random runs nearly every gateway is struck at some time, so those say little about needless resets.
 
-**Not judged:** about 8,700 raw messages that nobody heard, since no member was sure to be listening. Capacity, overload, 20,000 phones, and any delay under 100 ms.
-Requests, refusals, kicks, game servers, browsers and `moorline room`. Forged control messages, new addresses, and disks that lose unsynced writes.
+**Not judged:** about 8,700 raw messages that nobody heard, since no member was sure to be listening. Capacity, 20,000 phones, and any delay under 100 ms.
+Requests, refusals, kicks, game servers, browsers and `moorline room`. Forged control messages, and disks that lose unsynced writes.
