@@ -26,7 +26,8 @@ Of control:
 
 - **C1.** All processes see one sequence of plans, each perhaps with gaps and delays. A process's ID is random, and lasts for its life.
 - **C2.** A plan has one process for a number. A process leaves the plan only once it has *ended*, and never returns. It has ended if it has shut down,
-  if another has locked its state directory, or by an operator's word: `remove`, or starting another machine with its `--id` while it is silent.
+  if another has locked its state directory, or by an operator's word: `remove`, or starting another machine with its `--id`, or with a restored or copied disk of its, while it is silent.
+  The lock is proof only on a filesystem that has locks.
 - **C3.** A number passes to another disk only by that word, or when none of its IDs can be in use.
 - **C4.** A member becomes `Lapsed` only after the committed plan has had it `Silent` for all of its `lease_s`, by one leader's clock. Each new leader counts afresh.
 - **C5.** `Renewed(t)` follows a plan that was current at some time after `t`. That is a Raft read. The leader remembers nothing of it.
@@ -35,6 +36,9 @@ Of the world: clocks' rates differ by under an eighth, no clock stops while its 
 
 An operator's word can be wrong. The process that was taken for ended then goes on serving behind its cut, and its successor may reset its phones. It shuts down as soon as it hears a plan without itself.
 The same holds after a `recover` that has lost a member's admission. No design can do better and also keep a gateway's own connections independent of the cluster.
+
+A gateway that has an `--id` or a remembered number serves before it is admitted. If a listed process has that number, it can reset the newcomer's phones: R1 protects only the listed one's.
+That lasts 2 s with a leader, until the newcomer is refused, and without limit if there is none. The proof below covers only names that an admitted process issued, or one whose number no live process had.
 
 ## The rules
 

@@ -25,6 +25,10 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | A start of all listed gateways while others run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster` |
+| raft-reading-1 | In a cluster that runs itself, a copy of … | **None.** Found [by reading](reading-of-the-raft-group.md): 1 and 5. |
+| raft-reading-2 | Most voters that are restored from backups together can … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |
+| raft-reading-3 | Someone on the path can have one `moorline cluster` … | **None.** Found [by reading](reading-of-the-raft-group.md): 8. |
+| raft-reading-4 | A gateway that restarts with a shorter idle timeout … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |
 | asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one`, `a_message_that_is_accepted_after_a_members_greeting_does_not_wait_for_an_earlier_logs_keepers` |
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. |

@@ -1,7 +1,7 @@
 //! Where each disk is, and how much it has promised. This is kept outside Raft, so that voters that have all moved can
 //! find each other while nothing can be committed.
 
-use crate::state::{DiskId, Process, Roster};
+use crate::state::{Count, DiskId, Process, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ const STRAYS_MAX: usize = 4096;
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Entry {
     process: Process,
-    promises: u64,
+    promises: Count,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct Book(BTreeMap<DiskId, Entry>);
 
 impl Book {
     /// Returns false if another process has used this disk beyond the point at which this one began.
-    pub fn learn(&mut self, process: Process, promises: u64) -> bool {
+    pub fn learn(&mut self, process: Process, promises: Count) -> bool {
         let known = self.0.entry(process.disk).or_insert(Entry { process, promises });
         let is_current = known.process.run == process.run || process.start > known.promises;
         if is_current {
@@ -30,6 +30,11 @@ impl Book {
 
     pub fn learn_from_others(&mut self, processes: impl IntoIterator<Item = Process>) {
         processes.into_iter().for_each(|process| _ = self.learn(process, process.start));
+    }
+
+    /// This run has given up the disk's ID, which another process may still have.
+    pub fn disown(&mut self, disk: DiskId, run: u64) {
+        self.0.retain(|&it, entry| it != disk || entry.process.run != run);
     }
 
     pub fn find(&self, disk: DiskId) -> Option<Process> {

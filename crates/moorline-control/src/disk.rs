@@ -1,11 +1,11 @@
 //! The state directory's one file. Writes are synced in order, off the control thread, so a slow disk stops no beat.
 
 use crate::lock;
+use crate::state::{Count, PROMISE};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Serialize, de::DeserializeOwned};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
@@ -18,7 +18,7 @@ const FORMAT: u32 = 1;
 pub const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 pub const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 /// A voter whose sync takes this long gives up its vote.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+pub const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub enum Write {
     Fact(&'static str, Vec<u8>),
@@ -44,7 +44,7 @@ pub struct Disk {
 
 #[derive(Default)]
 struct Progress {
-    promises: AtomicU64,
+    promises: Mutex<Count>,
     /// When the write in hand began. It stays after a failure.
     busy_since: Mutex<Option<Instant>>,
 }
@@ -69,7 +69,7 @@ pub fn open(directory: &Path) -> io::Result<Database> {
     Ok(database)
 }
 
-fn commit(database: &Database, writes: Vec<Write>, mut promises: u64) -> Result<u64, redb::Error> {
+fn commit(database: &Database, writes: Vec<Write>, mut promises: Count) -> Result<Count, redb::Error> {
     let transaction = database.begin_write()?;
     {
         let (mut log, mut facts) = (transaction.open_table(LOG)?, transaction.open_table(FACTS)?);
@@ -79,7 +79,7 @@ fn commit(database: &Database, writes: Vec<Write>, mut promises: u64) -> Result<
                 Write::DropFact(name) => _ = facts.remove(name)?,
                 Write::Entry(index, bytes) => _ = log.insert(index, &*bytes)?,
                 Write::DropEntries(range) => log.retain_in(range, |_, _| false)?,
-                Write::Promise => promises += 1,
+                Write::Promise => promises += PROMISE,
             }
         }
         facts.insert("promises", &*crate::encode(&promises))?;
@@ -93,7 +93,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 impl Disk {
-    /// Counts this start as a promise. Tests make each sync take `sync_delay` more.
+    /// Counts this start. Tests make each sync take `sync_delay` more.
     pub fn new(database: Arc<Database>, sync_delay: impl Fn() -> Duration + Send + 'static) -> io::Result<Self> {
         let (jobs, queue) = mpsc::unbounded_channel();
         let disk = Self { database, jobs, progress: Arc::default() };
@@ -104,16 +104,15 @@ impl Disk {
                 return Err(io::Error::other(cause));
             }
         }
-        let (writes, promises) = (vec![fact("format", &FORMAT), Write::Promise], disk.read("promises")?);
-        let promises = commit(&disk.database, writes, promises.unwrap_or(0)).map_err(io::Error::other)?;
-        disk.progress.promises.store(promises, Relaxed);
+        let (writes, start) = (vec![fact("format", &FORMAT)], disk.read::<Count>("promises")?.unwrap_or(0) + 1);
+        *lock(&disk.progress.promises) = commit(&disk.database, writes, start).map_err(io::Error::other)?;
         tokio::spawn(write_in_order(disk.database.clone(), queue, disk.progress.clone(), sync_delay));
         Ok(disk)
     }
 
     /// How many synced writes others may rely on. A disk that has fewer than they remember is an old copy.
-    pub fn promises(&self) -> u64 {
-        self.progress.promises.load(Relaxed)
+    pub fn promises(&self) -> Count {
+        *lock(&self.progress.promises)
     }
 
     pub fn is_working(&self) -> bool {
@@ -140,10 +139,11 @@ impl Disk {
         }
     }
 
-    pub async fn write(&self, writes: Vec<Write>) -> io::Result<()> {
+    /// The writes take their place in the order at once.
+    pub fn write(&self, writes: Vec<Write>) -> impl Future<Output = io::Result<()>> + use<> {
         let (done, result) = oneshot::channel();
         self.write_behind(writes, |outcome| _ = done.send(outcome));
-        result.await.map_err(io::Error::other)?
+        async { result.await.map_err(io::Error::other)? }
     }
 }
 
@@ -161,11 +161,11 @@ async fn write_in_order(
         if let Some(delay) = Some(sync_delay()).filter(|delay| !delay.is_zero()) {
             tokio::time::sleep(delay).await;
         }
-        let (database, promises) = (database.clone(), progress.promises.load(Relaxed));
+        let (database, promises) = (database.clone(), *lock(&progress.promises));
         let work =
             move || commit(&database, writes.into_iter().flatten().collect(), promises).map_err(io::Error::other);
         match tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(promises) => progress.promises.store(promises, Relaxed),
+            Ok(promises) => *lock(&progress.promises) = promises,
             Err(error) => {
                 tracing::error!(%error, "cannot write {FILE}, so this gateway does not vote until it is restarted");
                 queue.close();

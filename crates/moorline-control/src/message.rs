@@ -3,7 +3,7 @@
 
 use crate::operator::{Refusal, Status};
 use crate::raft;
-use crate::state::{ClusterId, DiskId, News, Process, State};
+use crate::state::{ClusterId, Count, DiskId, News, Process, State};
 use moorline_log::Report;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ pub enum Request {
 pub struct Stamp {
     pub cluster: Option<ClusterId>,
     pub process: Process,
-    pub promises: u64,
+    pub promises: Count,
 }
 
 #[derive(Serialize, Deserialize)]

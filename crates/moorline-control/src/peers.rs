@@ -93,6 +93,14 @@ impl Peers {
         if theirs != ours {
             return Err(Answer::OtherCluster);
         }
+        if process.disk == self.me.disk && process.run != self.me.run {
+            // The book has only this process's start. Both twins compare alike, so the one that is behind gives way.
+            if (promises, process.run) < (self.disk.promises(), self.me.run) {
+                return Err(Answer::OldDisk);
+            }
+            self.turn(Turn::OldDisk);
+            return Err(Answer::Unable);
+        }
         if lock(&self.book).learn(process, promises) { Ok(()) } else { Err(Answer::OldDisk) }
     }
 

@@ -43,12 +43,18 @@ impl ClusterId {
     }
 }
 
+/// How far a disk has come. The high half counts its promises, and the low half its starts, so that no number of starts
+/// makes up for a forgotten promise.
+pub type Count = u128;
+
+pub const PROMISE: Count = 1 << 64;
+
 /// One run of a gateway, on one disk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Process {
     pub disk: DiskId,
-    /// The disk's count of promises when it began, which orders a disk's processes.
-    pub start: u64,
+    /// The disk's count when it began, which orders a disk's processes.
+    pub start: Count,
     /// [`Id::process`].
     pub run: u64,
     pub address: SocketAddr,

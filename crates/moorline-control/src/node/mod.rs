@@ -44,18 +44,25 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(host: Arc<Host>, peers: Peers) -> io::Result<Arc<Self>> {
-        let (store, peers) = (Store::read(&host.disk)?, Arc::new(peers));
+    pub fn new(host: Arc<Host>, peers: Peers, store: Store) -> Arc<Self> {
+        let peers = Arc::new(peers);
         let search = Search::new(&host, &store);
         let (group, known, sightings, watcher, term_read, has_beat) = Default::default();
-        Ok(Arc::new(Self { host, peers, store, group, known, sightings, search, watcher, term_read, has_beat }))
+        Arc::new(Self { host, peers, store, group, known, sightings, search, watcher, term_read, has_beat })
     }
 
-    /// `None` once the gateway has left or is expelled.
-    pub async fn live(self: Arc<Self>, is_disk_trusted: bool) -> Option<Turn> {
+    /// `None` once the gateway has left or is expelled. It only watches until the turn that began this life is `saved`.
+    pub async fn live(
+        self: Arc<Self>,
+        is_disk_trusted: bool,
+        saved: impl Future<Output = io::Result<()>>,
+    ) -> Option<Turn> {
         let vote = async {
             if self.peers.cluster.is_none() {
                 return;
+            }
+            if let Err(error) = saved.await {
+                return self.watcher.give_up_vote(&error);
             }
             if !is_disk_trusted {
                 self.search.vet_disk(&self).await;

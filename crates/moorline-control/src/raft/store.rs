@@ -59,6 +59,13 @@ impl Store {
         Ok(Self(Arc::new(Mutex::new(Contents { disk, entries, vote, purged, snapshot, quiet_until }))))
     }
 
+    /// What an [`erasure`] leaves.
+    pub fn erased(disk: &Disk) -> Self {
+        let (entries, vote, purged, snapshot) = Default::default();
+        let (disk, quiet_until) = (Some(disk.clone()), Instant::now());
+        Self(Arc::new(Mutex::new(Contents { disk, entries, vote, purged, snapshot, quiet_until })))
+    }
+
     pub fn close(&self) {
         lock(&self.0).disk = None;
     }

@@ -1,8 +1,9 @@
-use super::world::{World, copy_disk, empty_disk};
+use super::world::{BROKEN, World, copy_disk, empty_disk};
 use crate::disk::LOG;
 use moorline_core::cluster::Expulsion;
 use moorline_log::State;
 use redb::{Database, ReadableDatabase, ReadableTableMetadata};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 #[test]
@@ -29,9 +30,18 @@ fn every_disk_may_be_wiped_in_turn() {
     assert!(world.logs() == logs);
 }
 
-/// The leader and the restored disk were the majority of some entries, which the third voter lacks.
 #[test]
 fn a_restored_disk_does_not_help_to_elect_a_voter_that_lacks_committed_entries() {
+    restore_beside_a_voter_that_is_behind(0);
+}
+
+#[test]
+fn nor_does_it_after_many_starts_that_nobody_heard() {
+    restore_beside_a_voter_that_is_behind(50);
+}
+
+/// The leader and the restored disk were the majority of some entries, which the third voter lacks.
+fn restore_beside_a_voter_that_is_behind(unheard_starts: usize) {
     let mut world = World::cluster(4);
     let ([leader, restored, behind], watcher) = (world.voters().try_into().unwrap(), world.others(&world.voters())[0]);
     let backup = copy_disk(&world.machines[restored].disk, empty_disk());
@@ -42,7 +52,7 @@ fn a_restored_disk_does_not_help_to_elect_a_voter_that_lacks_committed_entries()
 
     world.kill(leader);
     world.machines[restored].disk = backup;
-    world.start(restored);
+    (0..=unheard_starts).for_each(|_| world.start(restored));
     world.heal();
     world.run(5000);
     assert!(world.running().into_iter().all(|it| !world.standing(it).has_leader));
@@ -156,4 +166,85 @@ fn a_backup_keeps_its_number_however_often_it_is_restored() {
         assert_eq!(world.id(1).number, number);
         world.until(10_000, "it votes", |world| world.voters().len() == 3);
     }
+}
+
+/// Starts a copy of gateway 0's disk on a new machine. It must be refused, and the original must keep its place.
+fn assert_copy_is_refused(world: &mut World, copy: Arc<Database>) {
+    let (id, logs, twin) = (world.id(0), world.logs(), world.add());
+    world.machines[twin].disk = copy;
+    world.start(twin);
+    world.until(15_000, "the twin is refused", |world| world.process(twin).has_ended());
+    assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
+    world.run(2000);
+    world.settle(5000);
+    assert_eq!(world.state_of(id), Some(State::Up));
+    assert!(world.standing(0).is_leader && world.logs() == logs);
+}
+
+#[test]
+fn a_fresh_copy_of_a_sole_voters_disk_is_refused() {
+    for gateways in [1, 2] {
+        let mut world = World::cluster(gateways);
+        let copy = copy_disk(&world.machines[0].disk, empty_disk());
+        assert_copy_is_refused(&mut world, copy);
+    }
+}
+
+#[test]
+fn a_stale_copy_does_not_make_the_original_erase_its_log() {
+    for is_original_reached in [true, false] {
+        let mut world = World::cluster(2);
+        let copy = copy_disk(&world.machines[0].disk, empty_disk());
+        world.start(1);
+        world.settle(5000);
+        if is_original_reached {
+            assert_copy_is_refused(&mut world, copy);
+            continue;
+        }
+        // Only the watcher can tell the copy.
+        let (id, twin) = (world.id(0), world.add());
+        world.machines[twin].disk = copy;
+        world.cut(&[twin], &[0]);
+        world.start(twin);
+        world.run(1000);
+        world.heal();
+        world.until(15_000, "the twin is refused", |world| world.process(twin).has_ended());
+        world.settle(5000);
+        assert!(world.standing(0).is_leader && world.state_of(id) == Some(State::Up));
+    }
+}
+
+fn recover_beside_a_bad_disk(sync_ms: u64) {
+    let mut world = World::cluster(4);
+    let (voters, watcher) = (world.voters(), world.others(&world.voters())[0]);
+    let lost = Vec::from_iter(voters[..2].iter().map(|&it| world.id(it).number));
+    world.machines[watcher].sync_ms.store(sync_ms, Relaxed);
+    voters[..2].iter().for_each(|&it| world.kill(it));
+    world.run(7000);
+    world.order(voters[2], async move |it| it.recover(&lost).await).unwrap();
+    world.run(5000);
+    assert_eq!(world.state_of(world.id(watcher)), Some(State::Up));
+    world.settle(5000);
+    assert!(!world.standing(watcher).can_vote);
+}
+
+#[test]
+fn a_gateway_whose_disk_has_failed_follows_a_recovery() {
+    recover_beside_a_bad_disk(BROKEN);
+}
+
+#[test]
+fn a_gateway_whose_disk_is_frozen_follows_a_recovery() {
+    recover_beside_a_bad_disk(1_000_000);
+}
+
+#[test]
+fn the_workers_are_told_when_control_cannot_go_on() {
+    let mut world = World::cluster(1);
+    let machine = world.add();
+    world.machines[machine].settings.number = Some(7);
+    world.machines[machine].sync_ms.store(BROKEN, Relaxed);
+    world.start(machine);
+    world.until(2000, "it ends", |world| world.process(machine).has_ended());
+    assert!(world.process(machine).expulsion.is_some());
 }

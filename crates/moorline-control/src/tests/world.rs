@@ -23,6 +23,8 @@ use tokio::task::JoinHandle;
 
 const STEP_MS: u64 = 2;
 const RENEW_EVERY_MS: u64 = 500;
+/// As a machine's `sync_ms`, it fails every write.
+pub const BROKEN: u64 = u64::MAX;
 pub const LEASE_S: u32 = 20;
 pub const SEEDS: &str = "gateways.test:4433";
 
@@ -178,7 +180,11 @@ impl World {
         let Machine { settings, advertised, keyring, disk, sync_ms, process } = &mut self.machines[machine];
         let (runtime, mailbox, sync_ms) = (runtime(), Arc::<Mailbox>::default(), sync_ms.clone());
         let entered = runtime.enter();
-        let disk = Disk::new(disk.clone(), move || Duration::from_millis(sync_ms.load(Relaxed))).unwrap();
+        let sync_delay = move || match sync_ms.load(Relaxed) {
+            BROKEN => std::panic::resume_unwind(Box::new("the disk's writer fails")),
+            ms => Duration::from_millis(ms),
+        };
+        let disk = Disk::new(disk.clone(), sync_delay).unwrap();
         let rpc = Rpc::new(self.net.bind(settings.address), keys(keyring));
         let settings = Settings { address: advertised.unwrap_or(settings.address), ..settings.clone() };
         let task = tokio::spawn(Host::new(settings, rpc, disk, mailbox.clone()).unwrap().run());
