@@ -25,7 +25,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | A start of all listed gateways while others run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster` |
-| raft-reading-1 | In a cluster that runs itself, a copy of … | **None.** Found [by reading](reading-of-the-raft-group.md): 1 and 5. |
+| raft-reading-1 | In a cluster that runs itself, a copy of … | `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number`. Found [by reading](reading-of-the-raft-group.md): 1 and 5. |
 | raft-reading-2 | Most voters that are restored from backups together can … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |
 | raft-reading-3 | Someone on the path can have one `moorline cluster` … | **None.** Found [by reading](reading-of-the-raft-group.md): 8. |
 | raft-reading-4 | A gateway that restarts with a shorter idle timeout … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |

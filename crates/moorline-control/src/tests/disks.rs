@@ -248,3 +248,17 @@ fn the_workers_are_told_when_control_cannot_go_on() {
     world.until(2000, "it ends", |world| world.process(machine).has_ended());
     assert!(world.process(machine).expulsion.is_some());
 }
+
+#[test]
+#[should_panic(expected = "two processes are listed with one number")]
+fn a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number() {
+    let mut world = World::cluster(1);
+    let twin = world.add();
+    world.has_one_order = false;
+    world.machines[twin].disk = copy_disk(&world.machines[0].disk, empty_disk());
+    world.cut(&[twin], &[0]);
+    world.start(twin);
+    world.run(5000);
+    let is_listed = |it| world.process(it).plan.as_ref().is_some_and(|plan| plan.member(world.id(it)).is_some());
+    assert!(!(is_listed(0) && is_listed(twin)), "two processes are listed with one number");
+}
