@@ -5,9 +5,11 @@ use crate::client::room::Slot;
 use crate::phone::Member;
 use crate::wire::{MARK, Up};
 use crate::{End, Room, RoomConfig, Start};
+use moorline_core::Instant;
 use moorline_core::rooms::{Listener, Loss, Seat};
 use moorline_log::ledger::{self, Entry, Join, Position, Welcome};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -104,9 +106,22 @@ impl Driver {
     }
 
     async fn until<T>(&self, mut step: impl FnMut(&mut Member, &Waker) -> Option<T>) -> T {
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         poll_fn(|context| {
             self.slot.set_driver(Some(context.waker().clone()));
-            self.slot.drive(|member| step(member, context.waker())).map_or(Poll::Pending, Poll::Ready)
+            let now = moorline::now();
+            let (outcome, deadline) = self.slot.drive(|member| {
+                // A member that leaves with a full inbox stops waiting for its reader there.
+                member.output(now);
+                (step(member, context.waker()), member.deadline())
+            });
+            if outcome.is_none() && deadline != Instant::NEVER {
+                timer.as_mut().reset(tokio::time::Instant::now() + Duration::from_micros(deadline - now));
+                if timer.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
+            }
+            outcome.map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }

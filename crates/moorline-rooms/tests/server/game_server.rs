@@ -91,3 +91,17 @@ async fn a_shutdown_ends_a_game_servers_room_and_fails_its_calls() {
     let never_used = Scene::started().1.endpoint().clone();
     assert_eq!(soon(RoomControl::new(&never_used, 1).unwrap().publish(b"late")).await, Err(ServerError::Unconfirmed));
 }
+
+#[tokio::test]
+async fn a_game_servers_room_that_is_dropped_with_a_full_inbox_leaves_no_task() {
+    let (_scene, server) = Scene::started();
+    let tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    let (before, control) = (tasks(), RoomControl::new(server.endpoint(), 1).unwrap());
+    let referee = entered(control.join()).await;
+    for _ in 0..60 {
+        soon(control.publish(&[1; 60_000])).await.unwrap();
+    }
+    assert_eq!(tasks(), before + 1);
+    drop(referee);
+    until(|| tasks() == before).await;
+}
