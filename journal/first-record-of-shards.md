@@ -21,7 +21,7 @@ checked the record. It also read the log, control, the shards' driver and the ro
 4. **Each further dead address in a session's list costs 2 s**, the dial's timeout. See the delays below.
 5. **A gateway with no `--id` that is restored twice from one backup exits**, and says that a running gateway has its number. None does.
    Its claim names the disk's first ID, which the first restore has replaced.
-6. **A game server's `Room` that was dropped with a full inbox kept its task for ever**, with about 3 MiB. Its driver never waited for the member's deadline.
+6. **A game server's `Room` that was dropped with a full inbox kept its task for ever**, with about 3 MiB. Its driver never waited for the member's deadline. It does now.
    Reading `local.rs` suggested it. Of 20 such rooms, 20 tasks were alive 6 s later.
 
 Three smaller things are by design, but may surprise:

@@ -57,6 +57,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
+| copies-1, 2 | In a cluster that runs itself, rooms can wait … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 |  | A gateway that reads its sockets most of a … | `nor_does_its_own_lateness_ever_fail_a_dial` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
@@ -87,6 +88,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
+|  | With a `receive_limit` and a slow receive rate, a … | **None.** A simulated run showed it with a limit of 128 KiB, 1,000 bytes a second, and five streams of 20,000-byte messages. |
 | known-28 | Behind a balancer that rewrites addresses, a phone that … | `two_gateways_with_one_number_do_not_reset_each_others_phones`. None for the balancer. |
 
 ## Deploys and restarts

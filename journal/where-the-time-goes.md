@@ -81,3 +81,5 @@ that row is not the gateway's alone.
 - **A cluster's workers compute two thirds to three quarters more than a lone one's,** which is 2.8 to 3.2 µs of user time for each delivered message. They also wait for a core a fifth of the time, which lone ones do not. We take that for the tunnel's threads, but did not trace it.
 - **The new layer feeds an overload.** 2.5 times the phones took 3.7 times the bytes on links, where the old layer took twice, and shards were short of copies meanwhile. We guess that benched copies were being replaced. It is not traced.
 - **It also reset 63 members on 8 gateways with no fault,** whose rooms had waited 4 to 14 s, and logged nothing. An overload should reset nobody.
+
+The last two were then reproduced in simulation, and mended in [the planner](placing-the-copies.md) and [the shards' driver](driving-the-shards.md). They have not been run again on machines.
