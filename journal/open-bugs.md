@@ -99,6 +99,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |  | In a cluster that runs itself, a machine that … | `testbed/resume/faults.py`'s `power-cut`, which CI does not play. It follows from [never replacing a log that may be alive](in-sync-copies.md). |
 |  | In a cluster that runs itself, a gateway that … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait. |
 |  | A roll-back to the last release closes a connection … | **None.** It was found by reading. |
+|  | In a take-over from the last release, a WebTransport … | **None.** aioquic showed it on real processes. |
 |  | In a lone gateway's take-over every session joins its … | **None.** [The runs](rooms-layer.md). The second was found by reading. |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back`, `any_number_of_stopped_gateways_can_be_removed_at_once_under_faults` |
 |  | A split during a change of the list can … | `lists_that_are_one_judge_apart_leave_one_side_in_if_a_split_parts_them` |
