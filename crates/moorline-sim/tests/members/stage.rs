@@ -71,7 +71,7 @@ impl Player {
 
     /// As a task would.
     pub fn close(&self) {
-        self.server().close(0, "").unwrap();
+        self.server().close_with_members(0, "").unwrap();
     }
 
     pub fn heard(&self) -> String {
