@@ -96,3 +96,16 @@ In random runs nearly every gateway is struck at some time, so those say little 
 
 **Not judged:** about 8,700 raw messages that nobody heard, since no member was sure to be listening. Capacity, 20,000 phones, and any delay under 100 ms.
 Requests, refusals, kicks, game servers, browsers and `moorline room`. Forged control messages, and disks that lose unsynced writes.
+
+## After the fixes
+
+16 more runs on df18cdbc had 755,000 messages of sessions and 603,000 of raw groups. None that was confirmed was lost, repeated or reordered, but where a whole log was lost and its members were told.
+Finds 2, 3, 5 and 6 are fixed: a rolling restart's worst delay fell from 3.0 s to 0.26. Finds 1 and 4 are unchanged.
+On three shared cores, others' raw rooms waited 0.40 s after a kill, 0.61 s after the leader's, 0.67 s after two, 0.64 s after a zone, and 0.23 s in a rolling restart. Each is one run.
+
+**One new find is open.** Without `--id`, a wiped gateway comes back under a new number, and its dead disk keeps its vote for 5 s, while `/readyz` is 200 and `shards_short` is 0.
+So three voters that were killed and wiped in turn, each 0.5 s after the last was ready, left no majority, and 0 of 12 rooms worked. With `--id`, or 6 s apart, it passes.
+`testbed/resume/faults.py ... mixed --rough --seconds 90 --phones 72 --seed 41 --no-ids` found it. There, five gateways had also not exited 60 s after SIGTERM, which is not traced.
+A cure to try: give a silent voter's vote away at once whenever a gateway that is heard could take it.
+
+One acknowledged raw message was flagged as lost. Its sender had a stop 1.06 ms after the ACK, where the checker allows 1 ms. It is probably no loss, but there is no trace of the packets.

@@ -97,6 +97,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive`, `nor_do_they_if_the_others_restart_at_once_and_come_back` |
 |  | In a cluster that runs itself, a machine that … | `testbed/resume/faults.py`'s `power-cut`, which CI does not play. It follows from [never replacing a log that may be alive](in-sync-copies.md). |
+|  | In a cluster that runs itself, three voters with … | **None.** [The record](first-record-of-shards.md#after-the-fixes) has the run. |
 |  | In a cluster that runs itself, a gateway that … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait. |
 |  | A roll-back to the last release closes a connection … | **None.** It was found by reading. |
 |  | In a take-over from the last release, a WebTransport … | **None.** aioquic showed it on real processes. |

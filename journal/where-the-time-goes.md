@@ -83,3 +83,25 @@ that row is not the gateway's alone.
 - **It also reset 63 members on 8 gateways with no fault,** whose rooms had waited 4 to 14 s, and logged nothing. An overload should reset nobody.
 
 The last two were then reproduced in simulation, and mended in [the planner](placing-the-copies.md) and [the shards' driver](driving-the-shards.md). They have not been run again on machines.
+
+## Beside 0.2.1 on one machine
+
+Release builds of 5c980406 and df18cdbc ran alternately, three times each, on a noisy virtual machine with 32 cores of an AMD EPYC. The outside referee played `harbor.toml` for 20 s.
+The first three scenes ran side by side on ten cores each, with a namespace and a virtual device for each gateway. The clusters had four gateways of one worker, and raw groups. No run broke a promise.
+
+| Scene | | 0.2.1 | df18cdbc |
+|---|---|---|---|
+| Lone, 15,000 phones | p99, ms | 6.0, 22.9, 6.8 | 6.8, 6.5, 3.2 |
+| | µs a message | 12.2, 12.2, 12.1 | 12.1, 12.5, 12.2 |
+| Cluster, 4,000 a core | p50, ms | 5.1, 5.8, 5.6 | 4.0, 4.1, 3.9 |
+| | p99, ms | 9.2, 15.5, 12.5 | 9.8, 13.1, 7.5 |
+| | µs a message | 24.5, 24.0, 24.6 | 27.4, 27.2, 26.8 |
+| | MiB in all | 320, 322, 320 | 446, 442, 446 |
+| Cluster, 10,000 a core | p50, ms | 7.9, 8.3, 7.8 | 7.0, 7.3, 6.9 |
+| | p99, ms | 16.1, 21.8, 17.3 | 20.1, 24.9, 23.2 |
+| | µs a message | 17.1, 17.2, 17.1 | 19.0, 19.3, 18.9 |
+| | MiB in all | 544, 543, 539 | 738, 748, 740 |
+| 50,000 phones on 4 workers, through a take-over from 0.2.1 and back, with rotation, key updates and moves forced | p99, ms | 36, 56, 31 | 37, 23, 38 |
+| | The worst, ms | 139, 225, 133 | 132, 100, 150 |
+
+So the new cluster holds no more phones than the old one yet. Its third copy costs 11% more CPU and nearly two fifths more memory, and its tail is longer under load.
