@@ -4,6 +4,7 @@ use crate::admission::{self, Verdict};
 use crate::node::Node;
 use crate::operator::Refusal;
 use crate::raft::{Group, Lead, VoterChange};
+use crate::repairs::Repairs;
 use crate::sightings::{Sighting, Sightings, TICK};
 use crate::state::{DiskId, Ending, Holder, State, Step};
 use crate::{lock, voters};
@@ -47,15 +48,20 @@ async fn await_lead(node: &Node, group: &Group) -> u64 {
 async fn plan(node: &Node, group: &Group) {
     loop {
         let term = await_lead(node, group).await;
-        let mut planner = Planner::new(rand::random());
+        let (mut planner, mut repairs) = (Planner::new(rand::random()), Repairs::default());
         while let Some(lead) = group.lead().filter(|it| it.term == term) {
             let state = group.applied.borrow().clone();
             node.on_state(state.clone());
             let step = lead.has_applied_all.then(|| {
-                let sightings = lock(&node.sightings);
-                admit(&state, &sightings, node.peers.me.run)
-                    .or_else(|| end(&state, &sightings, &lead, node.peers.me.disk))
-                    .or_else(|| sightings.can_judge().then(|| place(&mut planner, &state, &sightings))?)
+                let (sightings, me) = (&mut *lock(&node.sightings), node.peers.me);
+                let step = admit(&state, sightings, me.run)
+                    .or_else(|| end(&state, sightings, &lead, me.disk))
+                    .or_else(|| sightings.can_judge().then(|| place(&mut planner, &state, sightings))?);
+                let is_awaited = sightings.heard().any(|it| !it.is_settled) && step.is_none() && sightings.can_judge();
+                if is_awaited && voters::are_at_rest(&state, sightings, &lead, me.disk) {
+                    repairs.review(&state, sightings);
+                }
+                step
             });
             match step.flatten() {
                 Some(step) if group.propose(state.version(), step.clone()).await => log(&state, &step),

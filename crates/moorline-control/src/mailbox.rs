@@ -20,6 +20,9 @@ pub struct Standing {
     pub has_cluster: bool,
     /// A leader with a majority has answered it in the last second. Without one rooms go on, and no fault is repaired.
     pub has_leader: bool,
+    /// It is admitted, and the votes and copies of whatever had ended before it began are replaced, as far as the running
+    /// gateways allow. So the cluster can bear another restart. No later fault takes this back.
+    pub is_settled: bool,
     /// It is that leader.
     pub is_leader: bool,
     /// It is one of the voters.

@@ -126,6 +126,7 @@ pub struct Led {
     /// A version that was current after the beat had come.
     pub read: Option<u64>,
     pub is_number_in_use: bool,
+    pub is_settled: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,10 @@ pub struct Sighting {
     pub silence: Micros,
     /// The same, but for beats that were relayed.
     pub direct_silence: Micros,
+    /// Since it was first heard.
+    pub age: Micros,
+    /// See [`crate::repairs`].
+    pub is_settled: bool,
     /// For how long it has been heard, while this voter has led.
     pub waited: Micros,
     /// For how long it has said that it has ended.
@@ -53,6 +57,8 @@ impl Sightings {
             beat: beat.clone(),
             silence: if beat.is_deaf { SILENT_AFTER } else { 0 },
             direct_silence: FORGOTTEN_AFTER,
+            age: 0,
+            is_settled: false,
             waited: 0,
             ended_for: 0,
             is_getting_news: false,
@@ -81,7 +87,7 @@ impl Sightings {
             self.in_touch_since = self.now;
         }
         self.of.retain(|_, it| {
-            (it.silence, it.direct_silence) = (it.silence + step, it.direct_silence + step);
+            (it.age, it.silence, it.direct_silence) = (it.age + step, it.silence + step, it.direct_silence + step);
             it.waited = if leads && it.is_heard() { it.waited + step } else { 0 };
             it.ended_for += if it.beat.has_ended { step } else { 0 };
             it.silence < FORGOTTEN_AFTER

@@ -6,8 +6,9 @@ use crate::state::{DiskId, Ending, State};
 use moorline_log::{Micros, SILENT_AFTER};
 use std::collections::BTreeSet;
 
-/// A silent voter is replaced after this, which is longer than most restarts.
-const REPLACED_AFTER: Micros = 5_000_000;
+/// A silent voter gives way at once to a gateway that is heard. Without one, the group shrinks after this, which is longer
+/// than most restarts and than a power cut takes.
+const DROPPED_AFTER: Micros = 5_000_000;
 /// For this long one that has no replacement still fills its place, so that a restart changes nothing.
 const AWAITED_FOR: Micros = 60_000_000;
 
@@ -15,7 +16,10 @@ struct Candidate {
     disk: DiskId,
     zone: u8,
     is_voter: bool,
+    /// By the leader itself.
     is_heard: bool,
+    /// To the other voters too.
+    is_silent: bool,
     is_leaving: bool,
     has_ended: bool,
 }
@@ -26,7 +30,7 @@ fn candidates(state: &State, sightings: &Sightings, voters: &BTreeSet<DiskId>) -
         let (beat, is_voter) = (sighting.map(|it| &it.beat), voters.contains(&disk));
         let is_heard = sighting.is_some_and(|it| it.direct_silence < SILENT_AFTER);
         let is_fit = match is_voter {
-            true => sightings.silence(holder.process.run) < REPLACED_AFTER,
+            true => sightings.silence(holder.process.run) < DROPPED_AFTER,
             false => is_heard && beat.is_some_and(|it| it.has_raft),
         };
         let has_ended = beat.is_some_and(|it| it.has_ended);
@@ -37,6 +41,7 @@ fn candidates(state: &State, sightings: &Sightings, voters: &BTreeSet<DiskId>) -
             zone,
             is_voter,
             is_heard,
+            is_silent: !sighting.is_some_and(|it| it.is_heard()),
             is_leaving,
             has_ended,
         })
@@ -62,9 +67,11 @@ pub fn wanted(
     fit.retain(|it| !it.has_ended && (are_all_leaving || !it.is_leaving));
 
     let is_awaited = |disk: &&DiskId| {
-        let is_member = state.roster.holders.values().any(|it| it.process.disk == **disk);
+        let holder = state.roster.holders.values().find(|it| it.process.disk == **disk);
+        let is_member = holder.is_some();
+        let has_failed = holder.and_then(|it| sightings.get(it.process.run)).is_some_and(|it| !it.beat.can_vote);
         let has_left = state.roster.ended.iter().rfind(|it| it.disk == **disk).is_some_and(|it| it.how == Ending::Left);
-        let is_recent = sightings.silence_of_disk(**disk) < AWAITED_FOR;
+        let is_recent = sightings.silence_of_disk(**disk) < AWAITED_FOR && !has_failed;
         // Of three gateways, any two must be able to come back from a power cut.
         fit.iter().all(|it| it.disk != **disk) && ((is_member || has_left) && is_recent || is_member && fit.len() == 2)
     };
@@ -74,7 +81,7 @@ pub fn wanted(
     let mut chosen: Vec<Candidate> = Vec::new();
     while chosen.len() < count {
         let crowding = |zone| chosen.iter().filter(|it| it.zone == zone).count();
-        let rank = |it: &Candidate| (crowding(it.zone), !it.is_voter, it.disk != me, !it.is_heard);
+        let rank = |it: &Candidate| (it.is_silent, crowding(it.zone), !it.is_voter, it.disk != me, !it.is_heard);
         let best = (0..fit.len()).min_by_key(|&index| rank(&fit[index]))?;
         chosen.push(fit.remove(best));
     }
@@ -83,6 +90,11 @@ pub fn wanted(
     chosen.sort_by_key(|it| it.disk != me);
     // A joint configuration whose new half has no living majority could never be left.
     (chosen.len() > wanted.len() / 2).then(|| (wanted, chosen.iter().map(|it| it.disk).collect()))
+}
+
+/// Whether no change is under way or wanted.
+pub fn are_at_rest(state: &State, sightings: &Sightings, lead: &Lead, me: DiskId) -> bool {
+    lead.are_voters_committed && wanted(state, sightings, lead, me).is_none_or(|it| lead.voters == [it.0])
 }
 
 /// The next step toward the wanted voters. A learner catches up before it votes.

@@ -50,6 +50,7 @@ struct Heard {
     /// Of those that were due, since another voter last answered.
     unanswered_beats: u32,
     was_admitted: bool,
+    is_settled: bool,
     /// Since when it has had a leader and no plan.
     unreached_since: Option<Instant>,
     has_lost_raft: bool,
@@ -174,8 +175,11 @@ impl Watcher {
         if is_proof && std::mem::take(&mut heard.unanswered_beats) >= DEAF_AFTER_BEATS {
             node.host.mailbox.for_thread.notify_one();
         }
-        let Some(Led { leader, read, is_number_in_use }) = led else { return };
+        let Some(Led { leader, read, is_number_in_use, is_settled }) = led else { return };
         heard.led = Some((leader, now));
+        if is_settled && !std::mem::replace(&mut heard.is_settled, true) {
+            node.host.mailbox.for_thread.notify_one();
+        }
         if leader == voter {
             heard.leader = Some((leader, now));
         }
@@ -267,14 +271,16 @@ impl Watcher {
 
     fn standing(&self, node: &Node) -> Standing {
         let voters = node.search.voters().disks;
+        let Heard { is_settled, has_lost_raft, .. } = *lock(&self.heard);
         Standing {
+            is_settled: is_settled || node.host.mailbox.open().standing.is_settled,
             has_cluster: node.peers.cluster.is_some(),
             has_leader: self.last_leader().is_some(),
             is_leader: node.leads(),
             is_voter: voters.contains(&node.peers.me.disk),
             voters: voters.len(),
             voters_heard: voters.iter().filter(|&&it| self.hears_voter(it)).count(),
-            can_vote: node.host.disk.is_working() && !lock(&self.heard).has_lost_raft,
+            can_vote: node.host.disk.is_working() && !has_lost_raft,
         }
     }
 

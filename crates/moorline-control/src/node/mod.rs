@@ -200,9 +200,10 @@ impl Node {
         let group = self.group.get().filter(|group| group.leads())?;
         let read = if beat.wants_read { group.read().await.map(|state| state.version()) } else { None };
         let sightings = lock(&self.sightings);
-        let verdict = admission::judge(&self.known.borrow(), &sightings, sightings.get(from.run)?);
+        let sighting = sightings.get(from.run)?;
+        let verdict = admission::judge(&self.known.borrow(), &sightings, sighting);
         let is_number_in_use = matches!(verdict, admission::Verdict::NumberInUse) && self.known.borrow().version() > 0;
-        Some(Led { leader: self.peers.me.disk, read, is_number_in_use })
+        Some(Led { leader: self.peers.me.disk, read, is_number_in_use, is_settled: sighting.is_settled })
     }
 
     fn owes_news(&self, to: Process, beat: &Beat) -> bool {

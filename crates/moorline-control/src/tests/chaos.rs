@@ -18,7 +18,7 @@ fn play(seed: u64) {
     world.settle(20_000);
     let mut backup = None;
     for _ in 0..FAULTS {
-        let (mut machines, fault) = (world.all(), random.random_range(0..16));
+        let (mut machines, fault) = (world.all(), random.random_range(0..17));
         machines.shuffle(&mut random);
         let (victim, (few, rest)) = (machines[0], machines.split_at(random.random_range(1..4)));
         println!("seed {seed}, {} ms: fault {fault} for {few:?}", world.now_ms);
@@ -51,6 +51,16 @@ fn play(seed: u64) {
                 });
                 mend(&mut world);
             }
+            // An operator who waits only for each one's readiness.
+            16 => {
+                mend(&mut world);
+                backup = None;
+                for &machine in few {
+                    world.wipe(machine);
+                    world.start(machine);
+                    world.until(20_000, "it is ready", |world| world.standing(machine).is_settled);
+                }
+            }
             12 if is_running => world.begin_leaving(victim),
             13 if !is_running && world.running().contains(&rest[0]) => {
                 let number = world.machines[victim].process.as_ref().and_then(|it| it.id()).map_or(0, |it| it.number);
@@ -62,6 +72,7 @@ fn play(seed: u64) {
         world.run(random.random_range(0..1500));
     }
     mend(&mut world);
+    world.until(10_000, "all are ready", |world| world.all().into_iter().all(|it| world.standing(it).is_settled));
     assert!(world.plan().rows.iter().all(|row| !row.is_stranded));
 }
 

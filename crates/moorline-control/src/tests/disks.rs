@@ -142,7 +142,8 @@ fn a_long_log_is_cut_short_and_still_serves_a_restart_and_a_late_voter() {
         });
     }
     let log_len = |disk: &Database| disk.begin_read().unwrap().open_table(LOG).unwrap().len().unwrap();
-    assert!(log_len(&world.machines[world.leader()].disk) < 300);
+    // openraft keeps entries while they are on their way to a learner.
+    world.until(3000, "the log is cut short", |world| log_len(&world.machines[world.leader()].disk) < 300);
     world.start(late);
     world.settle(10_000);
     assert!(world.logs() == logs);

@@ -9,6 +9,7 @@ mod leaving;
 pub mod net;
 mod numbers;
 mod operators;
+mod readiness;
 mod sockets;
 mod stored;
 mod world;

@@ -62,7 +62,7 @@ pub struct Machine {
     pub process: Option<Process>,
 }
 
-/// A control thread, and a stand-in for the workers, whose recruits catch up at once.
+/// A control thread, and a stand-in for the workers.
 pub struct Process {
     task: JoinHandle<std::io::Result<()>>,
     runtime: Runtime,
@@ -73,6 +73,8 @@ pub struct Process {
     /// When the latest renewal that came was asked for.
     pub renewed_ms: Option<u64>,
     paused_at: Option<u64>,
+    /// When its recruits will have caught up.
+    report_at: Option<u64>,
     /// The newest version that anybody had, at each asking.
     asked: BTreeMap<u64, u64>,
 }
@@ -109,6 +111,8 @@ pub struct World {
     listed: HashMap<Id, (u64, u64)>,
     /// A test with two clusters has two orders.
     pub has_one_order: bool,
+    /// How long a recruit takes.
+    pub catch_up_ms: u64,
     addresses: u16,
     operator: Runtime,
 }
@@ -117,7 +121,18 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let (machines, plans, listed) = Default::default();
         let (net, keyring, operator) = (Net::new(seed), Keyring::random(), runtime());
-        Self { net, machines, keyring, now_ms: 0, plans, listed, has_one_order: true, addresses: 0, operator }
+        Self {
+            net,
+            machines,
+            keyring,
+            now_ms: 0,
+            plans,
+            listed,
+            has_one_order: true,
+            catch_up_ms: 0,
+            addresses: 0,
+            operator,
+        }
     }
 
     /// So many gateways in three zones, with no numbers of their own, once they have settled.
@@ -189,8 +204,19 @@ impl World {
         let settings = Settings { address: advertised.unwrap_or(settings.address), ..settings.clone() };
         let task = tokio::spawn(Host::new(settings, rpc, disk, mailbox.clone()).unwrap().run());
         drop(entered);
-        let (plan, expulsion, is_leaving, renewed_ms, paused_at, asked) = Default::default();
-        *process = Some(Process { task, runtime, mailbox, plan, expulsion, is_leaving, renewed_ms, paused_at, asked });
+        let (plan, expulsion, is_leaving, renewed_ms, paused_at, report_at, asked) = Default::default();
+        *process = Some(Process {
+            task,
+            runtime,
+            mailbox,
+            plan,
+            expulsion,
+            is_leaving,
+            renewed_ms,
+            paused_at,
+            report_at,
+            asked,
+        });
     }
 
     pub fn kill(&mut self, machine: usize) {
@@ -387,13 +413,14 @@ impl World {
             port.renew(Instant(now));
         }
         while let Some(event) = port.poll(Waker::noop()) {
-            let (has_one_order, process) = (self.has_one_order, self.process_mut(machine));
+            let (has_one_order, caught_up_at) = (self.has_one_order, now + self.catch_up_ms);
+            let process = self.process_mut(machine);
             let version = process.plan.as_ref().map_or(0, |it| it.version);
             match event {
                 ControlEvent::Plan(plan) => {
                     assert!(plan.version > version, "plans come in order");
                     process.plan = Some(plan.clone());
-                    process.report();
+                    process.report_at.get_or_insert(caught_up_at);
                     if has_one_order {
                         self.check(&plan);
                     }
@@ -405,6 +432,9 @@ impl World {
                 }
                 ControlEvent::Expelled(why) => process.expulsion = Some(why),
             }
+        }
+        if self.process_mut(machine).report_at.take_if(|at| *at <= now).is_some() {
+            self.process(machine).report();
         }
     }
 

@@ -20,8 +20,8 @@ pub(crate) struct Control {
     readiness: Readiness,
 }
 
-/// Whether a starting gateway's rooms have begun to work. No later fault takes that back, since a whole fleet would
-/// then leave its balancer at once.
+/// Whether a starting gateway's rooms have begun to work, and the cluster can bear another restart. No later fault takes
+/// that back, since a whole fleet would then leave its balancer at once.
 #[derive(Clone, Default)]
 pub(crate) struct Readiness(Option<Arc<AtomicBool>>);
 
@@ -30,8 +30,8 @@ impl Readiness {
         self.0.as_ref().is_none_or(|it| it.load(Relaxed))
     }
 
-    fn review(&self, endpoint: &Endpoint) {
-        if !self.is_ready() && rooms_work(endpoint) {
+    fn review(&self, endpoint: &Endpoint, monitor: &Monitor) {
+        if !self.is_ready() && monitor.standing().is_settled && rooms_work(endpoint) {
             self.0.iter().for_each(|it| it.store(true, Relaxed));
         }
     }
@@ -95,10 +95,10 @@ impl Control {
     }
 
     pub fn follow(&self, endpoint: &Endpoint) {
-        let (endpoint, readiness) = (endpoint.clone(), self.readiness.clone());
+        let (endpoint, readiness, monitor) = (endpoint.clone(), self.readiness.clone(), self.monitor());
         self.thread.follow_keys(move || {
             // Here, so that it does not depend on when a balancer first asks.
-            readiness.review(&endpoint);
+            readiness.review(&endpoint, &monitor);
             endpoint.fleet_keys()
         });
     }
