@@ -288,7 +288,7 @@ impl Member {
         for event in held {
             if let Event::StreamOpened(stream) = event {
                 connection.streams.end_deferral(stream);
-                Turn::new(connection, cx).resume_reading(stream);
+                Turn::new(connection, cx).offer_again(stream);
             }
             self.on_event(connection, cx, event);
         }

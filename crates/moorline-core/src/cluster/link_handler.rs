@@ -197,7 +197,7 @@ impl LinkHandler {
         if has_plan {
             self.flush(connection);
         }
-        self.receiving.values().for_each(|&stream| connection.resume_reading(stream));
+        self.receiving.values().for_each(|&stream| connection.offer_again(stream));
         self.cluster.tell(&Event::LinkUp(link));
     }
 
@@ -307,7 +307,7 @@ impl Handler for LinkHandler {
         match *request.downcast().expect("only a link has this connection") {
             Request::Send => self.flush(connection),
             Request::Resume(purpose) => {
-                self.receiving.get(&purpose).into_iter().for_each(|&it| connection.resume_reading(it))
+                self.receiving.get(&purpose).into_iter().for_each(|&it| connection.offer_again(it))
             }
             Request::FollowKeys => self.follow_keys(connection),
             Request::Probe => {

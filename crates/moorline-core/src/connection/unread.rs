@@ -27,8 +27,11 @@ impl Connection {
         if full.for_ms < self.stall_timeout_ms() {
             return;
         }
-        // The connection's credit returns when any of its paused readers goes on.
-        if full.is_own || !self.streams.holding_credit().into_iter().any(|other| self.is_paused(cx, other)) {
+        // The connection's credit returns when any of its readers goes on.
+        let is_stuck = full.is_own
+            || !(self.streams.holding_credit().into_iter())
+                .any(|other| self.streams.has_more_to_offer(other) || self.is_paused(cx, other));
+        if is_stuck && !self.streams.awaits_send_end(stream) {
             cx.metrics.count(Metric::StreamOverflows);
             let (remote, unread) = (self.cold.path.route.remote, self.streams.unread(stream).0.len());
             tracing::debug!(%remote, stream = stream.0, unread, "stopping a stream whose handler takes nothing");

@@ -87,7 +87,7 @@ impl Turn<'_> {
         self.connection.streams.return_credit_if_deferred(stream, len);
     }
 
-    /// [`Self::resume_reading`] for bytes that only the layer has seen, so that they count against the receive rate.
+    /// [`Self::offer_again`] for bytes that only the layer has seen, so that they count against the receive rate.
     pub fn offer_as_new(&mut self, stream: StreamId) {
         self.connection.streams.offer_as_new(stream);
     }

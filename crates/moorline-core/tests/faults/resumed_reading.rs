@@ -23,7 +23,7 @@ impl Handler for OneAtATime {
         heard.bytes.extend_from_slice(message);
         heard.ended = fin && message.len() == data.len();
         if !message.is_empty() {
-            turn.resume_reading(stream);
+            turn.offer_again(stream);
         }
         message.len()
     }

@@ -19,7 +19,7 @@ impl Handler for Phone {
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         self.allowed = self.rate;
-        turn.resume_reading(ROOM);
+        turn.offer_again(ROOM);
         turn.set_timer(Some(turn.now() + 100 * MS));
     }
 

@@ -173,7 +173,7 @@ fn streams_that_are_resumed_together_are_all_offered_although_turns_are_far_apar
         }
         if offered.lock().unwrap().len() == 40 {
             let streams = std::mem::take(&mut *offered.lock().unwrap());
-            server.run(|turn| streams.into_iter().for_each(|stream| turn.resume_reading(stream))).unwrap();
+            server.run(|turn| streams.into_iter().for_each(|stream| turn.offer_again(stream))).unwrap();
             resumed_at = world.now;
         }
         world.run_for(10 * MS);

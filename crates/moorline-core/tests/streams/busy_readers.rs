@@ -31,7 +31,7 @@ impl Reader {
 
 impl Handler for Reader {
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
-        turn.resume_reading(stream);
+        turn.offer_again(stream);
         if stream != theirs(0) {
             self.note("sibling");
             self.heard.lock().unwrap().sibling.extend(data.first());

@@ -25,7 +25,7 @@ fn an_upload_is_held_to_the_rate_by_credit_and_loses_nothing() {
         for second in 1..=5 {
             world.run_for(SECOND);
             expect_about(server.read_len(stream), second + 1);
-            world.turn(&server, move |turn| turn.resume_reading(stream));
+            world.turn(&server, move |turn| turn.offer_again(stream));
         }
         assert!(client.log().unsent[&stream].0.len() > 40_000);
         world.expect_whole(9 * SECOND, &server, stream, 140_000);

@@ -47,6 +47,16 @@ fn halves_of_messages_that_fill_the_receive_limit_end_in_errors_until_the_rest_f
 }
 
 #[test]
+fn a_message_waits_for_credit_that_its_siblings_hold_behind_a_receive_rate() {
+    let (mut world, client, server) = World::connected(|config| config.transport.receive_limit = Some(128 << 10));
+    (world.recording, server.log().message_len) = (false, 20_000);
+    world.turn(&server, |turn| turn.set_receive_rate(Some(1000)));
+    let streams = [(); 6].map(|()| world.upload(&client, 60_000));
+    world.expect(500 * SECOND, |_| streams.iter().all(|&stream| server.read_end(stream).is_some()));
+    assert_eq!(streams.map(|stream| server.read_end(stream)), [const { Some(Ok(())) }; 6]);
+}
+
+#[test]
 fn a_paused_reader_holds_one_window_for_any_time() {
     let (mut world, client, server) = World::connected(|_| {});
     server.log().paused = true;
@@ -80,6 +90,24 @@ fn a_reader_that_pauses_without_saying_so_still_slows_its_peer_and_loses_nothing
     world.run_for(25 * SECOND);
     assert_eq!(world.turn(&client, move |turn| turn.unread(stream).0.len()), 100 * KIB);
     world.resume(&client, stream);
+    world.expect_whole(5 * SECOND, &client, stream, 1000 * KIB);
+}
+
+#[test]
+fn a_reader_that_waits_for_the_end_of_its_own_half_is_not_stopped() {
+    let mut world = World::pair(|config| config.transport.stream_window_max = 100 << 10);
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    let client = world.dial_through(CLIENT, dial, Unspoken);
+    world.quieten();
+    let server = world[SERVER].accepted().pop().unwrap();
+    (client.log().paused, server.log().paused) = (true, true);
+    let stream = world.turn(&server, |turn| turn.open_stream(Bidirectional).unwrap());
+    world.write(&server, stream, pattern(1000 * KIB), true);
+    world.run_for(SECOND);
+    world.turn(&client, move |turn| turn.post(stream, &pattern(100 * KIB)).and_then(|()| turn.finish(stream))).unwrap();
+    world.run_for(60 * SECOND);
+    client.log().paused = false;
+    world.resume(&server, stream);
     world.expect_whole(5 * SECOND, &client, stream, 1000 * KIB);
 }
 

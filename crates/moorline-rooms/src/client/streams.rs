@@ -344,7 +344,7 @@ impl RoomStream {
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
         if let Some(stream) = stream.filter(|_| self.is_paused && is_reading) {
             self.is_paused = false;
-            turn.resume_reading(stream);
+            turn.offer_again(stream);
         }
         deadline
     }

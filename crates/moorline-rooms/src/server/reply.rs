@@ -45,7 +45,7 @@ impl<T> Drop for Reply<T> {
         let waiter = slot.waiter.take();
         drop(slot);
         if let Some((connection, stream)) = waiter {
-            _ = connection.run_unless_moved(move |turn| turn.resume_reading(stream));
+            _ = connection.run_unless_moved(move |turn| turn.offer_again(stream));
         }
     }
 }

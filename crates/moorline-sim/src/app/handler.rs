@@ -21,8 +21,8 @@ impl State {
 }
 
 impl Handler for AppHandler {
-    fn is_paused(&self, _: StreamId) -> bool {
-        true
+    fn is_paused(&self, stream: StreamId) -> bool {
+        self.0.state().readings.get(&stream).is_none_or(|reading| reading.is_paused || reading.awaited_len == 0)
     }
 
     fn on_established(&mut self, turn: &mut Turn<'_>) {
@@ -58,12 +58,15 @@ impl Handler for AppHandler {
         let mut taken = data.len();
         // A stream that another thread has stopped may still bring data.
         if let Some(reading) = state.readings.get_mut(&stream) {
-            if is_random && reading.is_paused {
+            if is_random && (reading.is_paused || (data.len() < reading.awaited_len && !fin)) {
                 taken = 0;
             } else if is_random && state.rng.random_bool(state.habits.partial_read_share) {
                 taken = state.rng.random_range(0..=taken);
             }
             reading.has_unread = taken < data.len();
+            if data.len() >= reading.awaited_len {
+                reading.awaited_len = 0;
+            }
             match &mut reading.owed {
                 Some(owed) if is_random => *owed += taken,
                 Some(_) => turn.return_credit(stream, taken),
@@ -79,7 +82,7 @@ impl Handler for AppHandler {
             state.end_reading(turn, stream);
         } else if (1..data.len()).contains(&taken) && taken.is_multiple_of(2) {
             // A handler that takes one message in each call.
-            turn.resume_reading(stream);
+            turn.offer_again(stream);
             state.note(Call::Resumed(stream));
         }
         if is_random && state.replies_left > 0 && state.rng.random_bool(state.habits.reply_share) {

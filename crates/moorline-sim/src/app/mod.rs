@@ -38,6 +38,8 @@ pub(crate) struct Habits {
     pub partial_read_share: f64,
     /// Most of them set a receive rate.
     pub limits_rate: bool,
+    /// They leave some streams unread until several windows have come, so those windows must grow.
+    pub awaits_messages: bool,
 }
 
 /// A run takes its applications through these in turn.
@@ -55,6 +57,8 @@ pub(crate) enum Stage {
 struct Reading {
     is_paused: bool,
     has_unread: bool,
+    /// It takes nothing until so many bytes are offered, or the last.
+    awaited_len: usize,
     /// The credit not yet returned, if this reader returns it itself.
     owed: Option<usize>,
 }
@@ -240,7 +244,10 @@ impl State {
             (stream.initiator() == self.end.side, stream.direction() == Direction::Bidirectional);
         self.say_if_lasting(turn, stream);
         if !is_ours || is_two_way {
-            self.readings.insert(stream, Reading::default());
+            let (config, len) = (turn.config(), 5 * turn.config().stream_window as usize);
+            let fits = config.receive_limit.is_none() && len <= config.stream_window_max.min(8 << 20) as usize;
+            let awaits = self.habits.awaits_messages && fits && stream.index().is_multiple_of(2);
+            self.readings.insert(stream, Reading { awaited_len: if awaits { len } else { 0 }, ..Reading::default() });
         }
         if is_ours || is_two_way {
             self.sendings.insert(stream, Sending::default());
@@ -259,7 +266,7 @@ impl State {
             turn.return_credit(stream, std::mem::take(owed));
         }
         if reading.has_unread {
-            turn.resume_reading(stream);
+            turn.offer_again(stream);
             self.note(Call::Resumed(stream));
         }
     }

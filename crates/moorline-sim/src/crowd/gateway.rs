@@ -63,7 +63,7 @@ impl Handler for Echo {
         let taken = turn.send(stream, &data[..offered]).unwrap_or(0);
         self.record.threads.spend(self.work_ns);
         if taken == offered && taken < data.len() {
-            turn.resume_reading(stream);
+            turn.offer_again(stream);
         }
         taken
     }

@@ -62,7 +62,7 @@ impl Handler for Phone {
 
     fn on_send_ended(&mut self, turn: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
         self.awaited.remove(&stream);
-        self.streams.iter().for_each(|&stream| turn.resume_reading(stream));
+        self.streams.iter().for_each(|&stream| turn.offer_again(stream));
         self.recorder.on_send_ended(turn, stream, outcome);
     }
 

@@ -124,7 +124,7 @@ impl Handler for Phone {
             }
             Act::Read(is_reading) => {
                 self.record.lock().seats[self.seat].is_reading = is_reading;
-                turn.resume_reading(STREAM);
+                turn.offer_again(STREAM);
             }
             Act::Leave => self.is_leaving = true,
         }

@@ -90,6 +90,7 @@ impl Mix {
                 reply_share: if is_silent { 0.0 } else { pick(rng, &[0.0, 0.3, 0.9]) },
                 partial_read_share: pick(rng, &[0.0, 0.0, 0.1]),
                 limits_rate: false,
+                awaits_messages: false,
             },
             scheduling: Scheduling {
                 step_max: pick(rng, &[2, 30, 400]),
@@ -187,6 +188,8 @@ impl Mix {
             self.faults.0.push((Fault::Tunnel, 6));
             self.lets_faults_last = true;
         }
+        // From a copy, which leaves every other draw of the seed as it was.
+        self.habits.awaits_messages = self.config.memory_budget >= 1 << 30 && rng.clone().random_bool(0.25);
     }
 
     /// Both ends use as many streams as they may, and now and then stop them all.

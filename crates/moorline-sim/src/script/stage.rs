@@ -219,7 +219,7 @@ impl World {
     /// Lets a paused application read a stream again.
     pub fn resume(&mut self, app: &App, stream: StreamId) {
         app.log().paused = false;
-        self.turn(app, move |turn| turn.resume_reading(stream));
+        self.turn(app, move |turn| turn.offer_again(stream));
     }
 
     /// Sends on a stream until the congestion window has no room for a datagram, with nothing left unsent.

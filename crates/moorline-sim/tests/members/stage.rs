@@ -109,7 +109,7 @@ impl Handler for Phone {
 
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         self.may_read = self.player.ends().pace.unwrap_or(0) / (SECOND / READ_EVERY) as usize;
-        turn.resume_reading(STREAM);
+        turn.offer_again(STREAM);
     }
 
     fn on_read_failed(&mut self, _: &mut Turn<'_>, _: StreamId, error: ReadError) {

@@ -126,7 +126,7 @@ impl Session {
             End::Client(..) => turn.end_with(refusal("the server has no WebTransport".into()), codes::NO_ERROR, ""),
             End::Server(..) | End::Refused => {}
         }
-        turn.resume_reading(REQUEST);
+        turn.offer_again(REQUEST);
     }
 
     /// Takes what it can from the front of `data`.

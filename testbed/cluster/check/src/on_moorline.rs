@@ -61,7 +61,7 @@ impl Handler for Phone {
             _ => Way::Unmetered,
         });
         self.step(connection);
-        self.slowly_read().for_each(|id| connection.resume_reading(id));
+        self.slowly_read().for_each(|id| connection.offer_again(id));
         connection.set_timer(Some(connection.now() + PERIOD));
     }
 

@@ -21,7 +21,7 @@ impl Handler for Overloaded {
         if !data.starts_with(WORD) {
             self.0.on_data(turn, stream, data, fin)
         } else if turn.send(stream, &[]) == Err(SendError::Overflow) {
-            turn.resume_reading(stream);
+            turn.offer_again(stream);
             self.0.on_data(turn, stream, WORD, false)
         } else {
             0

@@ -37,6 +37,18 @@ impl Streams {
         self.ids_where(|stream| stream.receive.outstanding() > 0)
     }
 
+    /// Whether bytes that already hold credit have yet to reach the reader: they wait for a turn, a rate or a repair.
+    pub fn has_more_to_offer(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(|Stream { receive, .. }| {
+            receive.has_event() || receive.consumed() + (receive.unread().0.len() as u64) < receive.highest()
+        })
+    }
+
+    /// Whether `on_send_ended` is on its way, which an offer follows.
+    pub fn awaits_send_end(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(|stream| stream.send.is_finishing())
+    }
+
     /// Whether the handler waits for `on_writable`, which an offer follows, or has credit of its own to return.
     pub fn will_resume(&self, id: StreamId) -> bool {
         self.get(id).is_some_and(|Stream { send, receive, .. }| {

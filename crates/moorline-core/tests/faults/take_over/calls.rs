@@ -224,7 +224,7 @@ fn play(seed: u64, is_abandoned: bool, step: usize) -> Option<Vec<&'static str>>
     let world = &mut scene.world;
     phones[0].log().paused = false;
     for phone in &phones[..CASES.len()] {
-        _ = phone.connection.run(|turn| [POSTED, JOINED].into_iter().for_each(|it| turn.resume_reading(it)));
+        _ = phone.connection.run(|turn| [POSTED, JOINED].into_iter().for_each(|it| turn.offer_again(it)));
         _ = phone.connection.post(POSTED, pattern(2000).into());
     }
     world.run_for(2 * SECOND);

@@ -50,7 +50,7 @@ impl Handler for Player {
     }
 
     fn on_writable(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
-        turn.resume_reading(stream);
+        turn.offer_again(stream);
     }
 
     fn save(&self, out: &mut Vec<u8>) -> bool {

@@ -28,7 +28,7 @@ struct Resume(ConnectionRef);
 
 impl Wake for Resume {
     fn wake(self: Arc<Self>) {
-        _ = self.0.run(|turn| turn.resume_reading(ROOM));
+        _ = self.0.run(|turn| turn.offer_again(ROOM));
     }
 }
 

@@ -45,7 +45,7 @@ impl State {
             (10, _) => turn.reset(stream, script.varint()),
             (11, _) => turn.stop(stream, script.varint()),
             (12, _) => turn.set_priority(stream, script.byte() as i8),
-            (13, _) => turn.resume_reading(stream),
+            (13, _) => turn.offer_again(stream),
             (14, _) => turn.defer_credit(stream),
             (15, _) => turn.return_credit(stream, data.len()),
             (16, _) => self.writers.extend(turn.writer(stream).map(|writer| (stream, writer))),

@@ -306,7 +306,7 @@ impl Session {
         std::mem::take(&mut self.askers).into_iter().for_each(|asker| _ = asker.send(player.clone()));
         self.login = Login::Passed { instance, player };
         let waiting = self.streams.iter().filter(|entry| matches!(entry.1, Role::Opening));
-        waiting.for_each(|entry| turn.resume_reading(entry.0));
+        waiting.for_each(|entry| turn.offer_again(entry.0));
         Step::answer(Down::Hello)
     }
 

@@ -68,7 +68,7 @@ impl Handler for Phone {
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         let record = &mut *self.journal.open();
         turn.set_timer(Some(turn.now() + record.rng.random_range(MS..80 * MS)));
-        self.stays.keys().for_each(|&stream| turn.resume_reading(stream));
+        self.stays.keys().for_each(|&stream| turn.offer_again(stream));
         if record.plan.is_quiet {
             return;
         }

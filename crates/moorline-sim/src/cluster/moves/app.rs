@@ -208,7 +208,7 @@ impl Handler for Served {
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         set_timer(turn, &self.journal);
         for index in (0..STREAMS).filter(|&index| self.unread[index] > 0) {
-            turn.resume_reading(StreamId(4 * index as u64));
+            turn.offer_again(StreamId(4 * index as u64));
         }
         let record = &mut *self.journal.open();
         if let Some(&target) = record.plan.targets.choose(&mut record.rng) {
