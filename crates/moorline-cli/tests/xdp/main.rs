@@ -304,7 +304,7 @@ impl Tap for Arrivals {
 
 #[test]
 fn frames_never_overtake_a_download_that_waits_in_the_sockets_queue() {
-    let (lab, arrivals) = (Lab::new(Network::new(1), "0.0.0.0:4433"), Arrivals::default());
+    let (lab, arrivals) = (Lab::new(Network::new(1).in_order(), "0.0.0.0:4433"), Arrivals::default());
     let client = lab.client(IPV4[0], |builder| builder.taps(Arc::new(arrivals.clone())));
     block_on(async {
         let connection = client.connect(IPV4[1].parse().unwrap(), "localhost").await.unwrap();
@@ -319,9 +319,8 @@ fn frames_never_overtake_a_download_that_waits_in_the_sockets_queue() {
         }
         assert_eq!(download.await.unwrap(), 4_000_000);
         assert!(lab.sent_by_sockets() > before);
-        // A veth pair delivers on its sender's CPU, so two CPUs can still swap neighbours now and then.
         let numbers = arrivals.0.lock().unwrap().clone();
-        assert_eq!(numbers.windows(2).filter(|pair| pair[0] > pair[1] + 3).count(), 0);
+        assert_eq!(numbers.windows(2).find(|pair| pair[0] > pair[1]), None);
         lab.await_ring(&connection).await;
     });
 }

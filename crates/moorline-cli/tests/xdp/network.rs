@@ -80,6 +80,13 @@ impl Network {
         self.router.run(&format!("ip route replace default via 10.{link}.0.1; ip route replace ::/0 via fd0{link}::1"));
     }
 
+    /// Has one CPU receive all that reaches the router. A veth pair delivers on its sender's, so a busy CPU reorders it.
+    pub fn in_order(self) -> Self {
+        let steer = "mount -t sysfs sysfs /sys; echo 1 >/sys/class/net/rt0/queues/rx-0/rps_cpus";
+        self.router.run(&format!("unshare --mount sh -ec '{steer}'"));
+        self
+    }
+
     /// Puts a device `top` above `gw0`, as a VLAN or a bond is. AF_XDP's frames then pass `gw0`'s queueing discipline.
     pub fn stacked(self) -> Self {
         self.gateway.run("ip address flush dev gw0; ip link add top link gw0 type macvlan");

@@ -287,7 +287,8 @@ impl Service for FailingHeir {
     }
 
     fn on_taken_over(&self, _: &[u8]) {
-        panic!("as planned");
+        // `panic!` may print a backtrace, which takes longer than a freeze may last.
+        std::panic::resume_unwind(Box::new(()));
     }
 }
 
