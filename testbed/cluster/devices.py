@@ -11,9 +11,10 @@ from ipaddress import IPv4Address, IPv4Network
 from pathlib import Path
 from urllib.parse import urlencode
 
-import network
-from lab import Lab, wait_until
-from network import FLEET_IP, PHONE_RANGE, PHONES
+from lab import Lab
+from rig import network
+from rig.network import FLEET_IP, PHONE_RANGE, PHONES
+from rig.processes import wait_until
 
 ALL = "udp,session,tcp,two-networks,quinn,chromium"
 # The phones' addresses on each are 10.N.0.0/16.
@@ -74,12 +75,12 @@ def phones_flags() -> str:
 
 
 def start_browser(lab: Lab) -> None:
-    site = {"hash": lab.certificate_hash, "orders": f"ws://{PAGE}"}
+    site = {"hash": lab.certificate_note.split()[-1], "orders": f"ws://{PAGE}"}
     page = Path(__file__).resolve().with_name("browser.html").as_uri()
     sockets = [*network.inside(PHONES), "ss", "-Ht", "dst", PAGE]
 
     def has_started() -> bool:
-        browser = lab.spawn(PHONES, [*CHROMIUM.split(), f"{page}?{urlencode(site)}"], "browser")
+        browser = lab.spawn(PHONES, [*CHROMIUM.split(), f"{page}?{urlencode(site)}"], "browser.log")
         wait_until("the page has come", lambda: bool(subprocess.check_output(sockets)) or browser.poll() is not None)
         return browser.poll() is None
 

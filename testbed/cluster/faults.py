@@ -14,14 +14,15 @@ import time
 from pathlib import Path
 
 import devices
-import network
 import scenarios
-from lab import FERRY_PORT, Lab, wait_until
+from lab import FERRY_PORT, Lab
+from rig import network
+from rig.processes import wait_until
 
 CHURN = "--rotate-reset-key-every 2s --update-keys-every-packets 200 --shuffle-per-s 100"
 NEVER = ["panics_total", "audit_repairs_total"]
-LEFT_OVER = ["connections", "cluster_groups", "cluster_logs", "cluster_unconfirmed_bytes"]
-SHOWN = ["moves_adopted", "moves_refused", "moves_lost", "moves_unsettled", "terms_ended", "messages_lost"]
+LEFT_OVER = ["connections", "cluster_groups", "cluster_unconfirmed_bytes"]
+SHOWN = ["moves_adopted", "moves_refused", "moves_lost", "moves_unsettled", "messages_lost"]
 
 
 def parse_flags() -> argparse.Namespace:
@@ -59,13 +60,13 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
     random.seed(f"{name} {flags.seed}")
     with Lab(moorline, handles if flags.handles else handlers, numbers, directory) as lab:
         lab.start(*numbers)
-        watch = lab.spawn("", [str(check), "watch", "sightings.json"], "watch")
+        watch = lab.spawn(None, [str(check), "watch", "sightings.json"], "watch.log")
         words = (
             f"phones --connect {network.FLEET_IP}:{network.PORT} --sources {network.PHONE_RANGE.split('/')[0]} "
             f"--ca cert.pem --rooms {flags.rooms} --floods {flags.floods} --hall {flags.hall} --record record.json "
             f"--devices {flags.devices} --ferry-port {FERRY_PORT} {devices.phones_flags()}"
         )
-        phones = lab.spawn(network.PHONES, [str(check), *words.split(), *["--requests"] * flags.handles])
+        phones = lab.spawn(network.PHONES, [str(check), *words.split(), *["--requests"] * flags.handles], "phones.log")
         if "chromium" in flags.devices:
             devices.start_browser(lab)
         wait_until("the phones are in", lambda: lab.totals()["connections"] >= 5 * flags.rooms + flags.hall)
@@ -78,16 +79,18 @@ def play(name: str, flags: argparse.Namespace, numbers: list[int]) -> bool:
         watch.communicate(timeout=60)
         for line in (directory / "phones.log").read_text().splitlines()[-1:]:
             print(f"  {line}")
-        (directory / "faults.json").write_text(json.dumps({"gateways": numbers, "harms": lab.harms}))
+        (directory / "faults.json").write_text(json.dumps({"harms": lab.harms}))
         totals = lab.totals()
         (directory / "metrics.json").write_text(json.dumps(totals, indent=0))
         print("  in the gateways that are left:", {it: totals[f"cluster_{it}_total"] for it in SHOWN}, flush=True)
+        if unknown := {*NEVER, *LEFT_OVER} - totals.keys():
+            sys.exit(f"the gateways have no such metrics: {unknown}")
         lab.await_all()
         try:
-            wait_until("the gateways are empty", lambda: not set(lab.totals()) & set(LEFT_OVER))
+            wait_until("the gateways are empty", lambda: not set(+lab.totals()) & set(LEFT_OVER))
         except TimeoutError as error:
             print(f"  {error}")
-        if wrong := {it: count for it, count in lab.totals().items() if it in NEVER + LEFT_OVER}:
+        if wrong := {it: count for it, count in (+lab.totals()).items() if it in NEVER + LEFT_OVER}:
             print("  BROKEN:", wrong, flush=True)
         # Only now has every connection ended in the gateways too, and the store all its rows.
         judge = [check, "judge", "record.json", "faults.json", "sightings.json", *["--plant-lies"] * flags.plant_lies]

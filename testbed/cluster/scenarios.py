@@ -11,8 +11,8 @@ Scenario = Callable[[Lab, list[int]], None]
 ALL: dict[str, Scenario] = {}
 # A cluster refuses take-overs, so these have one gateway.
 ALONE = ["take_overs", "release_take_overs"]
-# These also start the release before this one, whose only gateway is the program's.
-WITH_PREVIOUS = ["releases", "release_take_overs"]
+# It also starts the release before this one, whose only gateway is the program's.
+WITH_PREVIOUS = ["release_take_overs"]
 
 
 def scenario(play: Scenario) -> Scenario:
@@ -78,11 +78,11 @@ def long_pauses(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
-def barely_out(lab: Lab, drawn: list[int]) -> None:
-    """A home wakes just after it has gone out, and has its rooms back while old messages are still on their way."""
+def barely_silent(lab: Lab, drawn: list[int]) -> None:
+    """A gateway wakes just after its copies were replaced, while old messages are still on their way."""
     for number in drawn * 2:
         with lab.harm([number], "rooms"), lab.paused(number):
-            sleep(random.uniform(1.1, 1.5))
+            sleep(random.uniform(0.3, 1.5))
         lab.await_all()
         sleep(1.5)
 
@@ -133,7 +133,7 @@ def partitions(lab: Lab, drawn: list[int]) -> None:
         for one, other in [(drawn[:1], drawn[1:]), (drawn[-2:], drawn[:-2]), (drawn[1:2], drawn[2:3])]:
             lab.balance_without(drawn[3])
             sleep(0.3)
-            # A judge makes a detour between two, so their cut may cost nothing.
+            # A third gateway makes a detour between two, so their cut may cost nothing.
             with lab.harm(one if len(other) > 1 else [], "rooms", "closes"), lab.cut(one, other, one_way):
                 sleep(5)
             lab.balance_without()
@@ -143,7 +143,7 @@ def partitions(lab: Lab, drawn: list[int]) -> None:
 
 @scenario
 def one_partitioned(lab: Lab, drawn: list[int]) -> None:
-    """One at a time is cut from all amid moves, both ways and then one way. No room loses both keepers."""
+    """One at a time is cut from all amid moves, both ways and then one way."""
     for number, one_way in zip(drawn, [False, True], strict=False):
         lab.balance_without(drawn[-1])
         sleep(0.3)
@@ -207,34 +207,25 @@ def hindered_evacuations(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
-def list_changes(lab: Lab, drawn: list[int]) -> None:
-    """One gateway is removed and added again, and then two, by the steps of docs/cluster.md."""
+def scaling(lab: Lab, drawn: list[int]) -> None:
+    """One gateway leaves and a new one takes its number, and then two do."""
     for gone, others in [(drawn[:1], drawn[1:]), (drawn[-2:], drawn[:-2])]:
-        lab.write_list(others)
-        if len(gone) == 1:
-            lab.send(SIGHUP, *others)
-            sleep(3)
+        lab.numbers = sorted(others)
         lab.send(SIGTERM, *gone)
         lab.balance_without()
         lab.await_exit(*gone)
-        lab.send(SIGHUP, *others)
         sleep(3)
-        lab.write_list(drawn)
-        for number in gone:
-            lab.start_gateway(number)
-        sleep(1)
-        lab.send(SIGHUP, *others)
-        lab.await_all()
-        lab.balance_without()
+        lab.numbers = sorted(drawn)
+        lab.start(*gone)
         sleep(3)
 
 
 @scenario
-def homes_killed_in_turn(lab: Lab, drawn: list[int]) -> None:
-    """The second dies as it takes on the first one's rooms. Then a third does, which leaves nobody in."""
+def killed_in_turn(lab: Lab, drawn: list[int]) -> None:
+    """The second dies as it takes on the first one's shards. Then a third does, which leaves no majority."""
     lab.kill(drawn[0])
     lab.balance_without(drawn[0])
-    sleep(random.uniform(1.1, 1.6))
+    sleep(random.uniform(0.4, 1.6))
     lab.kill(drawn[1])
     lab.balance_without(*drawn[:2])
     sleep(4)
@@ -242,26 +233,26 @@ def homes_killed_in_turn(lab: Lab, drawn: list[int]) -> None:
         lab.kill(drawn[2])
         lab.balance_without(*drawn[:3])
         sleep(3)
-        lab.start(*drawn[:3])
+        lab.start(*drawn[:3], wipe=False)
 
 
 @scenario
 def killed_behind_a_fault(lab: Lab, drawn: list[int]) -> None:
-    """Homes die while another gateway cannot hear of it, as it is cut off from all, cut from one, or paused."""
+    """Gateways die while another cannot hear of it, as it is cut off from all, cut from one, or paused."""
     away = drawn[0]
-    for home, fault in enumerate([lab.cut([away], drawn[1:]), lab.cut([away], drawn[-1:]), lab.paused(away)], 1):
+    for dying, fault in enumerate([lab.cut([away], drawn[1:]), lab.cut([away], drawn[-1:]), lab.paused(away)], 1):
         with lab.harm([away], "rooms", "closes"), fault:
             sleep(random.uniform(0, 1.5))
-            lab.kill(drawn[home])
-            lab.balance_without(drawn[home])
+            lab.kill(drawn[dying])
+            lab.balance_without(drawn[dying])
             sleep(3)
-        lab.start(drawn[home])
+        lab.start(drawn[dying])
         sleep(2)
 
 
 @scenario
 def leaves_with_unconfirmed(lab: Lab, drawn: list[int]) -> None:
-    """Members move while their home is paused and goes out. Then a gateway that is out itself has to drain."""
+    """Members move while a copy of their rooms is paused. Then a gateway that is cut off has to drain."""
     with lab.harm(drawn[:1], "rooms", "closes", "dials"), lab.paused(drawn[0]):
         sleep(0.3)
         lab.send(SIGTERM, drawn[1])
@@ -306,17 +297,8 @@ def take_overs(lab: Lab, drawn: list[int]) -> None:
 
 
 @scenario
-def releases(lab: Lab, drawn: list[int]) -> None:
-    """A rolling restart back to the release before, and then forward again. Neither may cost anything."""
-    for program in [lab.previous, lab.moorline]:
-        lab.install(program)
-        for number in drawn:
-            replace(lab, number)
-
-
-@scenario
 def release_take_overs(lab: Lab, drawn: list[int]) -> None:
-    """The same by take-overs, with loss."""
+    """Back to the release before and forward again, with loss. Neither may cost anything."""
     with lab.dropping("meta l4proto udp numgen random mod 100 < 2"):
         for program in [lab.previous, lab.moorline] * 4:
             lab.install(program)
@@ -330,4 +312,4 @@ def all_leave(lab: Lab, drawn: list[int]) -> None:
     with lab.harm(drawn, "rooms", "closes", "dials", "drains"):
         lab.send(SIGTERM, *drawn)
         lab.await_exit(*drawn)
-        lab.start(*drawn)
+        lab.start(*drawn, wipe=False)

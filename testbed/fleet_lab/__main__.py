@@ -9,9 +9,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-import network
 import scenarios
 from fleet import Fleet, Options
+from rig import network
 
 BY_NAME = {scenario.__name__: scenario for scenario in scenarios.ALL}
 
@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help="default: all")
     parser.add_argument("--moorline", type=Path, default=Path("target/release/moorline"), help="default: %(default)s")
+    parser.add_argument("--previous", type=Path, default=Path("target/quick/moorline-previous"), help="for releases")
     parser.add_argument("--gateways", type=int, default=4, choices=range(4, 251), metavar="4..250", help="default: 4")
     parser.add_argument("--phones", type=int, default=16000, help="in the whole fleet; default: %(default)s")
     parser.add_argument("--workers", type=int, default=2, help="for each gateway; default: %(default)s")
@@ -44,7 +45,7 @@ def play(name: str, options: Options) -> bool:
     with Fleet(options, directory) as fleet:
         try:
             BY_NAME[name](fleet, verdict)
-        except (TimeoutError, ConnectionError, RuntimeError) as error:
+        except (TimeoutError, RuntimeError) as error:
             verdict.check(False, str(error))
     if verdict.failures:
         verdict.note(f"logs are in {directory}")
@@ -59,6 +60,7 @@ def main() -> int:
     network.build(list(range(1, arguments.gateways + 1)))
     options = Options(
         arguments.moorline.resolve(),
+        arguments.previous.resolve(),
         arguments.gateways,
         arguments.phones,
         arguments.workers,

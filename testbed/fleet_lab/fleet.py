@@ -1,21 +1,19 @@
 """Gateways and phones as processes in the lab's network."""
 
-import contextlib
 import json
 import os
 import re
 import shutil
 import signal
 import subprocess
-import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
-import network
-from network import FLEET_IP, METRICS_PORT, PORT
+from rig import network
+from rig.network import FLEET_IP, METRICS_PORT, PORT
+from rig.processes import Process, Site, metrics, wait_until
 
 ORDINARY_USER = 65534
 STOCK_BUFFER_BYTES = 2 * 212992
@@ -25,19 +23,12 @@ CHURN = "--rotate-reset-key-every 2s --update-keys-every-packets 200 --shuffle-p
 @dataclass
 class Options:
     moorline: Path
+    previous: Path
     gateways: int
     phones: int
     workers: int
     stock: bool
     xdp: bool
-
-
-def wait_until(what: str, condition: Callable[[], bool], timeout_s: float = 60) -> None:
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"gave up waiting until {what}")
-        time.sleep(0.05)
 
 
 def total(metrics: dict[str, int], name: str) -> int:
@@ -55,19 +46,19 @@ class Gateway:
     flags: str
     clock_offset_s: int = 0
     probes: int = 0
-    process: subprocess.Popen[bytes] = field(init=False)
+    process: Process = field(init=False)
 
     def file(self, name: str) -> Path:
         return self.fleet.directory / f"{name}-{self.number}"
 
-    def spawn(self, workers: int, more_flags: str = "") -> subprocess.Popen[bytes]:
+    def spawn(self, workers: int, more_flags: str = "") -> Process:
         words = (
             f"gateway --listen 0.0.0.0:{PORT} --id {self.number} --workers {workers} --no-pin {more_flags} "
             f"--secret-file {self.file('keyring').name} --gateways {self.file('list').name} "
             f"--state-dir {self.file('state').name} --metrics {network.own_ip(self.number)}:{METRICS_PORT} {self.flags}"
         )
         words += " --datapath xdp" if self.fleet.options.xdp else ""
-        return self.fleet.spawn(f"gateway{self.number}", words, self.file("log"), self.wrapper())
+        return self.fleet.spawn_program(f"gateway{self.number}", words, self.file("log"), self.wrapper())
 
     def take_over(self, workers: int) -> int:
         """Starts a successor, and returns the old process's exit status."""
@@ -103,16 +94,12 @@ class Gateway:
         return max(map(int, re.findall(r"[rt]b(\d+)", self.sockets())))
 
     def is_up(self) -> bool:
-        with contextlib.suppress(ConnectionError):
-            return bool(self.metrics())
-        return False
+        return bool(metrics(self.number))
 
     def metrics(self) -> dict[str, int]:
-        with contextlib.closing(HTTPConnection(network.own_ip(self.number), METRICS_PORT, timeout=5)) as connection:
-            connection.request("GET", "/metrics")
-            lines = connection.getresponse().read().decode().splitlines()
-        pairs = (line.removeprefix("moorline_").rsplit(" ", 1) for line in lines if not line.startswith("#"))
-        return {name: int(float(value)) for name, value in pairs}
+        if not (values := metrics(self.number)):
+            raise RuntimeError(f"gateway {self.number} does not answer")
+        return values
 
     def count(self, name: str) -> int:
         return total(self.metrics(), name)
@@ -146,49 +133,34 @@ class Gateway:
         return self.process.wait(timeout=60)
 
 
-class Fleet(contextlib.ExitStack):
-    """Leaving it kills every process that it started."""
-
+class Fleet(Site):
     def __init__(self, options: Options, directory: Path) -> None:
-        super().__init__()
-        self.options, self.directory = options, directory
-        self.numbers = list(range(1, options.gateways + 1))
+        super().__init__(options.moorline, directory)
+        self.options, self.numbers = options, list(range(1, options.gateways + 1))
         self.gateways: list[Gateway] = []
-        # An ordinary user may be unable to reach the checkout.
-        self.moorline = shutil.copy(options.moorline, directory / "moorline")
+        self.moorline = directory / "moorline"
+        self.install(options.moorline)
         self.callback(os.remove, self.moorline)
         if options.stock:
             source = Path(__file__).with_name("stock_buffers.c")
             subprocess.run(["cc", "-shared", "-fPIC", "-o", directory / "stock_buffers.so", source], check=True)
         self.hand_over(directory)
 
+    def install(self, program: Path) -> None:
+        """For what starts from now on. It is a copy, since an ordinary user may be unable to reach the checkout."""
+        self.moorline.unlink(missing_ok=True)
+        shutil.copy(program, self.moorline)
+
     def hand_over(self, path: Path) -> None:
         """Makes a file the gateways' own."""
         if self.options.stock:
             os.chown(path, ORDINARY_USER, ORDINARY_USER)
 
-    def run(self, words: str) -> None:
-        command = [self.moorline, *words.split()]
-        subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
-
-    def spawn(
-        self, namespace: str, words: str, log: Path, wrapper: Iterable[str] = (), stdin: int = subprocess.DEVNULL
-    ) -> subprocess.Popen[bytes]:
-        return self.spawn_command(
-            [*network.inside(namespace), *wrapper, str(self.moorline), *words.split()], log, stdin
-        )
-
-    def spawn_command(self, command: list[str], log: Path, stdin: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
-        with log.open("ab") as output:
-            process = subprocess.Popen(command, cwd=self.directory, stdin=stdin, stdout=output, stderr=output)
-        self.callback(process.wait)
-        self.callback(process.kill)
-        return process
+    def spawn_program(self, namespace: str, words: str, log: Path, wrapper: Iterable[str] = ()) -> Process:
+        return self.spawn(namespace, [*wrapper, str(self.moorline), *words.split()], log)
 
     def start(self, flags: str = CHURN, preferred: bool = False, clock_offsets_s: tuple[int, ...] = (0,)) -> None:
-        self.run("cert")
         self.hand_over(self.directory / "key.pem")
-        self.run("keys create keyring")
         network.balance_over(self.numbers)
         for number in self.numbers:
             own = f" --preferred-address {network.own_ip(number)}:{PORT}" if preferred else ""
@@ -254,7 +226,7 @@ class Phones:
             f"phones workload.toml --connect {FLEET_IP}:{PORT} --ca cert.pem --source-range {network.PHONE_RANGE} "
             f"--threads {max(2, len(os.sched_getaffinity(0)) // 2)} --json {self.json.name} {'--expect-outages' if outages else ''}"
         )
-        self.process = fleet.spawn(network.PHONES, words + " --cluster" * cluster, self.log)
+        self.process = fleet.spawn_program(network.PHONES, words + " --cluster" * cluster, self.log)
         fleet.wait_for_phones()
         # Before its phones dial, the program makes and closes connections to see that the fleet is up.
         for gateway in fleet.gateways:

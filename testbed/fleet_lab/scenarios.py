@@ -8,11 +8,13 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
-import network
 import pods
-from fleet import Fleet, Gateway, Phones, wait_until
+from fleet import Fleet, Gateway, Phones
+from rig import network
+from rig.processes import wait_until
 
 HOUR_APART_S = (0, 3600, 0, 3600)
 ACCEPT_GAP_MAX_MS = 2000
@@ -232,12 +234,26 @@ def take_over(fleet: Fleet, verdict: Verdict) -> None:
     verdict.finish(fleet, phones, {})
 
 
+def releases(fleet: Fleet, verdict: Verdict) -> None:
+    """Each gateway in turn goes back to the release before, and then forward. Both forward for each other meanwhile."""
+    fleet.start()
+    phones = Phones(fleet, duration_s=6 + 5 * len(fleet.gateways), rebind_every_s=2)
+    for program in (fleet.options.previous, fleet.options.moorline):
+        fleet.install(program)
+        for gateway in fleet.gateways:
+            verdict.equal(f"exit status of gateway {gateway.number}", gateway.take_over(fleet.options.workers), 0)
+            wait_until("it has opened an envelope", partial(gateway.count, "envelopes_opened_total"))
+            time.sleep(1)
+            verdict.unharmed(fleet.gateways)
+    verdict.finish(fleet, phones, {})
+
+
 def start_echo(fleet: Fleet, owner: Gateway) -> Callable[[int], bool]:
     """Connects one `moorline connect` to `owner`. Returns a function that echoes so many bytes and checks them."""
     network.balance_over([owner.number])
     output = fleet.directory / "echoed"
     words = f"connect {network.FLEET_IP}:{network.PORT} --pin cert.pem --log off"
-    process = fleet.spawn(network.PHONES, words, output, stdin=subprocess.PIPE)
+    process = fleet.spawn_program(network.PHONES, words, output)
     sent = bytearray()
 
     def echo(size: int) -> bool:
@@ -393,6 +409,7 @@ ALL: list[Callable[[Fleet, Verdict], None]] = [
     roll_and_kill,
     deploy,
     take_over,
+    releases,
     roll_out,
     rewriting,
 ]

@@ -7,11 +7,9 @@ FOLDER must be new. It keeps the record and the gateways' logs.
 
 import argparse
 import json
-import os
 import random
 import shutil
 import signal
-import subprocess
 import sys
 import threading
 import time
@@ -20,7 +18,9 @@ from dataclasses import asdict
 from pathlib import Path
 
 import check
-from lab import Gateway, Lab, isolate, until
+from lab import Gateway, Lab, numbers
+from rig import network
+from rig.processes import Process, holds_within, is_ready, page
 
 CALM_S, HEALTH_CHECK_S = 4, 1
 
@@ -35,17 +35,17 @@ class Play:
         print(f"{time.monotonic() - self.fault.start / 1e6:6.1f} s  {text}", flush=True)
 
     def note(self, what: str, gateways: list[Gateway]) -> None:
-        self.say(f"{what} {[each.number for each in gateways]}")
+        self.say(f"{what} {numbers(gateways)}")
 
     def harm(self, what: str, victims: list[Gateway]) -> None:
         self.note(what, victims)
-        self.fault.harmed += [each.number for each in victims]
+        self.fault.harmed += numbers(victims)
 
     def serve_all_but(self, victims: list[Gateway]) -> None:
         self.lab.serve([each for each in self.all if each not in victims] or self.all)
 
     def leader(self) -> Gateway:
-        return next(each for each in self.all if "\nmoorline_cluster_is_leader 1" in each.get("/metrics"))
+        return next(each for each in self.all if each.metric("cluster_is_leader"))
 
     def follower(self) -> Gateway:
         return self.all[self.all.index(self.leader()) - 1]
@@ -53,14 +53,14 @@ class Play:
     def start(self, gateways: list[Gateway]) -> None:
         for gateway in gateways:
             gateway.start()
-        if not until(lambda: all(each.get("/readyz") for each in gateways), 30):
-            self.troubles.append(f"not ready in 30 s: {[each.number for each in gateways if not each.get('/readyz')]}")
+        if not holds_within(30, lambda: all(map(is_ready, numbers(gateways)))):
+            self.troubles.append(f"not ready in 30 s: {[each for each in numbers(gateways) if not is_ready(each)]}")
         self.note("ready", gateways)
         self.serve_all_but([each for each in self.all if each.process.poll() is not None])
 
     def kill(self, victims: list[Gateway], down_s: float, returning: int | None = None, wipes: bool = False) -> None:
         self.harm("wipe" if wipes else "kill", victims)
-        self.fault.killed += [each.number for each in victims]
+        self.fault.killed += numbers(victims)
         self.fault.kills.append(time.monotonic() * 1e6)
         zones = {each.number % 3 for each in victims}
         self.fault.all_struck |= len(victims) >= min(3, len(self.all)) and len(zones) >= min(3, len(self.all))
@@ -86,21 +86,15 @@ class Play:
 
     def cut(self, side: list[Gateway], seconds: float, far: list[Gateway] | None = None, both: bool = True) -> None:
         self.harm(f"cut for {seconds} s{'' if both else ', one way'}", side + (far or []))
-        for one in side:
-            for other in far or [each for each in self.all if each not in side]:
-                self.lab.drop(one.ip, other.ip)
-                if both:
-                    self.lab.drop(other.ip, one.ip)
-        time.sleep(seconds)
-        self.lab.heal()
+        far = far or [each for each in self.all if each not in side]
+        with network.dropping(*network.between(numbers(side), numbers(far), not both)):
+            time.sleep(seconds)
 
     def lose(self, victims: list[Gateway], seconds: float) -> None:
         self.harm(f"30% loss for {seconds} s", victims)
-        for victim in victims:
-            self.lab.drop(victim.ip, "10.2.0.0/16", 30)
-            self.lab.drop("10.2.0.0/16", victim.ip, 30)
-        time.sleep(seconds)
-        self.lab.heal()
+        links = network.between(numbers(victims), numbers(self.all))
+        with network.dropping(*(f"{link} numgen random mod 100 < 30" for link in links)):
+            time.sleep(seconds)
 
     def restore(self, victim: Gateway, down_s: float) -> None:
         """It comes back with the disk that it had before the first fault."""
@@ -110,13 +104,11 @@ class Play:
 
     def tunnel(self, seconds: float) -> None:
         self.harm(f"no phones for {seconds} s", self.all)
-        self.lab.drop("10.1.0.0/16", "0.0.0.0/0")
-        self.lab.drop("0.0.0.0/0", "10.1.0.0/16")
-        time.sleep(seconds)
-        self.lab.heal()
+        with network.dropping(f"ip saddr {network.PHONE_RANGE}", f"ip daddr {network.PHONE_RANGE}"):
+            time.sleep(seconds)
 
-    def reap(self, process: subprocess.Popen[bytes], number: int, deadline: float) -> None:
-        if not until(lambda: process.poll() is not None, deadline - time.monotonic()):
+    def reap(self, process: Process, number: int, deadline: float) -> None:
+        if not holds_within(deadline - time.monotonic(), lambda: process.poll() is not None):
             process.kill()
         if process.wait() != 0:
             self.troubles.append(f"gateway {number} ended with {process.returncode}")
@@ -151,7 +143,7 @@ class Play:
         self.stop([each for each in self.all if each is not dead][:2], restarts=False)
 
     def order(self, verb: str, *more: str) -> None:
-        self.say(f"{verb} {' '.join(more)}: {self.lab.command(verb, self.all[0], *more)}")
+        self.say(f"{verb} {' '.join(more)}: {self.lab.order(verb, 1, ' '.join(more))}")
 
     def remove(self, seconds: float) -> None:
         self.kill(self.all, seconds, returning=len(self.all) - 2)
@@ -159,7 +151,7 @@ class Play:
             self.order("remove", str(gateway.number))
 
     def recover(self) -> None:
-        voters = [each.number for each in self.all[2:] if "\nmoorline_cluster_is_voter 1" in each.get("/metrics")]
+        voters = [each.number for each in self.all[2:] if each.metric("cluster_is_voter")]
         self.kill(self.all[2:], 7, returning=0, wipes=True)
         self.order("recover", "--lost", ",".join(map(str, voters)))
         time.sleep(2)
@@ -201,13 +193,12 @@ class Play:
                     self.cut(victims, seconds, [other])
             if self.options.hasty:
                 self.fault.all_struck = True
-            elif not until(self.is_whole, 30):
+            elif not holds_within(30, self.is_whole):
                 self.troubles.append("shards still lack copies after 30 s")
             time.sleep(draw.uniform(0, 1))
 
     def is_whole(self) -> bool:
-        signs = "\nmoorline_cluster_shards_short 0", "\nmoorline_cluster_has_leader 1"
-        return all(sign in page for page in (each.get("/metrics") for each in self.all) for sign in signs)
+        return all(each.metric("cluster_shards_short") == 0 and each.metric("cluster_has_leader") for each in self.all)
 
 
 FAULTS: dict[str, Callable[[Play, float], None]] = {
@@ -237,10 +228,27 @@ FAULTS: dict[str, Callable[[Play, float], None]] = {
 }
 
 
+def record(lab: Lab, options: argparse.Namespace) -> list[str]:
+    """Returns what went wrong outside the record."""
+    lab.start()
+    words = ["cert.pem", *map(str, (options.gateways, options.phones, options.seconds)), *["rough"] * options.rough]
+    programs = {"sessions": options.recorder, "record": options.beside}
+    recorders = [lab.spawn(network.PHONES, [str(it.resolve()), *words], name) for name, it in programs.items() if it]
+    time.sleep(CALM_S)
+    play = Play(lab, options)
+    FAULTS[options.fault](play, options.for_s)
+    (lab.directory / "fault.json").write_text(json.dumps(asdict(play.fault)))
+    play.troubles += [f"{each.args!r} failed" for each in recorders if each.wait() != 0]
+    living = [each for each in lab.gateways if each.process.poll() is None]
+    (lab.directory / "metrics").write_text("".join(page(each, "/metrics") or "" for each in numbers(living)))
+    play.stop(living, restarts=False)
+    return play.troubles
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("moorline", type=os.path.abspath)
-    parser.add_argument("recorder", type=os.path.abspath)
+    parser.add_argument("moorline", type=Path)
+    parser.add_argument("recorder", type=Path)
     parser.add_argument("folder", type=Path)
     parser.add_argument("fault", choices=FAULTS)
     parser.add_argument("--gateways", type=int, default=6, help="in three zones; 1 is a lone gateway")
@@ -252,32 +260,19 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="for mixed")
     parser.add_argument("--kinds", default="kill,wipe,stop,pause,cut,mute,pair,loss,old-disk", help="for mixed")
     parser.add_argument("--hasty", action="store_true", help="mixed does not wait for copies, so logs may be lost")
-    parser.add_argument("--beside", help="another recorder with the same arguments, which writes FOLDER/record")
+    parser.add_argument(
+        "--beside", type=Path, help="another recorder with the same arguments, which writes FOLDER/record"
+    )
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     options = parser.parse_args(sys.argv[1:split])
-    isolate()
-
-    lab = Lab(options.moorline, options.folder, options.gateways, sys.argv[split + 1 :], not options.no_ids)
-    words = [f"{lab.folder}/cert.pem", *map(str, (options.gateways, options.phones, options.seconds))]
-    words += ["rough"] * options.rough
-    programs = {"sessions": options.recorder, "record": options.beside}
-    recorders = [
-        lab.phones.start([program, *words], lab.folder / name) for name, program in programs.items() if program
-    ]
-    time.sleep(CALM_S)
-    play = Play(lab, options)
-    FAULTS[options.fault](play, options.for_s)
-    (lab.folder / "fault.json").write_text(json.dumps(asdict(play.fault)))
-    play.troubles += [f"{each.args!r} failed" for each in recorders if each.wait() != 0]
-    living = [each for each in lab.gateways if each.process.poll() is None]
-    (lab.folder / "metrics").write_text("".join(each.get("/metrics") for each in living))
-    if len(lab.gateways) > 1:
-        (lab.folder / "status").write_text(lab.command("status", living[0]))
-    play.stop(living, restarts=False)
-    lab.end()
-    for trouble in play.troubles:
+    network.isolate()
+    folder = options.folder.resolve()
+    folder.mkdir(parents=True)
+    with Lab(options.moorline.resolve(), folder, options.gateways, sys.argv[split + 1 :], not options.no_ids) as lab:
+        troubles = record(lab, options)
+    for trouble in troubles:
         print("  BROKEN", trouble)
-    return int(check.report(lab.folder) or bool(play.troubles))
+    return int(check.report(folder) or bool(troubles))
 
 
 if __name__ == "__main__":

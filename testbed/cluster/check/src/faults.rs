@@ -3,12 +3,14 @@
 use crate::record::{Connection, Device, End, Manner, SECOND, Time};
 use crate::wire::{Sighting, phone_at};
 use serde::Deserialize;
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::net::Ipv4Addr;
 
-/// docs/cluster.md gives `GroupLost` 7 s on a gateway that is out, and a healed cluster 5 s.
+/// docs/cluster.md gives `GroupLost` 7 s.
 pub const AFTERMATH: Time = 7 * SECOND;
+const COPIES: usize = 3;
+/// A silent copy is replaced in this time.
+const REPAIR: Time = 2 * SECOND;
 /// How far apart the balancer, the phones and the scenario can note one moment.
 const SKEW: Time = SECOND / 2;
 
@@ -24,7 +26,7 @@ pub enum Cost {
     Connections,
     /// No ferry listens.
     Tunnels,
-    /// A gateway leaves or is down. That excuses nothing, but its rooms have other homes, and its phones may go anywhere.
+    /// A gateway leaves or is down. That excuses nothing, but its phones may go anywhere.
     Absence,
 }
 
@@ -42,18 +44,10 @@ pub struct Harm {
 
 #[derive(Clone, Default, Deserialize)]
 pub struct Faults {
-    pub gateways: Vec<u8>,
     pub harms: Vec<Harm>,
     /// By phone.
     #[serde(skip)]
     sightings: HashMap<u32, Vec<Sighting>>,
-}
-
-/// Every release must rank a group's homes by this.
-fn mix(value: u64) -> u64 {
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
 }
 
 impl Faults {
@@ -138,30 +132,23 @@ impl Faults {
         faults.map(|it| (it.from, it.until + again(it))).chain(death).collect()
     }
 
-    /// The faults in that time that struck the room's home and another gateway together. Any other may be the second keeper.
-    fn on_keepers(&self, room: u64, from: Time, until: Time) -> impl Iterator<Item = &Harm> {
-        let mut ranked = self.gateways.clone();
-        ranked.sort_by_key(|&it| Reverse(mix(mix(room) ^ u64::from(it))));
+    /// The faults in that time that struck enough gateways together to take every copy of a log. No gateway is asked which logs.
+    fn on_all_copies(&self, from: Time, until: Time) -> impl Iterator<Item = &Harm> {
         self.during(Cost::Rooms, from, until).filter(move |harm| {
-            let struck = |cost, before| {
-                let others = self.during(cost, harm.from - before, harm.until.min(until));
-                BTreeSet::from_iter(others.flat_map(|it| &it.gateways))
-            };
-            // A lost keeper is replaced within 2 s.
-            let together = struck(Cost::Rooms, 2 * SECOND);
-            let unsteady = &struck(Cost::Rooms, AFTERMATH) | &struck(Cost::Absence, AFTERMATH);
-            let homes = ranked.split_inclusive(|it| !unsteady.contains(it)).next().unwrap_or_default();
-            together.len() > 1 && homes.iter().any(|it| together.contains(it))
+            let together = self.during(Cost::Rooms, harm.from - REPAIR, harm.until.min(until));
+            BTreeSet::from_iter(together.flat_map(|it| &it.gateways)).len() >= COPIES
         })
     }
 
-    pub fn took_keepers(&self, room: u64, from: Time, until: Time) -> bool {
-        self.on_keepers(room, from, until).next().is_some()
+    pub fn took_all_copies(&self, from: Time, until: Time) -> bool {
+        self.on_all_copies(from, until).next().is_some()
     }
 
-    /// The same, if a gateway also died before the keepers need have been back in.
-    pub fn killed_a_keeper(&self, room: u64, from: Time, until: Time) -> bool {
-        let kill_near = |it: &Harm| self.during(Cost::Connections, it.from - 2 * SECOND, it.until + AFTERMATH).next();
-        self.on_keepers(room, from, until).any(|it| kill_near(it).is_some())
+    /// The same, if that many gateways also died before the copies need have been back.
+    pub fn killed_all_copies(&self, from: Time, until: Time) -> bool {
+        self.on_all_copies(from, until).any(|harm| {
+            let kills = self.during(Cost::Connections, harm.from - REPAIR, harm.until + AFTERMATH);
+            BTreeSet::from_iter(kills.flat_map(|it| &it.gateways)).len() >= COPIES
+        })
     }
 }

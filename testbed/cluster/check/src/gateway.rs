@@ -7,8 +7,9 @@ use crate::store::{Fact, Store};
 use anyhow::Result;
 use bytes::{Buf, BufMut};
 use futures_util::FutureExt;
-use moorline::files::{read_ferry_key, read_gateway_list, read_keyring};
-use moorline::{Connection, ConnectionError, Endpoint, EndpointConfig, ListenerOptions, Metric};
+use moorline::cluster::Join;
+use moorline::files::{read_ferry_key, read_keyring};
+use moorline::{Connection, ConnectionError, Endpoint, EndpointConfig, Health, ListenerOptions, Metric};
 use moorline::{Park, RecvStream, SendStream, Server, ServerTls};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -17,6 +18,8 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 /// As `moorline gateway` has them.
 #[derive(clap::Args)]
@@ -30,7 +33,7 @@ pub struct Flags {
     #[arg(long)]
     secret_file: PathBuf,
     #[arg(long)]
-    gateways: PathBuf,
+    join: Vec<String>,
     #[arg(long, requires = "shared_address")]
     cluster: bool,
     #[arg(long)]
@@ -70,7 +73,7 @@ struct Player {
 
 #[tokio::main(worker_threads = 2)]
 pub async fn run(flags: Flags) -> Result<()> {
-    tracing_subscriber::fmt().init();
+    tracing_subscriber::fmt().finish().with("info,openraft=off".parse::<Targets>()?).init();
     let (mut terminate, mut hangup) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
     let tls = ServerTls::from_pem(&std::fs::read("cert.pem")?, &std::fs::read("key.pem")?)?.alpn(["harbor/1"]);
     let mut config = EndpointConfig::default();
@@ -87,7 +90,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         .state_dir(flags.state_dir)
         .tcp_listener(flags.metrics);
     let builder = match flags.cluster {
-        true => builder.cluster(read_gateway_list(&flags.gateways)?).shared_addresses(flags.shared_address),
+        true => builder.join_cluster(Join::seeds(flags.join)).shared_addresses(flags.shared_address),
         false => builder.take_over(flags.take_over).hand_over(|_| {}),
     };
     // One run has gateways of both kinds.
@@ -100,7 +103,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let mut listener = builder.listen_with(flags.listen, options)?;
     for scrapes in listener.take_tcp_listeners() {
         scrapes.set_nonblocking(true)?;
-        tokio::spawn(serve_metrics(TcpListener::from_std(scrapes)?, listener.endpoint().clone()));
+        tokio::spawn(serve_metrics(TcpListener::from_std(scrapes)?, listener.endpoint().clone(), listener.health()));
     }
     let listener = Arc::new(listener);
     let accepting = listener.clone();
@@ -111,10 +114,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     });
     loop {
         tokio::select! {
-            _ = hangup.recv() => {
-                listener.endpoint().set_keyring(&read_keyring(&flags.secret_file)?)?;
-                listener.endpoint().set_siblings(read_gateway_list(&flags.gateways)?);
-            }
+            _ = hangup.recv() => listener.endpoint().set_keyring(&read_keyring(&flags.secret_file)?)?,
             _ = terminate.recv() => break,
             handed_over = &mut accepting => return Ok(handed_over?),
         }
@@ -123,11 +123,15 @@ pub async fn run(flags: Flags) -> Result<()> {
     Ok(())
 }
 
-async fn serve_metrics(listener: TcpListener, endpoint: Endpoint) -> Result<()> {
+/// Every path gives the metrics, and `/readyz` gives its status too.
+async fn serve_metrics(listener: TcpListener, endpoint: Endpoint, health: Health) -> Result<()> {
     loop {
         let (mut socket, _) = listener.accept().await?;
+        let mut request = [0; b"GET /readyz".len()];
+        _ = socket.read_exact(&mut request).await;
+        let status = if request == *b"GET /readyz" && !health.is_ready() { 503 } else { 200 };
         let lines = Metric::ALL.iter().map(|&it| format!("moorline_{} {}\n", it.name(), endpoint.total(it)));
-        _ = socket.write_all(format!("HTTP/1.0 200 OK\r\n\r\n{}", String::from_iter(lines)).as_bytes()).await;
+        _ = socket.write_all(format!("HTTP/1.0 {status} \r\n\r\n{}", String::from_iter(lines)).as_bytes()).await;
         _ = socket.shutdown().await;
         _ = socket.read_to_end(&mut Vec::new()).await;
     }

@@ -12,8 +12,6 @@ use std::path::PathBuf;
 const BACKLOG_MAX: usize = 256 << 10;
 pub const CODE_TOO_SLOW: u64 = 1;
 pub const CODE_ROOM_LOST: u64 = 3;
-/// docs/cluster.md, for a room that has lost both keepers.
-pub const ROOM_LOST_WITHIN: Time = 2 * SECOND;
 /// P2: the idle timeout and one keep-alive interval. The rest is for the phone's timer and its note.
 pub const TIMEOUT_MAX: Time = 40 * SECOND + SECOND / 2;
 /// P5 gives a stream 2 s and three round trips once its path works, and 3 s under overload. An echo needs both ways.
@@ -89,9 +87,9 @@ pub fn judge(record: &[Connection], rows: Option<&[Row]>, faults: &Faults) -> Fi
         }
         waits(member, &sent, faults, &mut findings);
     }
-    for (&room, members) in &rooms {
-        room_ends(room, members, faults, &mut findings);
-        unheard_closes(room, members, faults, &mut findings);
+    for members in rooms.values() {
+        room_ends(members, faults, &mut findings);
+        unheard_closes(members, faults, &mut findings);
         one_order(members, &mut findings);
         runs(members, faults, &mut findings);
     }
@@ -198,17 +196,14 @@ fn numbered(member @ (connection, stream): Member<'_>, faults: &Faults, findings
     }
 }
 
-fn may_lose_room(connection: &Connection, room: u64, at: Time, faults: &Faults) -> bool {
-    // These hear late: their own networks and tunnels keep failing, or they share one page.
-    let is_prompt = !matches!(connection.device, Device::Tcp | Device::TwoNetworks | Device::Chromium);
-    let within = if is_prompt { ROOM_LOST_WITHIN } else { AFTERMATH };
-    faults.put_out(connection, at) || faults.took_keepers(room, at.saturating_sub(within), at)
+fn may_lose_room(connection: &Connection, at: Time, faults: &Faults) -> bool {
+    faults.put_out(connection, at) || faults.took_all_copies(at.saturating_sub(AFTERMATH), at)
 }
 
-fn room_ends(room: u64, members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
+fn room_ends(members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
     for &member @ (connection, stream) in members {
         let has_cause = |code, at| match code {
-            CODE_ROOM_LOST => may_lose_room(connection, room, at, faults),
+            CODE_ROOM_LOST => may_lose_room(connection, at, faults),
             _ => code == CODE_TOO_SLOW && backlog(members, stream, at) > BACKLOG_MAX,
         };
         match stream.end {
@@ -305,8 +300,8 @@ fn runs(members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
 }
 
 /// Somebody hears the last words of a close that was delivered, even if no member goes on without an error.
-/// The manual excepts a kill of the sender's own gateway, and the loss of both keepers if one of them dies.
-fn unheard_closes(room: u64, members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
+/// The manual excepts a kill of the sender's own gateway, and the death of every copy of the log.
+fn unheard_closes(members: &[Member<'_>], faults: &Faults, findings: &mut Findings) {
     let heard = HashSet::<_>::from_iter(members.iter().flat_map(|(_, it)| &it.got).map(|it| it.0));
     for &member @ (source, sender) in members.iter().filter(|it| it.0.end == End::Delivered && it.1.end.is_none()) {
         let Some(&said) = sender.sent.last() else { continue };
@@ -322,7 +317,7 @@ fn unheard_closes(room: u64, members: &[Member<'_>], faults: &Faults, findings: 
         if !heard.contains(&last_words)
             && members.iter().any(listened)
             && !faults.killed_near_end(source)
-            && !faults.killed_a_keeper(room, said - ROOM_LOST_WITHIN, source.ended + SECOND)
+            && !faults.killed_all_copies(said - 2 * SECOND, source.ended + SECOND)
         {
             findings.add("unheard close", member, format!("nobody got {last_words:?}"));
         }

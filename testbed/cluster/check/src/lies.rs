@@ -2,8 +2,8 @@
 //!
 //! All are judged beside a lasting fault of every kind on a gateway that carries nobody, which must excuse none.
 
-use crate::faults::{Cost, Faults, Harm};
-use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, ROOM_LOST_WITHIN, TIMEOUT_MAX, WAIT_MAX, judge};
+use crate::faults::{AFTERMATH, Cost, Faults, Harm};
+use crate::judge::{CODE_ROOM_LOST, CODE_TOO_SLOW, TIMEOUT_MAX, WAIT_MAX, judge};
 use crate::record::{Connection, Device, End, Kind, Manner, Message, SECOND, Stream, StreamEnd, Time};
 use crate::store::{Fact, Row};
 use crate::wire::{Flow, Sighting, address_of};
@@ -16,6 +16,7 @@ type StoreLie = fn(&mut [Connection], &mut Vec<Row>);
 /// Gateways that no run has.
 const ELSEWHERE: u8 = 255;
 const VICTIM: u8 = 254;
+const THREE: [u8; 3] = [253, VICTIM, ELSEWHERE];
 
 const LIES: [(&str, Lie); 22] = [
     ("content", |record| longest(record, Manner::Witness).damaged = 1),
@@ -64,7 +65,7 @@ const LIES: [(&str, Lie); 22] = [
 ];
 
 /// A fault does touch these, but does not explain them.
-const FAULT_LIES: [(&str, FaultLie); 5] = [
+const FAULT_LIES: [(&str, FaultLie); 6] = [
     ("stall", |record, faults| {
         let connection = witness(record);
         kill(connection, connection.ended, faults);
@@ -84,20 +85,17 @@ const FAULT_LIES: [(&str, FaultLie); 5] = [
         kill(connection, connection.ended - 2 * SECOND, faults);
         carry(connection, 1, connection.ended, faults);
     }),
-    // Both keepers were away, but neither died.
+    // Every copy was away, but only two died.
     ("unheard close", |record, faults| {
         say_more(record, Manner::Closer);
-        faults.gateways = vec![VICTIM, ELSEWHERE];
-        faults.harms = [VICTIM, ELSEWHERE].map(|it| harm(Cost::Rooms, it, 3600 * SECOND, Time::MAX / 4)).into();
+        let lasting = |cost, gateway| harm(cost, gateway, 3600 * SECOND, Time::MAX / 4);
+        faults.harms = THREE.map(|it| lasting(Cost::Rooms, it)).into();
+        faults.harms.extend([VICTIM, ELSEWHERE].map(|it| lasting(Cost::Connections, it)));
     }),
-    // Both keepers were lost, but long before.
-    ("stream ended", |record, faults| {
-        let stream = longest(std::slice::from_mut(witness(record)), Manner::Witness);
-        let at = stream.answered().unwrap() + 3600 * SECOND;
-        stream.end = Some((StreamEnd::Reset(CODE_ROOM_LOST), at + ROOM_LOST_WITHIN + 1));
-        faults.gateways = vec![VICTIM, ELSEWHERE];
-        faults.harms = vec![harm(Cost::Rooms, VICTIM, at, at), harm(Cost::Rooms, ELSEWHERE, at, at)];
-    }),
+    // Every copy was lost, but long before.
+    ("stream ended", |record, faults| lose_room(record, &THREE, AFTERMATH + 1, faults)),
+    // Two were.
+    ("stream ended", |record, faults| lose_room(record, &THREE[1..], 0, faults)),
 ];
 
 const STORE_LIES: [(&str, StoreLie); 10] = [
@@ -191,6 +189,13 @@ fn kill(connection: &mut Connection, at: Time, faults: &mut Faults) {
     connection.end = End::Reset;
     carry(connection, VICTIM, at, faults);
     faults.harms.extend([Cost::Closes, Cost::Connections].map(|cost| harm(cost, VICTIM, at, at)));
+}
+
+fn lose_room(record: &mut [Connection], struck: &[u8], after: Time, faults: &mut Faults) {
+    let stream = longest(std::slice::from_mut(witness(record)), Manner::Witness);
+    let at = stream.answered().unwrap() + 3600 * SECOND;
+    stream.end = Some((StreamEnd::Reset(CODE_ROOM_LOST), at + after));
+    faults.harms = struck.iter().map(|&it| harm(Cost::Rooms, it, at, at)).collect();
 }
 
 pub fn plant_each(record: &[Connection], rows: Option<&[Row]>) -> anyhow::Result<()> {

@@ -112,7 +112,11 @@ def launch(n, program=NEW, more=""):
     flags += f" --workers {env('WORKERS', pick([2, 3]) if COUNT == 1 else pick([1, 2, 2, 3]))} " + env(
         "CHURN", "--rotate-reset-key-every 2s --update-keys-every-packets 300 --shuffle-per-s 30"
     )
-    flags += {"solo": "", "fleet": " --gateways list", "cluster": " --gateways list --cluster"}[MODE]
+    flags += {
+        "solo": "",
+        "fleet": " --gateways list",
+        "cluster": " --gateways list --cluster --zone z --shared-address 10.9.9.9",
+    }[MODE]
     log = open(f"gateway{n}.log", "ab")
     squeezed = ["taskset", "-c", str(max(os.sched_getaffinity(0)))] if env("SQUEEZE") else []
     return spawn(
@@ -147,7 +151,7 @@ def settle():
         note("unsettled", members=members)
 
 
-def kill(*gws, down=None):
+def kill(*gws, down=None, disk=None):
     began = now()
     for n in gws:
         procs[n].kill()
@@ -156,7 +160,7 @@ def kill(*gws, down=None):
     sleep(float(env("DOWN", pick([0, 0.1, 0.7, 1.3, 3, 6]))) if down is None else down)
     note("kill", began, gws=gws)
     for n in gws:
-        start(n)
+        start(n, disk)
 
 
 def pause(seconds, *gws):
@@ -290,7 +294,7 @@ FAULTS = {
     "roll": lambda n: roll(),
     "relist": relist,
     "termtwo": lambda n: term(*some(2)),
-    "killall": lambda n: kill(*ALL),
+    "killall": lambda n: kill(*ALL, disk="kept"),
     "pauseall": lambda n: pause(pick([0.5, 1.2, 3]), *ALL),
     "deploy": deploy,
     "release": lambda n: (deploy(n, OLD), sleep(between(0, 2)), deploy(n)),
@@ -322,6 +326,9 @@ try:
     )
     for n in ALL:
         start(n, "empty"), threading.Thread(target=watch, args=[n], daemon=True).start()
+    if MODE == "cluster":
+        assert until(lambda: all(get(n, "/healthz")[0] for n in ALL))
+        sh(f"{NEW} cluster init 10.2.1.2:4433 --secret-file keyring")
     settle(), sleep(1)
     phones = spawn(
         [f"{BIN}/history_{env('CAST', 'phones')}"],

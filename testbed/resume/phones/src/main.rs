@@ -17,7 +17,7 @@ use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
 const SECOND: u64 = 1_000_000;
-const PORT: u16 = 25000;
+const PORT: u16 = 4433;
 /// How long after the end a room may take to end, before that counts as a hang.
 const PATIENCE: u64 = 45 * SECOND;
 
@@ -187,7 +187,7 @@ fn main() -> Result<()> {
         let mut dials = Vec::from_iter((1..=gateways).map(|gateway| SocketAddr::from(([10, 2, gateway, 2], PORT))));
         dials.rotate_left(first);
         if (index / 4 / clients.len()).is_multiple_of(2) {
-            dials.insert(0, ([192, 0, 2, 1], PORT).into());
+            dials.insert(0, ([10, 9, 9, 9], PORT).into());
         }
         tasks.spawn_local(phone(clients[first].clone(), dials, index, rooms, end))
     }));

@@ -5,9 +5,12 @@
 The balancer is the kernel's ECMP, hashing source and destination address over the gateways.
 """
 
+import contextlib
+import itertools
 import os
 import subprocess
 import sys
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 FLEET_IP = "10.9.9.9"
@@ -16,6 +19,7 @@ PORT = 4433
 METRICS_PORT = 9100
 PHONES = "phones"
 ISOLATED_MARK = "MOORLINE_LAB_ISOLATED"
+TABLE_NUMBERS = itertools.count()
 
 
 def isolate() -> None:
@@ -69,6 +73,23 @@ def balance_over(numbers: list[int]) -> None:
     """Plain ECMP: any change of members also rehashes many phones of the gateways that stay."""
     hops = " ".join(f"nexthop via {own_ip(number)}" for number in numbers)
     shell(f"ip route replace {FLEET_IP}/32 {hops}")
+
+
+@contextlib.contextmanager
+def dropping(*matches: str) -> Iterator[None]:
+    """The balancer, through which all packets pass, drops those that match."""
+    table, rules = f"table ip drop{next(TABLE_NUMBERS)}", "".join(f"{match} drop; " for match in matches)
+    subprocess.run(["nft", f"{table} {{ chain pass {{ type filter hook forward priority 0; {rules}}}; }}"], check=True)
+    try:
+        yield
+    finally:
+        shell(f"nft delete {table}")
+
+
+def between(one: Sequence[int], other: Sequence[int], one_way: bool = False) -> list[str]:
+    """What matches the packets between these gateways."""
+    near, far = (f"{{ {', '.join(map(own_ip, side))} }}" for side in (one, other))
+    return [f"ip saddr {near} ip daddr {far}", f"ip saddr {far} ip daddr {near}"][: 1 if one_way else 2]
 
 
 def rewrite_to(numbers: list[int]) -> None:

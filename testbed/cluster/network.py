@@ -1,1 +1,0 @@
-../fleet_lab/network.py

@@ -1,0 +1,1 @@
+"""What the labs share: a network of namespaces, and the processes in it. Each lab has a link to this folder."""
