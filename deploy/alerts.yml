@@ -43,26 +43,11 @@ groups:
         expr: increase(moorline_restart_hint_failures_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "After a crash of {{ $labels.instance }}, quiet phones would be slow to learn of it." }
-      - alert: MoorlineOutOfCluster
-        expr: moorline_cluster_judges > 0 and moorline_cluster_members == 0
+      - alert: MoorlineNotAdmitted
+        expr: moorline_cluster_members == 0 and moorline_cluster_has_leader
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.instance }} is out of the cluster. Its log says whom it waits for." }
-      - alert: MoorlineJudgesDown
-        expr: max(moorline_cluster_leases) < min(moorline_cluster_judges > 0)
-        for: 10m
-        labels: { severity: warning }
-        annotations: { summary: "A judge of the cluster is down. Start it, or take it off the list." }
-      - alert: MoorlineListsDiffer
-        expr: max(moorline_cluster_lists_differ) > 0
-        for: 10m
-        labels: { severity: warning }
-        annotations: { summary: "The gateways' lists name different judges. Give all the same list." }
-      - alert: MoorlineListPending
-        expr: max(moorline_cluster_list_pending) > 0
-        for: 10m
-        labels: { severity: warning }
-        annotations: { summary: "The gateway list is not in force. Its judges' logs say whom they wait for." }
+        annotations: { summary: "{{ $labels.instance }} is in no cluster, so its phones have no rooms. Its log says why." }
       - alert: MoorlineNoLeader
         expr: moorline_cluster_has_leader == 0
         for: 1m
@@ -72,7 +57,17 @@ groups:
         expr: max(moorline_cluster_shards_stranded) > 0
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "Some rooms have no copy that is up. Start the silent gateways, or `moorline cluster remove` them." }
+        annotations: { summary: "Some rooms wait for a silent copy. `moorline cluster status` names the gateways to start or remove." }
+      - alert: MoorlineCopiesShort
+        expr: max(moorline_cluster_shards_short) > 0 and max(moorline_cluster_members) >= 3
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Some rooms have under three copies, and are not being repaired. Look for overload, or a cut." }
+      - alert: MoorlineVoterSilent
+        expr: max(moorline_cluster_voters_heard) < max(moorline_cluster_voters)
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "A voter is silent, and no gateway has taken its vote. Start it, or add a gateway." }
       - alert: MoorlineGatewaySilent
         expr: max(moorline_cluster_silent_members) > 0
         for: 10m
@@ -87,7 +82,7 @@ groups:
         expr: moorline_cluster_detours > 0
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} reaches a sibling only through a judge. Mend the path between them." }
+        annotations: { summary: "{{ $labels.instance }} reaches a sibling only through a third gateway. Mend the path between them." }
       - alert: MoorlineMovesFail
         expr: increase(moorline_cluster_moves_lost_total[10m]) + increase(moorline_cluster_moves_unsettled_total[10m]) > 0
         labels: { severity: warning }
@@ -95,4 +90,4 @@ groups:
       - alert: MoorlineGroupsLost
         expr: increase(moorline_cluster_group_members_lost_total[10m]) > 0
         labels: { severity: warning }
-        annotations: { summary: "Phones of {{ $labels.instance }} had to join their rooms again. A gateway died, paused or was cut off." }
+        annotations: { summary: "Phones of {{ $labels.instance }} had to join their rooms again. Its log names the cause." }

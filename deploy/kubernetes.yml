@@ -6,11 +6,6 @@ metadata:
 data:
   # The address that phones dial. The balancer must pass packets to the nodes without rewriting it.
   shared-address: 203.0.113.9
-  # A number and the node's address for each gateway.
-  gateways.txt: |
-    1 10.0.0.1:4433
-    2 10.0.0.2:4433
-    3 10.0.0.3:4433
 ---
 apiVersion: apps/v1
 kind: DaemonSet
@@ -19,7 +14,7 @@ metadata:
 spec:
   selector:
     matchLabels: { app: moorline }
-  # One at a time, and each must be in the cluster before the next leaves.
+  # One at a time, and each must be ready before the next leaves.
   updateStrategy:
     rollingUpdate: { maxUnavailable: 1 }
   minReadySeconds: 5
@@ -29,8 +24,9 @@ spec:
     spec:
       nodeSelector: { moorline: gateway }
       hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
-      # Above --drain-timeout, and the minute more that overloaded siblings may get to confirm messages.
+      # Above --drain-timeout and --overtime together.
       terminationGracePeriodSeconds: 90
       securityContext: { fsGroup: 65534 }
       initContainers:
@@ -40,21 +36,37 @@ spec:
           env: &env
             - { name: SHARED_ADDRESS, valueFrom: { configMapKeyRef: { name: moorline, key: shared-address } } }
             - { name: NODE_ADDRESS, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
+            # Empty where Kubernetes does not copy this label from the node. Then make a DaemonSet for each zone.
+            - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+            - { name: SEEDS, value: "moorline-seeds:4433" }
+            - { name: STATE, value: /var/lib/moorline }
           securityContext:
             capabilities: { add: [NET_ADMIN] }
+        # The kubelet makes a host's directory for root.
+        - name: state
+          image: busybox:1.37
+          command: [install, -d, -o, "65534", -g, "65534", -m, "0700", "$(STATE)"]
+          env: *env
+          volumeMounts:
+            - { name: state, mountPath: /var/lib/moorline }
       containers:
         - name: gateway
-          # Your own image, with moorline, sh, grep and cut.
+          # Your own image, with moorline on its path.
           image: moorline:0.3.0
           workingDir: /etc/moorline
           command:
-            - sh
-            - -c
-            - >-
-              exec moorline gateway --listen 0.0.0.0:4433 --metrics "$NODE_ADDRESS:9100" --log-format json
-              --secret-file keyring --state-dir "${STATE:-/run/moorline}/hints"
-              --cluster --gateways gateways.txt --shared-address "$SHARED_ADDRESS"
-              --id `cut -d '#' -f 1 gateways.txt | grep -wF "$NODE_ADDRESS:4433" | grep -o '^[[:space:]]*[0-9]*'`
+            - moorline
+            - gateway
+            - --listen=0.0.0.0:4433
+            - --metrics=$(NODE_ADDRESS):9100
+            - --log-format=json
+            - --secret-file=keyring
+            - --state-dir=$(STATE)
+            - --cluster
+            - --join=$(SEEDS)
+            - --advertise=$(NODE_ADDRESS):4433
+            - --zone=$(ZONE)
+            - --shared-address=$(SHARED_ADDRESS)
           env: *env
           ports:
             - { name: quic, containerPort: 4433, protocol: UDP }
@@ -76,13 +88,22 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: files, mountPath: /etc/moorline }
-            - { name: state, mountPath: /run/moorline }
+            - { name: state, mountPath: /var/lib/moorline }
       volumes:
         - name: files
-          projected:
-            defaultMode: 0440
-            sources:
-              - configMap: { name: moorline }
-              - secret: { name: moorline }
+          secret: { secretName: moorline, defaultMode: 0440 }
+        # The gateway's number and its votes stay with the node.
         - name: state
-          emptyDir: { medium: Memory }
+          hostPath: { path: /var/lib/moorline, type: DirectoryOrCreate }
+---
+# Its name stands for every gateway. Those that are not ready count too, since none is before they have found each other.
+apiVersion: v1
+kind: Service
+metadata:
+  name: moorline-seeds
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app: moorline }
+  ports:
+    - { name: quic, port: 4433, protocol: UDP }

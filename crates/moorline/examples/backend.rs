@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
+use moorline::cluster::{self, Join};
 use moorline::{Client, ClientTls, Connection, Group, Keyring, Listener, ListenerOptions};
 use moorline::{Park, RecvStream, SendStream, Server, ServerTls};
 use std::{collections::HashMap, net::UdpSocket, time::Duration};
@@ -134,15 +135,17 @@ async fn main() -> Result<()> {
     let tls = ServerTls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes())?.build()?;
     let free = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0")).map(|socket| socket?.local_addr());
     let list = (1..).zip(free).map(|(id, address)| Ok((id, address?))).collect::<Result<HashMap<_, _>>>()?;
-    let keyring = Keyring::random();
-    let start = |id| {
+    let (keyring, disks) = (Keyring::random(), tempfile::tempdir()?);
+    let start = |id: u16| {
         let builder = Server::builder(tls.clone()).workers(1).keyring(keyring.clone()).gateway_id(id);
         // No state here holds a whole message, so a move that has no answer leaves nothing to do.
         let options = ListenerOptions::default().carry_over(()).on_unanswered_move(drop);
-        builder.cluster(list.clone()).listen_with(list[&id], options)
+        let builder = builder.state_dir(disks.path().join(id.to_string()));
+        builder.join_cluster(Join::seeds(list.values())).listen_with(list[&id], options)
     };
     let [first, second, third] = [start(1)?, start(2)?, start(3)?];
-    while [&first, &second, &third].iter().any(|server| server.cluster_members().is_none()) {
+    cluster::init(list[&1], &keyring, cluster::FIRST_NUMBER)?;
+    while ![&first, &second, &third].iter().all(|server| server.health().is_ready()) {
         sleep(Duration::from_millis(100)).await;
     }
     tokio::spawn(gateway(first));

@@ -1,7 +1,7 @@
 //! What a fleet's gateways counted, over all their lives.
 
 use crate::top::scrape;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use moorline::Metric;
 use serde_json::Value;
 use std::io::ErrorKind;
@@ -12,13 +12,12 @@ use std::time::{Duration, Instant};
 const START_WAIT: Duration = Duration::from_secs(10);
 
 /// Those that show that a run met what it was meant to, and then those that must stay at zero.
-const WATCHED: [Metric; 11] = [
+const WATCHED: [Metric; 10] = [
     Metric::ResetKeyRotations,
     Metric::KeyUpdates,
     Metric::PartitionMoves,
     Metric::ClusterMovesAdopted,
     Metric::ClusterMovesLost,
-    Metric::ClusterTermsEnded,
     Metric::PathChanges,
     Metric::ResetsSent,
     Metric::DroppedBySocket,
@@ -60,22 +59,6 @@ impl Counters {
                 outcome => return outcome,
             }
         }
-    }
-
-    pub fn await_cluster(&self) -> Result<()> {
-        let deadline = Instant::now() + 3 * START_WAIT;
-        for (address, _) in &self.latest {
-            let members =
-                || scrape(&address.to_string()).map_or(0, |it| it.value(Metric::ClusterMembers.name()) as usize);
-            while members() < self.latest.len() {
-                ensure!(
-                    Instant::now() < deadline,
-                    "the gateway at {address} does not count all the others in its cluster"
-                );
-                sleep(Duration::from_millis(50));
-            }
-        }
-        Ok(())
     }
 
     /// Keeps the counts of a process that is about to be killed or replaced.

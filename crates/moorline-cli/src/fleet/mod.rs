@@ -1,6 +1,7 @@
 //! `moorline fleet`: many gateways as processes on this machine, with phones, kills and pauses, and one verdict.
 
 pub mod counters;
+mod founding;
 
 use crate::phones::conductor::{News, Outage, catch_interrupts};
 use crate::phones::results::stats::Group;
@@ -24,6 +25,7 @@ const PAUSE_S: f64 = 2.0;
 const LEAVE_S: f64 = 11.0;
 /// How long a replacement has to itself before the next gateway leaves.
 const REJOIN_S: f64 = 3.0;
+const SEEDS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -115,7 +117,7 @@ fn plan_outages(
     Ok(outages)
 }
 
-/// Numbered `moorline gateway` processes that share a secret, a certificate and a list of each other.
+/// Numbered `moorline gateway` processes that share a secret, a certificate and a list of each other, or form a cluster.
 pub struct Fleet {
     pub gateways: usize,
     pub workers: usize,
@@ -187,19 +189,23 @@ impl Fleet {
             let mut words: Vec<OsString> = vec![program.clone().into()];
             // Pinned, they would all choose the same first CPUs.
             words.extend(["gateway", "--log", "warn", "--no-pin", "--id", &id.to_string()].map(Into::into));
-            words.extend(["--metrics".into(), metrics.to_string().into(), "--gateways".into(), list.clone().into()]);
-            words.extend(["--state-dir".into(), supervisor.path("state").into()]);
-            words.extend(self.tuning.cluster.then(|| "--cluster".into()));
+            words.extend(["--metrics".into(), metrics.to_string().into()]);
+            words.extend(["--state-dir".into(), supervisor.path(&format!("state-{id}")).into()]);
+            if self.tuning.cluster {
+                words.push("--cluster".into());
+                words.extend(addresses.iter().take(SEEDS).map(|seed| format!("--join={seed}").into()));
+            } else {
+                words.extend(["--gateways".into(), list.clone().into()]);
+            }
             words.extend(self.tuning.balances().then(|| format!("--shared-address={}", metrics.ip()).into()));
             words.extend(self.tuning.balances().then(|| format!("--shared-port={}", addresses[0].port()).into()));
             words.extend(self.flags.iter().cloned());
             supervisor.launch(id, &words, self.workers)?;
         }
-        let counters = Counters::new(addresses);
         if self.tuning.cluster {
-            counters.await_cluster()?;
+            founding::found(supervisor)?;
         }
-        Ok(counters)
+        Ok(Counters::new(addresses))
     }
 }
 

@@ -1,7 +1,7 @@
-//! The flags of a cluster that runs itself, and what the gateway does for one.
+//! The flags of a cluster, and what the gateway does for one.
 
 use super::{Arguments, metrics};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::routing::get;
 use moorline::Endpoint;
 use moorline::cluster::{Join, Monitor, State};
@@ -13,6 +13,11 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Under the 90 s for which systemd waits for a start.
+const LISTED_JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+const UPGRADE: &str = "Gateways of 0.2.1 or earlier form a cluster of another kind. To upgrade one, start a second cluster \
+    with its own address and numbers, found it with `moorline cluster init`, and drain the first, as CHANGELOG.md says";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -25,19 +30,29 @@ pub struct Flags {
     zone: Option<String>,
     /// Where the other gateways reach this one [default: its line of --gateways, or --listen, with a wildcard replaced by the IP that reaches a seed]
     #[arg(long, value_name = "ADDRESS", requires = "cluster", help_heading = "Fleet")]
-    pub advertise: Option<SocketAddr>,
+    advertise: Option<SocketAddr>,
+    /// Fail if a first start has found no cluster by then [default: 30s with --gateways and --id but none of the three flags above, and otherwise no limit]
+    #[arg(long, value_name = "TIME", requires = "cluster", value_parser = humantime::parse_duration, help_heading = "Fleet")]
+    join_timeout: Option<Duration>,
 }
 
 impl Arguments {
-    /// With only `--gateways`, the gateways of that list judge who is in.
-    pub fn joins(&self) -> bool {
-        let Flags { join, zone, advertise } = &self.joining;
-        self.cluster && (!join.is_empty() || zone.is_some() || advertise.is_some() || self.gateways.is_none())
+    /// A list and a number were once all that a cluster needed. Whoever still gives only those may never found one, and
+    /// must be told so by a start that fails.
+    pub fn join_timeout(&self) -> Option<Duration> {
+        let Flags { join, zone, advertise, join_timeout } = &self.joining;
+        let is_listed = self.cluster && self.gateways.is_some() && self.id.is_some();
+        let has_only_list = is_listed && join.is_empty() && zone.is_none() && advertise.is_none();
+        join_timeout.or(has_only_list.then_some(LISTED_JOIN_TIMEOUT))
+    }
+
+    pub fn advertised(&self, list: Option<&HashMap<u16, SocketAddr>>) -> Option<SocketAddr> {
+        self.joining.advertise.or_else(|| list?.get(&self.id?).copied())
     }
 
     /// With `--take-over` the server binds that port, since its refusal says more than a port that is in use.
     pub fn binds_metrics_early(&self) -> bool {
-        self.joins() && !self.take_over
+        self.cluster && !self.take_over
     }
 
     pub fn seeds(&self, list: Option<&HashMap<u16, SocketAddr>>) -> Vec<String> {
@@ -52,13 +67,29 @@ impl Arguments {
         );
         ensure!(
             self.state_dir.is_some(),
-            "--cluster needs --state-dir, with a directory of this gateway's own that outlives it. Its number and its \
-             votes are kept there"
+            "--cluster needs --state-dir, with a directory of this gateway's own that outlives a reboot. Its number and \
+             its votes are kept there. {UPGRADE}"
         );
-        let Flags { zone, advertise, .. } = &self.joining;
-        let join = Join::seeds(self.seeds(list)).zone(zone.clone().unwrap_or_default());
-        Ok(advertise.or_else(|| list?.get(&self.id?).copied()).into_iter().fold(join, Join::advertise))
+        let join = Join::seeds(self.seeds(list)).zone(self.joining.zone.clone().unwrap_or_default());
+        let join = self.join_timeout().into_iter().fold(join, Join::number_timeout);
+        Ok(self.advertised(list).into_iter().fold(join, Join::advertise))
     }
+}
+
+/// At once if the state directory knows a cluster, or if there is no `limit`.
+pub async fn found_cluster(monitor: Option<Monitor>, limit: Option<Duration>) -> Result<()> {
+    let Some((monitor, limit)) = monitor.zip(limit) else { return Ok(()) };
+    let found = async {
+        while !monitor.standing().has_cluster {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    };
+    tokio::time::timeout(limit, found).await.map_err(|_| {
+        anyhow!(
+            "no cluster was found in {limit:?}, and gateways never form one by themselves. For a new cluster, run \
+             `moorline cluster init` once while they wait (--join-timeout). {UPGRADE}"
+        )
+    })
 }
 
 /// Answers a supervisor's probes while a first start waits for its number. Dropping the tasks ends that.
@@ -101,4 +132,25 @@ pub fn metrics(monitor: &Monitor, endpoint: &Endpoint) -> Registry {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
     registry
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::{Args, Command, FromArgMatches};
+
+    #[test]
+    fn only_a_command_line_that_once_formed_a_cluster_by_itself_gives_up_by_default() {
+        let timeout = |flags: &str| {
+            let words = ["gateway", "--secret-file", "keyring"].into_iter().chain(flags.split(' '));
+            let matches = Arguments::augment_args(Command::new("gateway")).get_matches_from(words);
+            Arguments::from_arg_matches(&matches).unwrap().join_timeout()
+        };
+        assert_eq!(timeout("--cluster --gateways list --id 1"), Some(LISTED_JOIN_TIMEOUT));
+        for flags in
+            ["--gateways list --id 1", "--cluster --gateways list", "--cluster --gateways list --id 1 --zone a"]
+        {
+            assert_eq!(timeout(flags), None, "{flags}");
+        }
+    }
 }

@@ -2,9 +2,10 @@
 
 use super::metrics::Report;
 use super::{Arguments, Settings, Standing};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use moorline::Endpoint;
 use rustix::process::{Pid, Signal, kill_process};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub struct Reloader<'a> {
@@ -12,43 +13,39 @@ pub struct Reloader<'a> {
     pub endpoint: Endpoint,
     pub report: Arc<Report>,
     pub standing: Standing,
+    /// In a cluster, the address that the flags or the list gave it at its start.
+    pub advertised: Option<SocketAddr>,
 }
 
 impl Reloader<'_> {
     pub async fn reload(&self) {
-        self.has_reloaded().await;
-    }
-
-    /// SIGUSR2. It reloads first, since it may have overtaken a SIGHUP.
-    pub async fn vouch(&self) {
-        if self.arguments.joins() {
-            tracing::error!("SIGUSR2 does nothing in this cluster: use `moorline cluster remove` or `recover`");
-        } else if !Settings::can_be_read_again(self.arguments) || self.has_reloaded().await {
-            self.endpoint.vouch_for_list();
-            tracing::info!("taking the gateways that are off the list for stopped");
-        }
-    }
-
-    async fn has_reloaded(&self) -> bool {
-        let settings = Settings::read(self.arguments, self.endpoint.is_evacuating());
+        let settings = Settings::read(self.arguments);
         // A successor reads the files again after the commit. So it has what was read before the pause, and no more.
         if self.standing.is_replaced().await {
-            self.pass_on();
-            return false;
+            return self.pass_on();
         }
-        match settings.and_then(|settings| settings.apply(&self.endpoint).map(|()| settings)) {
+        match settings.and_then(|settings| self.apply(&settings).map(|()| settings)) {
             Ok(settings) => {
-                let seeds = self.arguments.seeds(settings.siblings.as_ref());
+                let seeds = self.arguments.seeds(settings.gateways.as_ref());
                 self.report.cluster.as_ref().inspect(|cluster| cluster.set_seeds(seeds));
                 self.report.on_reloaded();
                 tracing::info!("reloaded");
-                true
             }
             Err(error) => {
                 self.report.on_reload_refused();
                 tracing::error!("reload refused, so the old settings stay: {error:#}");
-                false
             }
+        }
+    }
+
+    fn apply(&self, settings: &Settings) -> Result<()> {
+        match self.advertised.zip(self.arguments.advertised(settings.gateways.as_ref())) {
+            Some((old, new)) if old != new => {
+                bail!(
+                    "the list moves this gateway from {old} to {new}, and its cluster learns that only from a restart"
+                )
+            }
+            _ => settings.apply(&self.endpoint),
         }
     }
 

@@ -22,6 +22,10 @@ impl Sample {
         values.contains_key(Metric::Connections.name()).then_some(Self { values, taken })
     }
 
+    pub fn has(&self, series: &str) -> bool {
+        self.values.contains_key(series)
+    }
+
     /// One series, or the sum over a family's labels.
     pub fn value(&self, name: &str) -> f64 {
         let is_ours =

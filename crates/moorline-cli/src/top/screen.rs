@@ -106,38 +106,42 @@ fn worker_row(sample: &Sample, partition: usize) -> Option<String> {
 
 /// A blank line and a summary, if any of the gateways is set up for a cluster.
 fn cluster(fleet: &[Watched<'_>]) -> Vec<String> {
-    let read = |gateway: &Watched<'_>, metric: Metric| gateway.read(metric.name(), Kind::Count).unwrap_or(0.0) as u64;
-    let named = |gateway: &Watched<'_>, name| gateway.read(name, Kind::Count).unwrap_or(0.0) as u64;
-    let is_clustered = |it: &&Watched<'_>| read(it, Metric::ClusterJudges) + named(it, "cluster_voters") > 0;
-    let clustered = Vec::from_iter(fleet.iter().filter(is_clustered));
-    let all = |metric| clustered.iter().map(move |gateway| read(gateway, metric));
-    let out = all(Metric::ClusterMembers).filter(|&members| members == 0).count();
-    let summary = all(Metric::ClusterMembers).max().map(|members| {
-        let links: u64 = all(Metric::ClusterLinks).sum();
-        let lists = if all(Metric::ClusterListsDiffer).any(|it| it > 0) { ", and their lists differ" } else { "" };
-        let members_lost: u64 = all(Metric::ClusterMembersLost).sum();
-        let moved: u64 = all(Metric::ClusterMovesAdopted).sum();
-        let lost: u64 = all(Metric::ClusterMovesLost).chain(all(Metric::ClusterMovesUnsettled)).sum();
+    let clustered =
+        Vec::from_iter(fleet.iter().filter_map(|it| it.latest.ok()).filter(|it| it.has("cluster_has_leader")));
+    if clustered.is_empty() {
+        return Vec::new();
+    }
+    let all = |name: &'static str| clustered.iter().map(move |sample| sample.value(name) as u64);
+    let most = |name| all(name).max().unwrap_or(0);
+    let lacking = |name| all(name).filter(|&value| value == 0).count();
+    let sum = |metric: Metric| all(metric.name()).sum::<u64>();
+    vec![
+        String::new(),
         format!(
-            "CLUSTER of {members}: {} of these in, {out} out, {links} links, {moved} moves ({lost} lost), \
-             {members_lost} group members lost{lists}",
-            clustered.len() - out
-        )
-    });
-    let most = |name| clustered.iter().map(|gateway| named(gateway, name)).max().unwrap_or(0);
-    let control = (most("cluster_voters") > 0).then(|| {
-        let leaderless = clustered.iter().filter(|gateway| named(gateway, "cluster_has_leader") == 0).count();
+            "CLUSTER of {}: {} more silent, {} of these not admitted, {} links",
+            most(Metric::ClusterMembers.name()),
+            most("cluster_silent_members"),
+            lacking(Metric::ClusterMembers.name()),
+            sum(Metric::ClusterLinks),
+        ),
         format!(
-            "{} of {} voters heard, {leaderless} of these with no leader, {} gateways silent, {} shards short of three \
-             copies, {} with none",
+            "RAFT    {} of {} voters heard, {} of these with no leader",
             most("cluster_voters_heard"),
             most("cluster_voters"),
-            most("cluster_silent_members"),
+            lacking("cluster_has_leader"),
+        ),
+        format!(
+            "SHARDS  {} short of three copies, {} waiting with none, {} group members lost",
             most("cluster_shards_short"),
             most("cluster_shards_stranded"),
-        )
-    });
-    summary.into_iter().flat_map(|summary| [String::new(), summary]).chain(control).collect()
+            sum(Metric::ClusterMembersLost),
+        ),
+        format!(
+            "MOVES   {} made, {} lost",
+            sum(Metric::ClusterMovesAdopted),
+            sum(Metric::ClusterMovesLost) + sum(Metric::ClusterMovesUnsettled),
+        ),
+    ]
 }
 
 /// The counters that are moving, after any that should never have moved.

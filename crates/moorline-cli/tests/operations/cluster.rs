@@ -1,67 +1,56 @@
 //! `moorline gateway --cluster`.
 
-use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
+use crate::cluster_site::{Cluster, await_members, await_ready, pause, probe, until};
+use crate::site::{Gateway, Site, assert_echoes, block_on};
 use rustix::process::Signal;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::os::unix::net::UnixDatagram;
+use std::process::Command;
 
 /// Writes a list of free addresses, numbered from 0.
-pub fn list<const COUNT: usize>(site: &Site) -> [SocketAddr; COUNT] {
+fn list<const COUNT: usize>(site: &Site) -> [SocketAddr; COUNT] {
     let addresses = [(); COUNT].map(|()| patience::free_address());
     site.write("list", String::from_iter((0..).zip(addresses).map(|(id, address)| format!("{id} {address}\n"))));
     addresses
 }
 
-pub fn start(site: &Site, addresses: &[SocketAddr], id: usize, flags: &str) -> Gateway {
-    Gateway::start(site.gateway_command(addresses[id], &format!("--id {id} --gateways list {flags}")))
-}
-
-pub fn await_members(gateways: &[&Gateway], count: u64) {
-    let deadline = Instant::now() + PATIENCE;
-    while gateways.iter().any(|gateway| gateway.metric("cluster_members") != count) {
-        assert!(Instant::now() < deadline, "they never had {count} members");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+fn listed(site: &Site, addresses: &[SocketAddr], id: usize, flags: &str) -> Command {
+    let common = "--workers 2 --no-pin --secret-file keyring --metrics 127.0.0.1:0 --gateways list";
+    site.command(&format!("gateway --listen {} {common} --id {id} --state-dir state-{id} {flags}", addresses[id]))
 }
 
 #[test]
 fn gateways_agree_on_who_is_in_through_a_pause_a_kill_and_a_restart_and_one_that_is_alone_serves() {
-    let site = Site::new();
-    let addresses = list::<3>(&site);
-    let [first, second, third] = [0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster"));
+    let (cluster, [first, mut second, third]) = Cluster::founded();
     await_members(&[&first, &second, &third], 3);
-    let screen = site.succeed(&format!("top --once --interval 50ms {} {}", first.metrics, second.metrics));
-    assert!(screen.contains("CLUSTER of 3: 2 of these in, 0 out"), "{screen}");
+    let screen = cluster.site.succeed(&format!("top --once --interval 50ms {} {}", first.metrics, second.metrics));
+    assert!(screen.contains("CLUSTER of 3: 0 more silent, 0 of these not admitted"), "{screen}");
 
-    third.signal(Signal::STOP);
+    pause(&third);
     await_members(&[&first, &second], 2);
     third.signal(Signal::CONT);
-    third.await_log("this gateway is out of the cluster");
     await_members(&[&first, &second, &third], 3);
 
-    let mut predecessor = second;
-    predecessor.signal(Signal::TERM);
-    assert!(predecessor.await_exit().success());
-    let second = start(&site, &addresses, 1, "--cluster");
+    second.signal(Signal::TERM);
+    assert!(second.await_exit().success());
+    second = cluster.spawn(1, "--id 1");
+    second.await_serving();
     await_members(&[&first, &second, &third], 3);
+    cluster.await_status(0, |it| it["voters"] == 3);
 
     drop((second, third));
-    await_members(&[&first], 0);
-    block_on(async { assert_echoes(&first.connect(&site.client()).await).await });
+    until("it misses its leader", || first.metric("cluster_has_leader") == 0);
+    block_on(async { assert_echoes(&first.connect(&cluster.site.client()).await).await });
 }
 
 #[test]
-fn a_sibling_without_the_flag_is_no_member_and_counts_no_forged_envelopes() {
+fn a_list_gives_seeds_and_a_sibling_without_the_flag_is_no_member_and_counts_no_forged_envelopes() {
     let site = Site::new();
     let addresses = list::<3>(&site);
-    let outsider = start(&site, &addresses, 0, "");
-    let whole = std::fs::read(site.path("list")).unwrap();
-    site.write("list", format!("1 {}\n", addresses[1]));
-    let first = start(&site, &addresses, 1, "--cluster");
-    await_members(&[&first], 1);
-    site.write("list", whole);
-    first.signal(Signal::HUP);
-    let members = [first, start(&site, &addresses, 2, "--cluster")];
+    let outsider = Gateway::start(listed(&site, &addresses, 0, ""));
+    let members = [1, 2].map(|id| Gateway::start(listed(&site, &addresses, id, "--cluster --zone a")));
+    site.succeed(&format!("cluster init {} --secret-file keyring", addresses[1]));
     await_members(&members.each_ref(), 2);
     assert!(outsider.metric("datagrams_dropped_total{cause=\"unroutable\"}") > 0);
     assert_eq!(outsider.metric("envelopes_dropped_total{cause=\"forged\"}"), 0);
@@ -69,28 +58,58 @@ fn a_sibling_without_the_flag_is_no_member_and_counts_no_forged_envelopes() {
 }
 
 #[test]
-fn a_list_that_lacks_the_gateway_is_refused() {
+fn a_unit_with_only_a_list_has_not_started_until_its_cluster_is_founded() {
     let site = Site::new();
-    list::<2>(&site);
-    let error = site.fail("gateway --listen 127.0.0.1:0 --secret-file keyring --id 7 --gateways list --cluster");
-    assert!(error.contains("a cluster's list must have this gateway, number 7"), "{error}");
+    let (addresses, systemd) = (list::<1>(&site), UnixDatagram::bind(site.path("notify")).unwrap());
+    let start = |flags| {
+        let mut command = listed(&site, &addresses, 0, flags);
+        command.env("NOTIFY_SOCKET", site.path("notify"));
+        Gateway::start(command)
+    };
+    let mut unfounded = start("--cluster --join-timeout 200ms");
+    let error = unfounded.await_log("error: no cluster was found");
+    assert!(error.contains("start a second cluster") && error.contains("moorline cluster init"), "{error}");
+    assert_eq!(unfounded.await_exit().code(), Some(1));
+
+    let mut founded = start("--cluster --join-timeout 1h");
+    assert_eq!(probe(founded.metrics, "readyz"), Some(503));
+    systemd.set_nonblocking(true).unwrap();
+    let notice = || {
+        let mut buffer = [0; 64];
+        systemd.recv(&mut buffer).map(|len| buffer[..len].to_vec()).map_err(|error| error.kind())
+    };
+    assert_eq!(notice(), Err(ErrorKind::WouldBlock));
+    site.succeed(&format!("cluster init {} --secret-file keyring", addresses[0]));
+    until("systemd is told", || notice().is_ok_and(|it| it.starts_with(b"READY=1")));
+    await_ready(&founded);
+
+    list::<1>(&site);
+    founded.signal(Signal::HUP);
+    assert!(founded.await_log("reload refused").contains("only from a restart"));
+    founded.signal(Signal::USR2);
+    founded.await_log("SIGUSR2 does nothing");
+    founded.signal(Signal::TERM);
+    assert!(founded.await_exit().success());
 }
 
 #[test]
-fn a_reload_refuses_a_list_that_lacks_the_gateway_as_a_start_would() {
+fn an_address_on_the_loopback_device_is_never_guessed_to_be_shared() {
     let site = Site::new();
-    let gateway = start(&site, &list::<1>(&site), 0, "--cluster");
-    site.write("list", format!("1 {}\n", patience::free_address()));
-    gateway.signal(Signal::HUP);
-    let line = gateway.await_log("reload");
-    assert!(line.contains("refused") && line.contains("a cluster's list must have this gateway, number 0"), "{line}");
-}
-
-#[test]
-fn a_first_start_names_the_gateway_that_it_waits_for() {
-    let site = Site::new();
-    let addresses = list::<3>(&site);
-    let [_other, one] = [0, 1].map(|id| start(&site, &addresses, id, "--cluster"));
-    assert!(one.await_log("no cluster can form").contains("gateways={2}"));
-    assert_eq!(["members", "awaited", "awaited_lowest"].map(|it| one.metric(&format!("cluster_{it}"))), [0, 1, 2]);
+    let first_word = |flags: &str| {
+        let gateway = "gateway --listen 0.0.0.0:4433 --secret-file keyring --cluster --id 1 --join 127.0.0.1:4433";
+        let script = r#"ip link set lo up && ip address add 192.0.2.1/32 dev lo && exec "$0" "$@""#;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script, env!("CARGO_BIN_EXE_moorline")]).current_dir(site.path(""));
+        shell.args(format!("{gateway} --workers 1 --state-dir state-{} {flags}", flags.len()).split_whitespace());
+        Command::new("ip").arg("-V").output().ok()?;
+        let gateway = Gateway::spawn(crate::site::unshared("--user --map-root-user --net", &shell)?);
+        let texts =
+            ["the loopback device has [192.0.2.1]. Give --shared-address", "can move", "phones stay on this gateway"];
+        Some(gateway.await_any_log(&texts))
+    };
+    let cases =
+        [("", 0), ("--shared-address 192.0.2.1", 1), ("--no-shared-address", 2), ("--advertise 192.0.2.1:4433", 2)];
+    for (flags, expected) in cases {
+        first_word(flags).inspect(|&found| assert_eq!(found, expected, "{flags}"));
+    }
 }

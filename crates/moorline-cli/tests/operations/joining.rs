@@ -1,82 +1,9 @@
-//! `moorline gateway --cluster --join`, and `moorline cluster`.
+//! How gateways enter and leave a cluster, and `moorline cluster`.
 
+use crate::cluster_site::{Cluster, assert_heard, await_ready, probe, until};
 use crate::protocol::join;
-use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
-use moorline::{RecvStream, SendStream};
+use crate::site::{Gateway, Site, assert_echoes, block_on};
 use rustix::process::Signal;
-use serde_json::Value;
-use std::net::SocketAddr;
-use std::thread;
-use std::time::{Duration, Instant};
-use tokio::io::AsyncReadExt;
-
-/// Each place has an address and a state directory. The first is everybody's seed.
-struct Cluster {
-    site: Site,
-    addresses: Vec<SocketAddr>,
-}
-
-impl Cluster {
-    fn new(places: usize) -> Self {
-        Self { site: Site::new(), addresses: Vec::from_iter((0..places).map(|_| patience::free_address())) }
-    }
-
-    fn founded<const PLACES: usize>() -> (Self, [Gateway; PLACES]) {
-        let cluster = Self::new(PLACES);
-        let mut gateways = std::array::from_fn(|place| cluster.spawn(place, &format!("--id {place}")));
-        gateways.iter_mut().for_each(Gateway::await_serving);
-        cluster.site.succeed(&cluster.order("init", 0));
-        gateways.iter().for_each(await_ready);
-        cluster.await_status(0, |it| it["shards_by_copies_up"][PLACES.min(3)] == 2048 && it["voters"] == PLACES);
-        (cluster, gateways)
-    }
-
-    fn spawn(&self, place: usize, flags: &str) -> Gateway {
-        let (listen, seed) = (self.addresses[place], self.addresses[0]);
-        let metrics = if flags.contains("--metrics") { "" } else { "--metrics 127.0.0.1:0" };
-        let cluster =
-            format!("--cluster --join {seed} --zone z{place} --state-dir state-{place} --secret-file keyring");
-        Gateway::spawn(
-            self.site.command(&format!("gateway --listen {listen} --workers 2 --no-pin {cluster} {metrics} {flags}")),
-        )
-    }
-
-    fn order(&self, verb: &str, place: usize) -> String {
-        format!("cluster {verb} {} --secret-file keyring", self.addresses[place])
-    }
-
-    #[track_caller]
-    fn await_status(&self, place: usize, holds: impl Fn(&Value) -> bool) {
-        until("the status is as expected", || {
-            let output = self.site.run(&self.order("status --json", place), b"");
-            output.status.success() && holds(&serde_json::from_slice(&output.stdout).unwrap())
-        });
-    }
-}
-
-#[track_caller]
-fn until(what: &str, holds: impl Fn() -> bool) {
-    let deadline = Instant::now() + 3 * PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "never: {what}");
-        thread::sleep(Duration::from_millis(50));
-    }
-}
-
-fn probe(metrics: SocketAddr, path: &str) -> Option<u16> {
-    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
-    let agent: ureq::Agent = config.build().into();
-    Some(agent.get(format!("http://{metrics}/{path}")).call().ok()?.status().as_u16())
-}
-
-fn await_ready(gateway: &Gateway) {
-    until("it is ready", || probe(gateway.metrics, "readyz") == Some(200));
-}
-
-async fn assert_heard(speaker: &mut SendStream, listener: &mut RecvStream) {
-    speaker.send_all(b"\0\x02hi").await.unwrap();
-    assert_eq!(&listener.read_u32().await.unwrap().to_be_bytes(), b"\0\x02hi");
-}
 
 #[test]
 fn a_gateway_without_a_number_is_live_but_not_ready_until_its_cluster_is_founded() {
@@ -135,6 +62,8 @@ fn gateways_that_stop_cleanly_leave_and_the_last_goes_on() {
         assert_eq!(gateway.await_exit().code(), Some(0));
     }
     cluster.await_status(2, |it| it["gateways"].as_array().unwrap().len() == 1 && it["shards_by_copies_up"][1] == 2048);
+    gateways[2].signal(Signal::TERM);
+    assert_eq!(gateways[2].await_exit().code(), Some(0));
 }
 
 #[test]
@@ -200,7 +129,8 @@ fn a_cluster_is_refused_without_a_state_directory_of_its_own_or_a_keyring() {
     let (cluster, _gateway) = Cluster::founded::<1>();
     let refusal =
         |flags: &str| cluster.site.fail(&format!("gateway --listen 127.0.0.1:0 --cluster --join localhost:1 {flags}"));
-    assert!(refusal("--secret-file keyring").contains("--cluster needs --state-dir"));
+    let error = refusal("--secret-file keyring");
+    assert!(error.contains("--cluster needs --state-dir") && error.contains("start a second cluster"), "{error}");
     assert!(refusal("--state-dir other").contains("--cluster needs --secret-file"));
     assert!(refusal("--secret-file keyring --state-dir state-0").contains("another gateway uses it"));
 }

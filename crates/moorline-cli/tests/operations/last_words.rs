@@ -1,6 +1,6 @@
 //! The gateway relays every room message that it has acknowledged whole.
 
-use crate::cluster::{await_members, list, start};
+use crate::cluster_site::{Cluster, await_members, pause};
 use crate::protocol::read_error;
 use crate::site::{Gateway, Site, assert_echoes, block_on, open};
 use moorline::{Client, Connection, ReadError, RecvStream, SendStream};
@@ -38,12 +38,9 @@ fn a_phone_that_stops_listening_before_or_after_it_joins_is_still_heard() {
 
 #[test]
 fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
-    let site = Site::new();
-    let (addresses, client) = (list::<3>(&site), site.client());
-    let [own, one, other] = [0, 1, 2].map(|id| start(&site, &addresses, id, "--cluster"));
-    await_members(&[&own, &one, &other], 3);
-    [&one, &other].into_iter().for_each(|gateway| gateway.signal(Signal::STOP));
-    await_members(&[&own], 0);
+    let (cluster, [own, one, other]) = Cluster::founded();
+    let client = cluster.site.client();
+    [&one, &other].into_iter().for_each(pause);
     block_on(async {
         let (phone, message) = (own.connect(&client).await, [&1000u16.to_be_bytes()[..], &[7; 1000]].concat());
         let (mut send, mut recv) = open(&phone, &[HEADER]).await;
@@ -56,7 +53,7 @@ fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
         assert_eq!((send.delivered().await, read_error(&mut recv).await), (Ok(()), ReadError::Reset(3)));
 
         // The witness must be in the room before the messages reach it.
-        own.signal(Signal::STOP);
+        pause(&own);
         [&one, &other].into_iter().for_each(|gateway| gateway.signal(Signal::CONT));
         await_members(&[&one, &other], 2);
         let witness = one.connect(&client).await;

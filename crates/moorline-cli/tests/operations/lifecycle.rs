@@ -58,11 +58,11 @@ fn a_connection_lives_through_a_whole_roll_of_the_secret() {
 }
 
 #[test]
-fn a_reload_waits_for_no_pipe_and_the_operators_word_takes_no_missing_file_for_one() {
+fn a_reload_waits_for_no_pipe_and_takes_no_missing_file_for_one() {
     let site = Site::new();
     let mut gateway = site.gateway("");
     fs::remove_file(site.path("key.pem")).unwrap();
-    gateway.signal(Signal::USR2);
+    gateway.signal(Signal::HUP);
     assert!(gateway.await_log("reload refused").contains("key.pem"));
     site.make_pipe("key.pem");
     gateway.signal(Signal::HUP);

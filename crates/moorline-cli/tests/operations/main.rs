@@ -3,7 +3,7 @@
 mod chains;
 mod cluster;
 mod cluster_groups;
-mod cluster_keepers;
+mod cluster_site;
 mod connect;
 mod detached_input;
 mod ferry;

@@ -118,12 +118,3 @@ async fn a_listeners_connection_moves_with_its_login_once_its_request_is_answere
     expect(&room, &["Confirmed moved"]).await;
     assert_eq!((scene.rules.count("login"), scene.rules.count("request")), (1, 1));
 }
-
-#[tokio::test]
-async fn a_cluster_by_a_list_says_why_it_has_no_rooms() {
-    let (scene, address) = (Scene::new(), patience::free_address());
-    let builder = scene.builder().keyring(keyring()).restart_hints(false).gateway_id(1).cluster([(1, address)].into());
-    let server = scene.rooms().serve(builder, address).unwrap();
-    assert!(next(&scene.session(address, "ada").join(1)).await.contains("moorline cluster init"));
-    assert!(RoomControl::new(server.endpoint(), 1).unwrap_err().to_string().contains("moorline cluster init"));
-}

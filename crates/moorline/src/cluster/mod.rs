@@ -64,7 +64,6 @@ impl ServerBuilder {
     ///
     /// Raft's own log lines have the target `openraft`, and are best filtered out.
     pub fn join_cluster(mut self, join: Join) -> Self {
-        self.cluster.get_or_insert_default();
         self.join = Some(join);
         self
     }

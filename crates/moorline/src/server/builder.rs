@@ -6,7 +6,6 @@ use crate::driver::Driver;
 use crate::succession::Succession;
 #[cfg(doc)]
 use moorline_core::Endpoint;
-use moorline_core::cluster::ClusterUser;
 use moorline_core::keys::Keyring;
 use moorline_core::tls::ServerTls;
 use moorline_core::{ConfigError, Layer, Service};
@@ -38,6 +37,14 @@ pub enum Datapath {
     XdpBoth,
 }
 
+/// No type has this, so that a call of `ServerBuilder::cluster` fails to compile with the step to take.
+#[diagnostic::on_unimplemented(
+    message = "a cluster no longer runs on a list: call `join_cluster` and `state_dir`, and found it once with `moorline::cluster::init`",
+    label = "give these addresses to `Join::seeds`",
+    note = "it cannot mix with a running cluster of 0.2.1: start a second one, and drain the first. CHANGELOG.md has the steps"
+)]
+pub trait GatewayList {}
+
 /// Sets up a [`Server`].
 #[must_use]
 pub struct ServerBuilder {
@@ -48,8 +55,8 @@ pub struct ServerBuilder {
     pub(crate) keyring: Option<Keyring>,
     pub(crate) gateway_id: Option<u16>,
     pub(super) siblings: Option<HashMap<u16, SocketAddr>>,
-    /// The cluster's users, if it is in one.
-    pub(crate) cluster: Option<Vec<Arc<dyn ClusterUser>>>,
+    #[cfg(test)]
+    pub(crate) cluster_users: Vec<Arc<dyn moorline_core::cluster::ClusterUser>>,
     pub(crate) join: Option<crate::cluster::Join>,
     pub(crate) shared_addresses: Vec<IpAddr>,
     pub(super) shared_port: Option<u16>,
@@ -141,23 +148,19 @@ impl ServerBuilder {
     }
 
     /// The other gateways' own addresses, by number. Packets for their connections are then forwarded
-    /// to them. It needs a keyring and a number.
+    /// to them. It needs a keyring and a number, and is for a fleet that is no cluster.
     pub fn siblings(mut self, siblings: HashMap<u16, SocketAddr>) -> Self {
         self.siblings = Some(siblings);
         self
     }
 
-    /// Like [`Self::siblings`], and also has these gateways form a cluster: they agree on [who is in](Server::cluster_members),
-    /// and link to each other. The list must have this server too. [`Endpoint::set_siblings`] replaces it.
-    ///
-    /// docs/cluster.md has the steps for adding and removing gateways.
-    pub fn cluster(mut self, gateways: HashMap<u16, SocketAddr>) -> Self {
-        self.cluster.get_or_insert_default();
-        self.siblings(gateways)
+    #[doc(hidden)]
+    pub fn cluster(self, _: impl GatewayList) -> Self {
+        self
     }
 
     /// Lets connections to these addresses [move between gateways](moorline_core::Turn::move_to_gateway). Every gateway
-    /// of the [cluster](Self::cluster) must hold them, and listen on the same port of the wildcard address.
+    /// of the cluster must hold them, and listen on the same port of the wildcard address.
     pub fn shared_addresses(mut self, addresses: impl IntoIterator<Item = IpAddr>) -> Self {
         self.shared_addresses = addresses.into_iter().collect();
         self
@@ -195,7 +198,7 @@ impl ServerBuilder {
     /// on. A connection goes on if its handler [saves](crate::Handler::save) and the service
     /// [restores](Service::restore) it. Any other is closed, and its peer can dial again at once.
     ///
-    /// It is refused if either server is in a [cluster](Self::cluster). Use [`Server::evacuate`] there.
+    /// It is refused if either server is in a cluster. Use [`Server::evacuate`] there.
     pub fn take_over(mut self, takes_over: bool) -> Self {
         self.takes_over = takes_over;
         self

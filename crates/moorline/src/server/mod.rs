@@ -55,7 +55,8 @@ impl Server {
             keyring: None,
             gateway_id: None,
             siblings: None,
-            cluster: None,
+            #[cfg(test)]
+            cluster_users: Vec::new(),
             join: None,
             shared_addresses: Vec::new(),
             shared_port: None,
@@ -85,8 +86,8 @@ impl Server {
         self.pool.endpoint()
     }
 
-    /// The numbers of the gateways that are in its [cluster](ServerBuilder::cluster), in order, this one's included.
-    /// `None` while this one is out, or if it has no cluster. It serves its own connections either way.
+    /// The numbers of the gateways that are up in its cluster, in order, this one's included.
+    /// `None` until this one is admitted, or if it has no cluster. It serves its own connections either way.
     pub fn cluster_members(&self) -> Option<Vec<u16>> {
         Some(self.endpoint().cluster()?.view(sys::now())?.gateways().collect())
     }
@@ -115,7 +116,7 @@ impl Server {
         self.await_exit(deadline);
     }
 
-    /// Moves every connection that can move to another gateway of the [cluster](ServerBuilder::cluster), and
+    /// Moves every connection that can move to another gateway of the cluster, and
     /// [drains](Self::drain) the rest: see [`Endpoint::evacuate`].
     ///
     /// It blocks until the process may exit: nothing is [owed](Endpoint::owed), and any

@@ -27,7 +27,7 @@ impl ServerBuilder {
         if self.takes_over && !self.has_port_to_pass(&local)? {
             return Err(ConfigError("a take-over needs Linux, and not portable or supplied sockets".into()).into());
         }
-        let succeed = |this: &mut Self| match this.cluster {
+        let succeed = |this: &mut Self| match this.join {
             Some(_) => Ok(Err(refusal_in_cluster())),
             None => take_over::succeed(this, address, &service),
         };
@@ -54,14 +54,13 @@ impl ServerBuilder {
 
     /// Checks the settings, and says what they need from the sockets.
     pub(crate) fn socket_options(&self, address: SocketAddr) -> Result<SocketOptions, ConfigError> {
-        if self.join.is_none() && self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
+        if self.siblings.is_some() && self.join.is_some() {
+            return Err(ConfigError("a cluster takes no siblings: give their addresses as seeds".into()));
+        }
+        if self.siblings.is_some() && (self.keyring.is_none() || self.gateway_id.is_none()) {
             return Err(ConfigError("forwarding to siblings needs a keyring and a gateway number".into()));
         }
-        let is_listed = |id| self.join.is_some() || self.siblings.as_ref().is_some_and(|list| list.contains_key(id));
-        if let Some(id) = self.gateway_id.as_ref().filter(|id| self.cluster.is_some() && !is_listed(id)) {
-            return Err(ConfigError(format!("a cluster's list must have this gateway, number {id}").into()));
-        }
-        let is_heard = |&ip: &IpAddr| self.cluster.is_some() && (address.ip().is_unspecified() || address.ip() == ip);
+        let is_heard = |&ip: &IpAddr| self.join.is_some() && (address.ip().is_unspecified() || address.ip() == ip);
         if !self.shared_addresses.iter().all(is_heard) {
             return Err(ConfigError("shared addresses need a cluster, and a server that listens on them".into()));
         }
@@ -138,9 +137,10 @@ impl ServerBuilder {
         setup.server = Some((self.tls.clone(), service));
         setup.layers = self.layers.clone();
         setup.tls_pool = Some(Arc::new(ThreadPool::for_server(signals.len())));
-        if let Some(users) = &self.cluster {
+        if self.join.is_some() {
             let cluster = setup.cluster.insert(Default::default());
-            cluster.users.clone_from(users);
+            #[cfg(test)]
+            cluster.users.clone_from(&self.cluster_users);
             cluster.shared_addresses.clone_from(&self.shared_addresses);
             cluster.is_local = super::local_addresses::check_for(address);
             cluster.shared_port = self.shared_port.unwrap_or(address.port());
@@ -213,7 +213,7 @@ pub(crate) struct Parts {
     pub service: Arc<dyn Service>,
 }
 
-/// A successor would have neither its predecessor's term nor its claims and logs.
+/// A successor would have neither its predecessor's claims nor its copies of the shards.
 pub(crate) fn refusal_in_cluster() -> io::Error {
     io::Error::other(
         "there is no take-over in a cluster: stop the running server, which moves its connections away, and start again",

@@ -1,10 +1,9 @@
 //! Links between servers on real sockets and threads. The simulator has the faults.
 
+use super::site::Site;
 use super::support::*;
 use crate::*;
 use moorline_core::cluster::{Cluster, ClusterUser, Event, Link, LinkError, Purpose};
-use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 const PURPOSE: Purpose = Purpose(1);
@@ -26,15 +25,10 @@ impl ClusterUser for Inbox {
     }
 }
 
-fn free_addresses() -> HashMap<u16, SocketAddr> {
-    (0..2).map(|id| (id, patience::free_address())).collect()
-}
-
-fn start(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>) -> (Server, Arc<Inbox>) {
-    let builder = builder.workers(3).keyring(Keyring::single([1; 32])).restart_hints(false);
-    let (mut builder, inbox) = (builder.gateway_id(id).cluster(list.clone()), Arc::new(Inbox::default()));
-    builder.cluster = Some(vec![inbox.clone()]);
-    (builder.serve(list[&id], echo).unwrap(), inbox)
+fn start(site: &Site, id: u16) -> (Server, Arc<Inbox>) {
+    let (mut builder, inbox) = (site.gateway(id).workers(3), Arc::new(Inbox::default()));
+    builder.cluster_users = vec![inbox.clone()];
+    (builder.serve(site.list[&id], echo).unwrap(), inbox)
 }
 
 /// Sends 5 MB from this thread to gateway 1, and returns the link.
@@ -53,28 +47,25 @@ fn assert_carries(from: &Server, inbox: &Inbox) -> Link {
 
 #[test]
 fn a_link_carries_messages_in_order_and_its_packets_reach_the_right_workers() {
-    let list = free_addresses();
-    let [(first, _), (second, inbox)] = [0, 1].map(|id| start(server(), id, &list));
+    let site = Site::new(2);
+    let [(first, _), (second, inbox)] = [0, 1].map(|id| start(&site, id));
+    site.found(&[first.health(), second.health()]);
     eventually(|| [&first, &second].map(Server::cluster_members) == [Some(vec![0, 1]), Some(vec![0, 1])]);
     let link = assert_carries(&first, &inbox);
     assert_eq!([&first, &second].map(|it| it.endpoint().connections()), [0, 0]);
-    if !server().socket_options(ANY_PORT).unwrap().is_portable() {
-        assert_eq!([&first, &second].map(|it| it.endpoint().total(Metric::Misrouted)), [0, 0]);
-    }
+    assert_eq!([&first, &second].map(|it| it.endpoint().total(Metric::Misrouted)), [0, 0]);
 
     second.shut_down();
     eventually(|| link.send(PURPOSE, &[0; 4]) == Err(LinkError::Down));
 }
 
 #[test]
-#[cfg(target_os = "linux")]
 fn a_take_over_is_refused_if_either_server_is_in_a_cluster() {
     for old_is_in_cluster in [false, true] {
-        let list = free_addresses();
+        let site = Site::new(1);
         let serve = |is_in_cluster| {
-            let builder = server().take_over(true).hand_over(|_| {}).keyring(Keyring::single([1; 32]));
-            let builder = builder.restart_hints(false).gateway_id(0);
-            if is_in_cluster { builder.cluster(list.clone()) } else { builder }.serve(list[&0], echo)
+            let builder = if is_in_cluster { site.gateway(0) } else { site.lone(0) };
+            builder.take_over(true).hand_over(|_| {}).serve(site.list[&0], echo)
         };
         let (old, client) = (serve(old_is_in_cluster).unwrap(), client().bind(ANY_PORT).unwrap());
         let phone = Phone::connect(&client, old.local_addr());

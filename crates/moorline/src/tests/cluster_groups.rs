@@ -1,9 +1,9 @@
 //! A cluster's groups through the async handles, on real sockets and threads. The simulator has the faults.
 
 use super::loopback::patiently;
+use super::site::Site;
 use super::support::*;
 use crate::*;
-use std::collections::HashMap;
 use std::sync::Arc;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Barrier;
@@ -18,12 +18,6 @@ fn message(sender: usize, number: u16) -> Message {
     let mut message = [sender as u8; size_of::<Message>()];
     message[1..3].copy_from_slice(&number.to_be_bytes());
     message
-}
-
-fn cluster() -> Vec<Listener> {
-    let list = HashMap::from_iter((0..3).map(|id| (id, patience::free_address())));
-    let builder = || server().workers(2).keyring(Keyring::single([1; 32])).restart_hints(false);
-    Vec::from_iter((0..3).map(|id| builder().gateway_id(id).cluster(list.clone()).listen(list[&id]).unwrap()))
 }
 
 async fn relay(connection: Connection, room: u64) {
@@ -62,9 +56,9 @@ async fn talk(connection: Connection, own: usize, all_in: Arc<Barrier>) -> Vec<(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_on_three_gateways_hear_each_other_and_a_game_server_in_one_order() {
-    let (listeners, client, all_in) =
-        (cluster(), Client::new(client_tls()).unwrap(), Arc::new(Barrier::new(PHONES + 1)));
-    eventually(|| listeners.iter().all(|it| it.endpoint().total(Metric::ClusterMembers) == 3));
+    let (site, client, all_in) = (Site::new(3), Client::new(client_tls()).unwrap(), Arc::new(Barrier::new(PHONES + 1)));
+    let listeners = [0, 1, 2].map(|id| site.gateway(id).workers(2).listen(site.list[&id]).unwrap());
+    site.found(&listeners.each_ref().map(Listener::health));
     let (mut relays, mut phones, mut connections) = (JoinSet::new(), Vec::new(), Vec::new());
     let heard = patiently(async {
         for (own, listener) in listeners.iter().cycle().take(PHONES).enumerate() {

@@ -1,6 +1,7 @@
 //! Moves between servers on real sockets and threads. The simulator has the faults.
 
 use super::faulty::Faults;
+use super::site::{Site, keyring};
 use super::support::*;
 use crate::*;
 use std::collections::HashMap;
@@ -51,26 +52,24 @@ pub(super) fn balance(list: &HashMap<u16, SocketAddr>, port: Arc<AtomicU16>) -> 
     address
 }
 
-fn serve(builder: ServerBuilder, id: u16, list: &HashMap<u16, SocketAddr>, wanted: &Arc<AtomicU16>) -> Server {
-    let builder = builder.workers(2).keyring(Keyring::single([1; 32])).restart_hints(false).gateway_id(id);
-    let builder = builder.cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]).shared_port(443);
-    builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
+fn serve(site: &Site, id: u16, wanted: &Arc<AtomicU16>) -> Server {
+    site.sharing(id).workers(2).serve(site.wildcard(id), Roamer(wanted.clone())).unwrap()
 }
 
-/// Returns the list, the wanted gateway, and the servers once all are in.
-fn cluster() -> (HashMap<u16, SocketAddr>, Arc<AtomicU16>, [Server; 3]) {
-    let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
-    let wanted = Arc::new(AtomicU16::new(0));
-    let servers = [0, 1, 2].map(|id| serve(server(), id, &list, &wanted));
-    eventually(|| servers.iter().all(|server| server.cluster_members() == Some(vec![0, 1, 2])));
-    (list, wanted, servers)
+/// Returns the wanted gateway too.
+fn cluster() -> (Site, Arc<AtomicU16>, [Server; 3]) {
+    let (site, wanted) = (Site::new(3), Arc::new(AtomicU16::new(0)));
+    let servers = [0, 1, 2].map(|id| serve(&site, id, &wanted));
+    site.found(&servers.each_ref().map(Server::health));
+    (site, wanted, servers)
 }
 
 #[test]
 fn a_connection_is_not_sent_to_a_process_that_has_drained() {
-    let (list, wanted, servers) = cluster();
+    let (site, wanted, servers) = cluster();
+    let list = &site.list;
     let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
-    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    let phone = Phone::connect(&client, balance(list, port.clone()));
     let move_to = |gateway: u16, target: &Server| {
         let before = target.endpoint().total(Metric::ClusterMovesAdopted);
         wanted.store(gateway, Relaxed);
@@ -95,9 +94,10 @@ fn a_connection_is_not_sent_to_a_process_that_has_drained() {
 
 #[test]
 fn a_connection_goes_to_and_fro_and_outlives_the_server_that_accepted_it() {
-    let (list, wanted, servers) = cluster();
+    let (site, wanted, servers) = cluster();
+    let list = &site.list;
     let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
-    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    let phone = Phone::connect(&client, balance(list, port.clone()));
 
     for gateway in [1, 2, 0, 2, 1, 0, 1] {
         let adopted = || servers[usize::from(gateway)].endpoint().total(Metric::ClusterMovesAdopted);
@@ -126,25 +126,19 @@ fn shared_addresses_need_a_cluster() {
 fn move_and_leave_the_cluster(
     come_back: impl FnOnce(&dyn Fn() -> ServerBuilder, SocketAddr, &std::path::Path) -> Server,
 ) {
-    let (state, wanted) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU16::new(0)));
-    let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
-    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, list[&0].port()));
-    let first = || server().workers(1).keyring(Keyring::single([1; 32])).gateway_id(0).state_dir(state.path());
-    let source = first().cluster(list.clone()).shared_addresses([Ipv4Addr::LOCALHOST.into()]).shared_port(443);
-    let source = source.serve(address, Roamer(wanted.clone())).unwrap();
-    let others = [1, 2].map(|id| serve(server(), id, &list, &wanted));
-    eventually(|| others.iter().chain([&source]).all(|it| it.cluster_members() == Some(vec![0, 1, 2])));
+    let (site, _, [source, _others @ ..]) = cluster();
+    let (list, address) = (&site.list, site.wildcard(0));
     let (mut client, signal, port) = (client(), Faults::default(), Arc::new(AtomicU16::new(address.port())));
     client.settings.decorate = signal.decorator();
     let client = client.bind(ANY_PORT).unwrap();
-    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    let phone = Phone::connect(&client, balance(list, port.clone()));
     phone.expect_echo(10);
 
     // It has no signal, and so keeps the IDs of its source.
     signal.change(|plan| plan.black_hole = true);
     source.evacuate(100, Duration::from_secs(60));
     drop(source);
-    let next = come_back(&|| first().siblings(list.clone()), address, state.path());
+    let next = come_back(&|| site.lone(0).workers(1).siblings(list.clone()), address, &site.state_dir(0));
     signal.change(|plan| plan.black_hole = false);
     let echo = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| phone.expect_echo(10)));
     port.store(0, Relaxed);
@@ -172,7 +166,6 @@ fn nor_does_one_whose_disk_had_no_room_for_a_byte() {
     });
 }
 
-#[cfg(target_os = "linux")]
 #[test]
 fn nor_do_its_successors() {
     move_and_leave_the_cluster(|next, address, _| {
@@ -186,39 +179,23 @@ fn nor_does_one_that_has_lost_its_state_directory() {
     move_and_leave_the_cluster(|next, address, _| next().restart_hints(false).serve(address, echo).unwrap());
 }
 
-/// The same as [`serve`], in a cluster that has a Raft group. The first server is everybody's seed.
-#[cfg(all(feature = "cluster", target_os = "linux"))]
-fn join(id: u16, list: &HashMap<u16, SocketAddr>, state: &std::path::Path, wanted: &Arc<AtomicU16>) -> Server {
-    let own = |id| SocketAddr::from(([127, 0, 0, 2], list[&id].port()));
-    let seeds = crate::cluster::Join::seeds([own(0).to_string()]).advertise(own(id));
-    let builder = server().workers(2).keyring(Keyring::single([1; 32])).gateway_id(id).state_dir(state);
-    let builder = builder.join_cluster(seeds).shared_addresses([Ipv4Addr::LOCALHOST.into()]).shared_port(443);
-    builder.serve((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), Roamer(wanted.clone())).unwrap()
-}
-
-#[cfg(all(feature = "cluster", target_os = "linux"))]
 #[test]
-fn under_a_raft_groups_lease_a_silent_phone_outlives_an_evacuation_and_its_sources_restart() {
-    let (states, wanted) = ([(); 3].map(|()| tempfile::tempdir().unwrap()), Arc::new(AtomicU16::new(0)));
-    let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
-    let start = |id: u16| join(id, &list, states[usize::from(id)].path(), &wanted);
-    let [source, others @ ..] = [0, 1, 2].map(start);
-    crate::cluster::init(list[&0], &Keyring::single([1; 32]), crate::cluster::FIRST_NUMBER).unwrap();
-    eventually(|| others.iter().chain([&source]).all(|it| it.cluster_members() == Some(vec![0, 1, 2])));
+fn a_silent_phone_outlives_an_evacuation_and_its_sources_restart() {
+    let (site, wanted, [source, others @ ..]) = cluster();
+    let list = &site.list;
     let (mut client, signal, port) = (client(), Faults::default(), Arc::new(AtomicU16::new(list[&0].port())));
     client.settings.decorate = signal.decorator();
     let client = client.bind(ANY_PORT).unwrap();
-    let phone = Phone::connect(&client, balance(&list, port.clone()));
+    let phone = Phone::connect(&client, balance(list, port.clone()));
     phone.expect_echo(10);
 
     signal.change(|plan| plan.black_hole = true);
     source.evacuate(100, Duration::from_secs(60));
     assert_eq!(others.iter().map(|it| it.endpoint().total(Metric::ClusterMovesAdopted)).sum::<u64>(), 1);
     drop(source);
-    let next = start(0);
+    let next = serve(&site, 0, &wanted);
     // It resets an ID that nobody has, so its inquiry is over.
-    let keys =
-        moorline_core::keys::FleetKeys::new(&Keyring::single([1; 32]), &moorline_core::keys::Identity::Numbered(0));
+    let keys = moorline_core::keys::FleetKeys::new(&keyring(), &moorline_core::keys::Identity::Numbered(0));
     let dead = [&[0x40], &keys.mint(0, 1, 1, &mut 0, &next.endpoint().steering(), 0).id[..], &[0; 40]].concat();
     let stranger = UdpSocket::bind(ANY_PORT).unwrap();
     eventually(|| stranger.send_to(&dead, list[&0]).is_ok() && next.endpoint().total(Metric::ResetsSent) > 0);

@@ -2,10 +2,10 @@
 
 use super::loopback::{patiently, until};
 use super::moves::balance;
+use super::site::Site;
 use super::support::*;
 use crate::*;
 use bytes::Buf;
-use std::collections::HashMap;
 use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -20,6 +20,7 @@ struct Scene {
     /// Where the balancer sends.
     port: Arc<AtomicU16>,
     client: Client,
+    _site: Site,
 }
 
 fn carrying(_: u16) -> ListenerOptions {
@@ -32,17 +33,10 @@ fn refusing(id: u16) -> ListenerOptions {
 
 impl Scene {
     async fn new(options: impl Fn(u16) -> ListenerOptions) -> (Self, Connection) {
-        let list: HashMap<u16, _> = (0..3).map(|id| (id, patience::free_address())).collect();
-        let listeners = [0, 1, 2].map(|id| {
-            let builder = server().own_threads(true).keyring(Keyring::single([1; 32])).restart_hints(false);
-            let builder = builder
-                .gateway_id(id)
-                .cluster(list.clone())
-                .shared_addresses([Ipv4Addr::LOCALHOST.into()])
-                .shared_port(443);
-            Arc::new(builder.listen_with((Ipv4Addr::UNSPECIFIED, list[&id].port()).into(), options(id)).unwrap())
-        });
-        until(async || listeners.iter().all(|it| it.cluster_members() == Some(vec![0, 1, 2]))).await;
+        let site = Site::new(3);
+        let listen = |id| site.sharing(id).own_threads(true).listen_with(site.wildcard(id), options(id)).unwrap();
+        let listeners = [0, 1, 2].map(listen).map(Arc::new);
+        site.found(&listeners.each_ref().map(|it| it.health()));
         // A record that crosses a starting sibling's inquiry is refused.
         let totals = |metric| listeners.each_ref().map(|it| it.endpoint().total(metric));
         until(async || {
@@ -51,10 +45,10 @@ impl Scene {
             totals(Metric::ClusterLinks) == [2; 3] && totals(Metric::ClusterLinkBytesSent) == sent
         })
         .await;
-        let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(list[&0].port())));
-        let phone = patiently(client.connect(balance(&list, port.clone()), "localhost")).await.unwrap();
+        let (client, port) = (client().bind(ANY_PORT).unwrap(), Arc::new(AtomicU16::new(site.list[&0].port())));
+        let phone = patiently(client.connect(balance(&site.list, port.clone()), "localhost")).await.unwrap();
         let connection = patiently(listeners[0].accept()).await.unwrap();
-        (Self { listeners, phone, port, client }, connection)
+        (Self { listeners, phone, port, client, _site: site }, connection)
     }
 
     /// Lets connections move there.
