@@ -28,6 +28,10 @@ const ROUND_TRIP_MAX: Micros = 400 * MS;
 const CLAIM_FOR: Micros = 3 * SECOND;
 /// About a sync of a disk.
 const DELAY_MAX: Micros = 2 * MS;
+/// A process that no voter has reached for so long says so, and its beats are then no sign of life.
+const DEAF_AFTER: Micros = 4 * BEAT_EVERY;
+/// A silent voter is then replaced, if there is another.
+const REPLACED_AFTER: Micros = 5 * SECOND;
 const VOTERS_MAX: usize = 5;
 /// Enough that each gateway leads a few.
 const SHARDS: u16 = 64;
@@ -62,6 +66,7 @@ struct Process {
     member: Member,
     started: Micros,
     next_beat: Micros,
+    reached_at: Micros,
     version: u64,
     /// As a voter: the plan on its disk.
     stored: Option<Arc<Plan>>,
@@ -75,6 +80,7 @@ struct Beat {
     member: Member,
     report: Arc<Report>,
     has_left: bool,
+    is_deaf: bool,
 }
 
 struct Lead {
@@ -201,8 +207,16 @@ impl Raft {
         let member = Member { id, since: 0, zone: machine.zone, address: host.address(), lease_s, state: State::Up };
         let (handle, started, heard) = (Handle::new(id), self.now, BTreeMap::new());
         let stored = self.processes.remove(&host).and_then(|last| last.stored);
-        let process =
-            Process { stored, handle: handle.clone(), member, started, next_beat: started, version: 0, heard };
+        let process = Process {
+            stored,
+            handle: handle.clone(),
+            member,
+            started,
+            next_beat: started,
+            reached_at: started,
+            version: 0,
+            heard,
+        };
         self.processes.insert(host, process);
         Box::new(handle)
     }
@@ -264,14 +278,18 @@ impl Raft {
 
     fn beat(&mut self, ways: &Ways<'_>) {
         for from in Vec::from_iter(self.processes.keys().copied().filter(|&host| ways.runs(host))) {
+            let is_reached = self.leader() == Some(from)
+                || self.voters.iter().any(|&voter| voter != from && ways.delay(voter, from).is_some());
             let process = self.processes.get_mut(&from).expect("it was listed");
+            process.reached_at = if is_reached { self.now } else { process.reached_at };
             let mut queues = process.handle.queues();
             if !std::mem::take(&mut queues.has_new_report) && queues.renewals.is_empty() && self.now < process.next_beat
             {
                 continue;
             }
             let (renewals, report) = (std::mem::take(&mut queues.renewals), Arc::new(queues.report.clone()));
-            let beat = Beat { from, member: process.member, report, has_left: queues.has_left };
+            let is_deaf = self.now - process.reached_at >= DEAF_AFTER;
+            let beat = Beat { from, member: process.member, report, has_left: queues.has_left, is_deaf };
             drop(queues);
             process.next_beat = self.now + BEAT_EVERY;
             for to in self.voters.clone() {
@@ -291,7 +309,10 @@ impl Raft {
                 let has_lost_claim = self.now - process.started >= CLAIM_FOR && self.is_held_by_another(&beat);
                 let expulsion = self.ended.get(&id).copied().or(has_lost_claim.then_some(Expulsion::NumberInUse));
                 let expulsion = expulsion.filter(|_| !beat.has_left).map(ControlEvent::Expelled);
-                self.processes.entry(to).and_modify(|voter| _ = voter.heard.insert(id, (self.now, beat)));
+                self.processes.entry(to).and_modify(|voter| {
+                    let last = voter.heard.get(&id).filter(|_| beat.is_deaf).map(|&(at, _)| at);
+                    voter.heard.insert(id, (last.unwrap_or(self.now), beat));
+                });
                 let events = Vec::from_iter(renewals.into_iter().map(ControlEvent::Renewed).chain(expulsion));
                 if self.leader() == Some(to) && (is_news || !events.is_empty()) {
                     self.answer(ways, from, events);
@@ -389,7 +410,8 @@ impl Raft {
             let (is_voter, beat) = (self.voters.contains(&host), heard.get(&member.id));
             let is_leaving = beat.is_some_and(|(_, beat)| beat.report.is_leaving);
             let is_fit = member.state == State::Up || is_voter && member.state == State::Silent;
-            is_fit.then_some((is_leaving, host != leader, !is_voter, host))
+            let is_gone = beat.is_some_and(|&(at, _)| self.now - at >= REPLACED_AFTER);
+            is_fit.then_some((is_leaving, is_gone, host != leader, !is_voter, host))
         }));
         fit.sort_unstable();
         let count = (fit.len().saturating_sub(1) | 1).min(VOTERS_MAX);

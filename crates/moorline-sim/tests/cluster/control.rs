@@ -20,8 +20,10 @@ mod unanswered;
 mod verifiers;
 
 mod leases;
+mod members;
 mod numbers;
 mod pairs;
+mod strangers;
 
 use crate::*;
 

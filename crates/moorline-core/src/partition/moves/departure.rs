@@ -139,7 +139,9 @@ impl Partition {
             places,
         };
         // Again, since the handler may have published meanwhile.
-        let barrier = barrier()?;
+        let mut barrier = barrier()?;
+        // The peer hears nothing while the record is held, either.
+        barrier.iter_mut().for_each(|it| it.until = it.until.min(now + micros(self.cx.transport.idle_timeout) / 4));
         let reserved = endpoint.directory().register_stand_in(self.cx.rng.next_u64(), self.cx.partition)?;
         let mut ledger = moves.ledger();
         if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, (now, term), reserved, barrier))
