@@ -30,7 +30,7 @@ pub enum Event<'a> {
         /// See [`Node::shard_of`](crate::Node::shard_of).
         shard: u16,
     },
-    /// Every copy of the log has ended, and its rooms with it. What is submitted from now on goes to a new log.
+    /// The log is closed or all of its copies have ended, and its rooms with it. What is submitted from now on goes to a new log.
     Lost {
         /// See [`Node::shard_of`](crate::Node::shard_of).
         shard: u16,
@@ -41,8 +41,8 @@ pub enum Event<'a> {
         room: RoomId,
         /// The command.
         own: Own<'a>,
-        /// After a `Gap` it has been applied. After a `Lost` nobody knows.
-        is_logged: bool,
+        /// Whether it has been applied, as it has after a `Gap`. After a `Lost` nobody knows, unless the log was closed.
+        is_logged: Option<bool>,
     },
     /// The cluster hears no copy of the shard, or hears one again. Meanwhile its rooms wait, and nothing is lost.
     Stranded {

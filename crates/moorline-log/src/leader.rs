@@ -142,7 +142,7 @@ impl Leader {
             if owes_floors {
                 self.tell_floor(source, feed.floor(), cx);
             }
-            let patience = if cx.roster.is_gone(source, cx.now) { 0 } else { patience };
+            let patience = if cx.roster.has_ended(source) { 0 } else { patience };
             if let Some((count, _)) =
                 gateway.mark.take_if(|(count, at)| *count <= feed.floor() || *at + patience < cx.now)
             {

@@ -59,7 +59,7 @@ mod wire;
 pub use event::{Event, Own};
 pub use links::LinkError;
 pub use node::{Node, Part, RestoreError};
-pub use plan::{Change, Id, Member, Plan, Report, Row, State};
+pub use plan::{Change, End, Id, Member, Plan, Report, Row, State};
 pub use planner::{Planner, Sighting};
 pub use room::{Effects, Millis, Room, RoomId, Source, Step};
 

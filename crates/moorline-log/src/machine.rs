@@ -18,6 +18,13 @@ pub(crate) struct Intake {
     partial: Vec<u8>,
 }
 
+impl Intake {
+    /// The offset after the last record that was applied.
+    pub fn taken(&self) -> u64 {
+        self.offset.saturating_sub(self.partial.len() as u64)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Gateway {
     pub intake: Intake,

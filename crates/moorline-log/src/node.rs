@@ -356,9 +356,11 @@ impl<R: Room> Node<R> {
 
     /// What the planner should know. A shard with only one copy left waits for its `ready`, so ask often.
     pub fn report(&self, now: Micros) -> Report {
-        let shards = self.common.part.shards().zip(&self.shards);
-        let ready = shards.filter(|(_, it)| it.has_ready_recruit()).map(|(shard, it)| (shard, it.row.epoch)).collect();
-        Report { late: self.common.links.late(now).collect(), ready, ..Report::default() }
+        let shards = || self.common.part.shards().zip(&self.shards);
+        let ends = shards().filter_map(|(shard, it)| Some((shard, it.end()?))).collect();
+        let ready =
+            shards().filter(|(_, it)| it.has_ready_recruit()).map(|(shard, it)| (shard, it.row.epoch)).collect();
+        Report { late: self.common.links.late(now).collect(), ready, ends, ..Report::default() }
     }
 
     /// How many submitted commands have not come back.

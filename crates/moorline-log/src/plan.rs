@@ -1,5 +1,6 @@
 //! Who is in the cluster, and who holds each shard. The Raft group stores this, and every gateway reads it.
 
+use crate::Source;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -47,7 +48,7 @@ pub struct Member {
 pub struct Row {
     /// The version that last changed it, or 0 before the shard's first log. [`Plan::apply`] sets this.
     pub epoch: u64,
-    /// The log's random ID. It changes only when every copy's process has ended.
+    /// The log's random ID. It changes only when every copy's process has ended, or the log is closed. 0 is no log.
     pub log: u64,
     /// Each of these has every committed entry. The first leads.
     pub copies: SmallVec<[Id; 3]>,
@@ -55,10 +56,26 @@ pub struct Row {
     pub recruit: Option<Id>,
     /// No copy is heard, but one may be alive, so the shard waits.
     pub is_stranded: bool,
+    /// All that are heard are stopping, so the leader takes no more commands, and reports the log's [`End`].
+    pub is_sealed: bool,
+    /// The shard's earlier logs that were closed, for as long as a process that may have used them is a member.
+    pub closed: Vec<End>,
+}
+
+/// How far a log had got in each gateway's queue when it was closed. A gateway that was cut off then learns from this which of
+/// its commands to give to the next log, so no copy has to wait for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    /// The log's ID.
+    pub log: u64,
+    /// Of the row that sealed it.
+    pub epoch: u64,
+    /// The offset after each gateway's last whole record. One that is not listed had none.
+    pub taken: Vec<(Source, u64)>,
 }
 
 impl Row {
-    /// `None` only before the shard's first log.
+    /// `None` only while the shard has no log.
     pub fn leader(&self) -> Option<Id> {
         self.copies.first().copied()
     }
@@ -134,6 +151,10 @@ pub struct Report {
     pub ready: Vec<(u16, u64)>,
     /// It wants to hold no copies.
     pub is_leaving: bool,
+    /// It is leaving, and has nothing more to publish.
+    pub is_finished: bool,
+    /// The ends of the sealed logs that it leads, by shard.
+    pub ends: Vec<(u16, End)>,
     /// Its own workers have lately been late.
     pub is_slow: bool,
 }
@@ -145,7 +166,9 @@ impl Report {
         self.late.sort_unstable();
         self.late.dedup();
         self.ready.extend(&other.ready);
+        self.ends.extend_from_slice(&other.ends);
         self.is_leaving |= other.is_leaving;
+        self.is_finished |= other.is_finished;
         self.is_slow |= other.is_slow;
     }
 }

@@ -1,8 +1,8 @@
 //! What the Raft group's leader proposes. A wrong suspicion costs a copy's work, and never a message.
 
-use crate::{Change, Id, Member, Micros, Plan, Report, SILENT_AFTER, State};
+use crate::{Change, End, Id, Member, Micros, Plan, Report, SILENT_AFTER, State};
 use benches::Benches;
-use placement::{Fitness, Placement};
+use placement::{Fitness, Placement, Stop};
 use std::collections::{BTreeMap, BTreeSet};
 
 mod benches;
@@ -26,7 +26,7 @@ pub struct Planner {
     states: BTreeMap<Id, (State, Micros)>,
     benches: Benches,
     /// The last inputs that called for no new rows.
-    settled: Option<(u64, BTreeMap<Id, Fitness>, bool)>,
+    settled: Option<(u64, BTreeMap<Id, Fitness>, bool, Stop)>,
 }
 
 impl Planner {
@@ -58,7 +58,12 @@ impl Planner {
             (true, false) => (id, Fitness::Leaving),
             (false, false) => (id, Fitness::Sound),
         };
-        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded);
+        let stop = match heard.len() {
+            _ if heard.is_empty() || heard.values().any(|report| !report.is_finished) => Stop::No,
+            count if count == plan.members.len() => Stop::Whole,
+            _ => Stop::BesideSilent,
+        };
+        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded, stop);
 
         // A leader's word holds even if it has since fallen silent, as it awaits the recruit for the rest of the epoch.
         let claims =
@@ -67,9 +72,12 @@ impl Planner {
             plan.rows.get(usize::from(shard)).is_some_and(|row| row.epoch == epoch && row.leader() == Some(id))
         };
         let ready: BTreeSet<u16> = claims.filter(is_current).map(|claim| claim.1).collect();
+        let ends = sightings.values().flat_map(|it| it.report.ends.iter().map(|(shard, end)| (it.id, *shard, end)));
+        let ends = ends.filter(|&(id, shard, end)| is_current(&(id, shard, end.epoch)));
+        let ends: BTreeMap<u16, &End> = ends.map(|(_, shard, end)| (shard, end)).collect();
 
-        if !ready.is_empty() || self.settled.as_ref() != Some(&inputs) {
-            change.rows = Placement::new(plan, &inputs.1, inputs.2).rows(&ready, &mut self.random);
+        if !ready.is_empty() || !ends.is_empty() || self.settled.as_ref() != Some(&inputs) {
+            change.rows = Placement::new(plan, &inputs.1, inputs.2, stop).rows(&ready, &ends, &mut self.random);
             self.settled = change.rows.is_empty().then_some(inputs);
         }
         (!change.is_empty()).then_some(change)

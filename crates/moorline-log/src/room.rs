@@ -140,8 +140,10 @@ pub trait Room: Sized {
     fn apply(&mut self, step: &Step, command: &[u8], settings: &Self::Settings, effects: &mut Effects);
 
     /// The leader asks about once a second. To change the state as time passes, or because a gateway that has
-    /// members here has ended or been silent for long, append a command to `command`. It may be applied twice.
-    fn upkeep(&self, now: Millis, is_gone: &dyn Fn(Source) -> bool, command: &mut Vec<u8>);
+    /// members here has been silent for long, append a command to `command`. It may be applied twice.
+    ///
+    /// The `silence` of a process that has ended is [`Millis::MAX`].
+    fn upkeep(&self, now: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>);
 
     /// Drops history that is no longer wanted, and in any case what is older than `age_max`, which falls while
     /// memory is short. Every copy calls this about once a second.

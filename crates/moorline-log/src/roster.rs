@@ -1,10 +1,6 @@
 //! What a node remembers of the plan's members.
 
-use crate::{Id, Map, Micros, Plan, Source, State};
-
-/// How long a gateway may be silent before its members lose their places. They can then join again from their
-/// positions, so this only has to outlast ordinary pauses.
-pub(crate) const PATIENCE: Micros = 10_000_000;
+use crate::{Id, Map, Micros, Millis, Plan, Source, State};
 
 #[derive(Default)]
 pub(crate) struct Roster {
@@ -51,10 +47,12 @@ impl Roster {
         source.since() <= self.version && self.id_of(source).is_none()
     }
 
-    pub fn is_gone(&self, source: Source, now: Micros) -> bool {
+    /// For how long it has gone unheard, which is for ever once it has ended.
+    pub fn silence(&self, source: Source, now: Micros) -> Millis {
         match self.id_of(source) {
-            Some(id) => self.silent.get(&id).is_some_and(|since| since + PATIENCE < now),
-            None => self.has_ended(source),
+            Some(id) => self.silent.get(&id).map_or(0, |&since| now.saturating_sub(since) / 1000),
+            None if self.has_ended(source) => Millis::MAX,
+            None => 0,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::snapshot::Receiver;
 use crate::tap::Tap;
 
 use crate::wire::{Frame, PIECE};
-use crate::{Event, Id, Micros, Millis, Room, Row};
+use crate::{End, Event, Id, Micros, Millis, Room, Row};
 
 /// How many rooms are looked after in one turn.
 const SWEEP: usize = 128;
@@ -65,12 +65,20 @@ impl<R: Room> Shard<R> {
         matches!(self.held.as_deref(), Some((copy, Role::Leader(leader))) if leader.has_ready_recruit(copy, &self.row))
     }
 
+    /// A leader's word on a sealed log, once it has applied all that any leader can have.
+    pub fn end(&self) -> Option<End> {
+        let Some((copy, Role::Leader(_))) = self.held.as_deref().filter(|_| self.row.is_sealed) else { return None };
+        let taken = copy.machine.gateways.iter().map(|(&source, gateway)| (source, gateway.intake.taken()));
+        let Row { log, epoch, .. } = self.row;
+        (copy.applied == copy.log.end()).then(|| End { log, epoch, taken: taken.filter(|it| it.1 > 0).collect() })
+    }
+
     pub fn adopt(&mut self, row: Row, cx: &mut Context<R>) {
         if row.epoch <= self.row.epoch {
             return;
         }
         if row.log != self.row.log && self.row.leader().is_some() {
-            self.tap.lose(cx);
+            self.tap.lose(row.closed.iter().find(|end| end.log == self.row.log), cx);
         }
         self.tap.detach();
         row.copies.iter().chain(&row.recruit).for_each(|&id| cx.links.note_member(id, row.epoch));
@@ -129,6 +137,8 @@ impl<R: Room> Shard<R> {
             {
                 return Some(());
             }
+            // The next epoch asks for it again.
+            Frame::Publish { .. } if self.row.is_sealed => return Some(()),
             _ => {}
         }
         let Some((copy, role)) = self.held.as_deref_mut() else { return Some(()) };
@@ -215,7 +225,7 @@ impl<R: Room> Shard<R> {
             room.trim(clock, cx.age_max, &cx.space.settings);
             if leader.is_some() {
                 let mut command = Vec::new();
-                room.upkeep(clock, &|source| cx.roster.is_gone(source, cx.now), &mut command);
+                room.upkeep(clock, &|source| cx.roster.silence(source, cx.now), &mut command);
                 commands.extend((!command.is_empty()).then_some((id, command)));
             }
         });

@@ -3,7 +3,7 @@
 use crate::shard::Context;
 use crate::tape::Tape;
 use crate::wire::{self, Frame, Item, Record};
-use crate::{Event, Micros, Own, Room, RoomId, Row};
+use crate::{End, Event, Micros, Own, Room, RoomId, Row};
 use serde_bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -127,18 +127,22 @@ impl Tap {
             self.partial.forget(self.partial.len());
             (cx.tell)(Event::Gap { shard: cx.shard });
             while self.answered < own {
-                self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged: true }))?;
+                self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged: Some(true) }))?;
             }
         }
         Some(())
     }
 
-    /// Every copy of the log has ended. What had no answer is in doubt, and goes to no other log.
-    pub fn lose<R: Room>(&mut self, cx: &mut Context<R>) {
+    /// The log has ended. What had no answer is in doubt, unless the log was closed with an `end`.
+    pub fn lose<R: Room>(&mut self, end: Option<&End>, cx: &mut Context<R>) {
         if self.is_used() {
             (cx.tell)(Event::Lost { shard: cx.shard });
         }
-        while self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged: false })).is_some() {}
+        let taken = end.map(|end| end.taken.iter().find(|it| Some(it.0) == cx.roster.own()).map_or(0, |it| it.1));
+        while !self.tokens.is_empty() {
+            let is_logged = taken.map(|taken| self.queue.start() < taken);
+            self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged }));
+        }
         *self = Self { attempt: self.attempt, ..Self::default() };
     }
 

@@ -1,6 +1,5 @@
 //! When a node looks after each shard, and how much history its memory allows.
 
-use crate::roster::PATIENCE;
 use crate::{Micros, Millis};
 use std::ops::Range;
 
@@ -51,11 +50,11 @@ impl Upkeep {
         if self.age_max == AGE_MAX { Millis::MAX } else { self.age_max }
     }
 
-    /// How long a feed may wait for a reader that is not gone. It is long, so that an overload ends nobody's feed.
+    /// How long a feed may wait for a reader that has not ended. It is long, so that an overload ends nobody's feed.
     pub fn patience(&self) -> Micros {
         match (self.is_short, self.age_max) {
-            (false, _) => 6 * PATIENCE,
-            (true, 1..) => PATIENCE,
+            (false, _) => 60 * CYCLE,
+            (true, 1..) => 10 * CYCLE,
             (true, 0) => 2 * CYCLE,
         }
     }

@@ -17,7 +17,7 @@ enum Heard {
     Dropped,
     Gap,
     Lost,
-    Unanswered(u64, bool),
+    Unanswered(u64, Option<bool>),
     Stranded(bool),
     BadLink(LinkError),
 }
@@ -240,7 +240,7 @@ fn a_gateway_that_is_long_behind_is_told_of_the_gap_and_of_what_was_logged() {
     cluster.run(&[0], 63 * SECOND);
     (0..2).for_each(|number| cluster.nodes[number].link_reset(id(1 - number)));
     cluster.settle(&[0, 1]);
-    assert_eq!(cluster.heard[1], [Heard::Item(1, 1), Heard::Gap, Heard::Unanswered(2, true), Heard::Item(3, 3)]);
+    assert_eq!(cluster.heard[1], [Heard::Item(1, 1), Heard::Gap, Heard::Unanswered(2, Some(true)), Heard::Item(3, 3)]);
 }
 
 #[test]
@@ -261,8 +261,36 @@ fn what_a_lost_log_left_unanswered_goes_to_no_other() {
     cluster.settle(&[1]);
     assert_eq!(
         cluster.heard[1][1..],
-        [Heard::Lost, Heard::Unanswered(1, false), Heard::Stranded(false), Heard::Item(2, 1)]
+        [Heard::Lost, Heard::Unanswered(1, None), Heard::Stranded(false), Heard::Item(2, 1)]
     );
+}
+
+#[test]
+fn a_closed_log_tells_a_gateway_that_was_away_which_of_its_commands_it_took() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    submit(&mut cluster.nodes[1], ROOM, 2, Act::Say, 20_000);
+    let sent = cluster.take(1, 0);
+    // The second command is cut short, and the rest of it comes too late.
+    let (early, late) = sent.split_at(17_000);
+    cluster.nodes[0].receive(id(1), early);
+    cluster.take(0, 1);
+    let sealed = Row { is_sealed: true, ..cluster.plan.rows[0].clone() };
+    cluster.plan.apply(5, &Change { rows: vec![(0, sealed)], ..Change::default() });
+    cluster.nodes[0].adopt(&cluster.plan, 0);
+    cluster.take(0, 1);
+    let ends = cluster.nodes[0].report(0).ends;
+    cluster.nodes[1].adopt(&cluster.plan, 0);
+    cluster.nodes[0].receive(id(1), late);
+    cluster.pass(1, 0);
+    cluster.take(0, 1);
+    assert_eq!(cluster.nodes[0].report(0).ends, ends);
+
+    let closed = Row { closed: vec![ends[0].1.clone()], ..Row::default() };
+    cluster.plan.apply(6, &Change { rows: vec![(0, closed)], ..Change::default() });
+    cluster.nodes[1].adopt(&cluster.plan, 0);
+    cluster.take(1, 0);
+    assert_eq!(cluster.heard[1], [Heard::Lost, Heard::Unanswered(1, Some(true)), Heard::Unanswered(2, Some(false))]);
 }
 
 #[test]

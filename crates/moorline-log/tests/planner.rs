@@ -1,6 +1,6 @@
 //! The planner's rules that the simulation's faults do not pin down.
 
-use moorline_log::{Change, Id, Member, Micros, Plan, Planner, Report, SILENT_AFTER, Sighting, State};
+use moorline_log::{Change, End, Id, Member, Micros, Plan, Planner, Report, SILENT_AFTER, Sighting, State};
 
 const SECOND: Micros = 1_000_000;
 const TICK: Micros = 20_000;
@@ -48,7 +48,7 @@ impl Cluster {
             if let Some(change) = self.planner.plan(&self.plan, self.now, &sightings) {
                 self.plan.apply(self.plan.version + 1, &change);
                 self.rows_changed += change.rows.len();
-                assert_eq!(self.plan.rows.iter().find(|row| row.copies.len() < 2), None);
+                assert_eq!(self.plan.rows.iter().find(|row| row.copies.len() < 2 && row.closed.is_empty()), None);
             }
         }
         self.rows_changed
@@ -164,4 +164,44 @@ fn leavers_and_a_benched_gateway_come_to_rest_on_two_copies() {
     assert_eq!([0, 1, 2, 3, 4, 5].map(|number| cluster.load(number)), [0, 0, 0, 0, 60, 60]);
     assert!(cluster.plan.rows.iter().all(|row| row.leader() == Some(id(4))));
     assert_eq!(cluster.run(SECOND), 0);
+}
+
+#[test]
+fn logs_are_closed_only_while_all_that_are_heard_have_finished_beside_a_silent_gateway() {
+    let mut cluster = Cluster::new(4);
+    let sealed = |cluster: &Cluster| cluster.plan.rows.iter().filter(|row| row.is_sealed).count();
+    cluster.reports.fill(Report { is_leaving: true, is_finished: true, ..Report::default() });
+    cluster.run(SECOND);
+    assert_eq!(sealed(&cluster), 0);
+    cluster.silent = vec![3];
+    cluster.run(SECOND);
+    assert_eq!(sealed(&cluster), 60);
+
+    let report_ends = |cluster: &mut Cluster| {
+        for (shard, row) in (0..).zip(&cluster.plan.rows) {
+            let end = End { log: row.log, epoch: row.epoch, taken: Vec::new() };
+            cluster.reports[usize::from(row.copies[0].number)].ends.push((shard, end));
+        }
+    };
+    report_ends(&mut cluster);
+    cluster.reports[0].is_finished = false;
+    cluster.run(SECOND);
+    assert_eq!(sealed(&cluster), 0);
+    cluster.reports[0].is_finished = true;
+    cluster.run(SECOND);
+    assert_eq!(sealed(&cluster), 60, "an end from before the log went on is void");
+    report_ends(&mut cluster);
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| row.copies.is_empty() && row.closed.len() == 1));
+
+    // The ends outlast new logs, but not the last process that may have used the old ones.
+    cluster.reports.fill(Report::default());
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| row.copies.len() == 3 && row.closed.len() == 1));
+    let ended = Vec::from_iter((0..4).map(id));
+    let members = Vec::from_iter((4..7).map(|number| Member { id: id(number), ..cluster.plan.members[&0] }));
+    cluster.plan.apply(cluster.plan.version + 1, &Change { ended, members, rows: Vec::new() });
+    cluster.reports.resize(7, Report::default());
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| row.copies.len() == 3 && row.closed.is_empty()));
 }

@@ -1,7 +1,8 @@
 //! What a gateway that leaves still owes. Its own messages hold it until they are confirmed, however long that takes.
 //!
 //! The planner moves its copies to gateways that stay. If that cannot be done, the copies hold it only until its deadline, so
-//! no dead sibling can. If all leave, those with copies stay for as long as a sibling may yet publish.
+//! no dead sibling can. If all leave, those with copies stay for as long as a sibling that is heard may yet publish. Beside one
+//! that is silent they stay until the planner has closed the logs.
 
 use super::links::tell_status;
 use super::{STRIPES, Shards};
@@ -54,6 +55,10 @@ impl Exit {
         self.is_leaving.load(Relaxed)
     }
 
+    pub fn is_finished(&self) -> bool {
+        self.is_leaving() && lock(&self.progress).status == Status::Finished
+    }
+
     /// A link has begun.
     pub fn tell_again(&self) {
         lock(&self.progress).told.clear();
@@ -98,13 +103,15 @@ impl Shards {
         progress.finished.extend(said.iter().filter(|it| it.1 == Status::Finished).map(|it| it.0));
         progress.deadline = progress.deadline.or(endpoint.evacuation().map(|it| now + it.period));
         let (is_overdue, mut is_released) = (progress.deadline.is_some_and(|deadline| deadline <= now), true);
-        for sibling in plan.members.values().filter(|it| it.id != cluster.id() && it.state != State::Lapsed) {
-            if !progress.told.contains(&sibling.id)
+        for sibling in plan.members.values().filter(|it| it.id != cluster.id()) {
+            if sibling.state != State::Lapsed
+                && !progress.told.contains(&sibling.id)
                 && cluster.link_to(sibling.id).is_ok_and(|it| tell_status(&it, status))
             {
                 progress.told.insert(sibling.id);
             }
-            is_released &= progress.finished.contains(&sibling.id) || is_overdue && !is_leaving(sibling.id);
+            is_released &= progress.finished.contains(&sibling.id)
+                || is_overdue && !(is_leaving(sibling.id) && sibling.state != State::Lapsed);
         }
         drop(progress);
         if self.0.exit.is_released.swap(is_released, Relaxed) != is_released {

@@ -4,7 +4,7 @@
 //! confirmed. So nothing that the member does next can pass any of that, in any group, and a place is only a position.
 
 use super::seat::{Feed, Handle, Raw, Seat, Turn};
-use super::{STRIPES, Shards};
+use super::{STRIPES, Shards, Stripe};
 use crate::connection::{Connection, Key};
 use crate::group::Seating;
 use crate::wire::Reader;
@@ -62,9 +62,8 @@ impl Shards {
     pub(crate) fn barrier(&self, now: Instant) -> Option<Barrier> {
         let (mut tokens, patience) = ([0; STRIPES], PATIENCE + self.0.links.slack());
         for (index, token) in tokens.iter_mut().enumerate() {
-            let next = self
-                .with(index, |stripe| (stripe.rooms.oldest_wait(now) < patience).then_some(stripe.rooms.next_token));
-            *token = next.flatten()?;
+            let is_prompt = |stripe: &mut Stripe| stripe.rooms.oldest_wait(now) < patience && !stripe.was_paused(now);
+            *token = self.with(index, |stripe| is_prompt(stripe).then_some(stripe.rooms.next_token)).flatten()?;
         }
         Some(Barrier { tokens, until: now + patience })
     }
@@ -73,8 +72,8 @@ impl Shards {
         (0..STRIPES).all(|index| self.with(index, |it| it.rooms.oldest_token() >= barrier.tokens[index]) == Some(true))
     }
 
-    /// They stay good for as long as the connection has no turn. `None` with a member whose join or end has had no answer, or
-    /// that is cut off while its stream has yet to hear of it.
+    /// They stay good for as long as the connection has no turn. `None` with a member whose join or end has had no answer, whose
+    /// shard is in doubt, or that is cut off while its stream has yet to hear of it.
     pub(crate) fn save_places(&self, connection: Key) -> Option<Vec<u8>> {
         let (mut saved, mut may_move) = (Vec::new(), true);
         self.for_members_of(connection, |stripe, index, stream| {
@@ -91,21 +90,22 @@ impl Shards {
                 _ => return may_move = false,
             };
             let (is_finished, has_handle) = (seat.turn == Turn::Finished, seat.handle != Handle::Gone);
-            let has_unconfirmed = seat.unconfirmed > 0;
+            let (has_unconfirmed, is_fed) = (seat.unconfirmed > 0, owed.is_some());
             let raw = seat.as_raw();
             let flags = [
                 (HAS_HANDLE, has_handle),
-                (if is_finished { IS_FINISHED } else { IS_FED }, owed.is_some()),
+                (if is_finished { IS_FINISHED } else { IS_FED }, is_fed),
                 (HAS_UNCONFIRMED, has_unconfirmed),
                 (HAS_OVERRUN, raw.has_overrun),
             ];
             raw.was_saved = true;
-            if has_handle || owed.is_some() {
+            if has_handle || is_fed {
                 let (name, author, position) = (room.group.name(), raw.author, room.position);
                 let flags = flags.into_iter().filter(|flag| flag.1).map(|flag| flag.0).sum();
                 Place { name, stream: stream.0, flags, author, position, owed: &owed.unwrap_or_default() }
                     .put(&mut saved);
             }
+            may_move &= is_finished || !is_fed || stripe.hold_history(index);
         });
         may_move.then_some(saved)
     }

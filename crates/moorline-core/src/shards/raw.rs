@@ -11,7 +11,7 @@ use moorline_log::ledger::{Command, Join, Start};
 use std::task::{Poll, Waker};
 
 const MESSAGE_LEN_MAX: usize = 1 << 28;
-/// The room keeps its history for so long after a member that may have moved has left this gateway.
+/// The room is kept for so long after a member that may have moved has left this gateway.
 const MOVE_GRACE_MS: u32 = 50_000;
 
 /// A message in the log begins with its author, which is 0 for one that is no member.

@@ -83,7 +83,7 @@ pub(super) struct Raw {
     pub partial_len: usize,
     /// It has published past its limit, in a handler's last call.
     pub has_overrun: bool,
-    /// Its connection may be on another gateway, so the room's history is kept for it.
+    /// Its connection may be on another gateway, so the room is kept for it.
     pub was_saved: bool,
     /// Its last gateway had messages of its own unconfirmed when it was saved.
     pub came_unconfirmed: bool,

@@ -85,8 +85,8 @@ pub(super) struct Stripe {
     pub next_tick: Instant,
     /// The node's bytes, at the last tick.
     held: usize,
-    /// It may lead a shard that has a recruit.
-    pub is_recruiting: bool,
+    /// It may lead a shard that has a recruit or is sealed, so the planner awaits its report.
+    pub is_awaited: bool,
 }
 
 /// All but the node, which lends itself to the callback of its events.
@@ -104,6 +104,8 @@ pub(super) struct Rooms {
     unconfirmed: usize,
     /// Turns that have ended for this gateway amid the node's events, and whose ledgers must be told.
     to_detach: Vec<SeatIndex>,
+    /// Messages that a closed log had not taken, each with its token. They go to the next one.
+    to_resend: Vec<(RoomId, u64, Vec<u8>)>,
     /// Seats that need a look at each tick: those that have finished, and the rooms' own.
     lingering: Vec<SeatIndex>,
     /// Seats whose streams are to be read again at the next tick.
@@ -221,6 +223,7 @@ impl Stripe {
             posts: 0,
             unconfirmed: 0,
             to_detach: Vec::new(),
+            to_resend: Vec::new(),
             lingering: Vec::new(),
             postponed: BTreeSet::new(),
             crowded: BTreeSet::new(),
@@ -243,7 +246,7 @@ impl Stripe {
             now: Instant::default(),
             next_tick: Instant::NEVER,
             held: 0,
-            is_recruiting: false,
+            is_awaited: false,
         }
     }
 
@@ -309,6 +312,18 @@ impl Stripe {
         rooms.posts += usize::from(is_owed);
         rooms.pending.insert(token, Pending { seat: index, kind });
         self.node.submit(id, token, write);
+    }
+
+    /// The member is about to move. Returns false if this gateway may be so far behind that its position has left the history.
+    pub fn hold_history(&mut self, index: SeatIndex) -> bool {
+        let room = self.seat(index).room;
+        if self.rooms.shard(room).is_probed {
+            return false;
+        }
+        // Nothing waits for its answer.
+        self.node.submit(room, self.rooms.next_token, |out| Command::Hold.encode(out));
+        self.rooms.next_token += 1;
+        true
     }
 
     /// Submits the turn's end, unless it has one.

@@ -61,8 +61,8 @@ impl Shards {
         if let Some(cluster) = cluster {
             self.send(cluster, index, stripe);
             // A shard with one copy left commits nothing until its recruit is reported.
-            stripe.is_recruiting |= has_news;
-            if is_tick || stripe.is_recruiting {
+            stripe.is_awaited |= has_news;
+            if is_tick || stripe.is_awaited {
                 // An idle stripe has no later tick in which to take that back.
                 let is_slow = is_slow && !stripe.is_idle();
                 self.report(cluster, index, stripe, is_tick.then_some(is_slow));
@@ -94,11 +94,12 @@ impl Shards {
         let mut report = stripe.node.report(stripe.now.0);
         let mut reports = lock(&self.0.reports);
         report.is_slow = is_slow.unwrap_or(reports[index].is_slow);
+        report.is_finished = index == 0 && self.0.exit.is_finished();
         if is_slow.is_some() {
             let rows = (index as u16..self.0.shard_count).step_by(STRIPES).map(|shard| stripe.node.row(shard));
             let mut led = rows.filter(|row| row.leader() == Some(cluster.id()));
             stripe.rooms.figures.shards_led = led.clone().count() as u64;
-            stripe.is_recruiting = led.any(|row| row.recruit.is_some());
+            stripe.is_awaited = led.any(|row| row.recruit.is_some() || row.is_sealed);
         }
         if std::mem::replace(&mut reports[index], report) != reports[index] {
             let mut all = Report::default();

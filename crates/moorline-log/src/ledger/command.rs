@@ -92,6 +92,8 @@ pub enum Command<'a> {
     Gone(Source),
     /// Ends the graces and the seats that are due. The leader sends it.
     Tick,
+    /// A member is moving, so the history that it will ask for is kept for a minute, as far as memory allows.
+    Hold,
 }
 
 impl<'a> Command<'a> {

@@ -84,7 +84,7 @@ pub enum Event<'a> {
     Repeat(Turn),
 }
 
-/// The events of one feed item. `Post`, `Kick`, `Close`, `Detach` and `Mark` need no answer but the item itself.
+/// The events of one feed item. `Post`, `Kick`, `Close`, `Detach`, `Mark` and `Hold` need no answer but the item itself.
 #[derive(Clone, Debug)]
 pub struct Events<'a> {
     own_message: Option<&'a [u8]>,

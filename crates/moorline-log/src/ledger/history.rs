@@ -85,7 +85,7 @@ pub struct HistoryLimits {
     /// Every room keeps this long, within `len_max`. The default is 10 s.
     pub time_min: Millis,
     /// A room of players keeps up to this long, within `long_len_max`, so that a chat outlasts a tunnel.
-    /// So does a raw group while a member is detached. The default is 2 minutes.
+    /// The default is 2 minutes.
     pub time_max: Millis,
     /// The default is 256 KiB, which is two minutes of 45 messages of 40 bytes a second.
     pub long_len_max: usize,

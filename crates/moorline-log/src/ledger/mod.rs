@@ -27,7 +27,7 @@ pub use saved::Histories;
 use crate::{Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
 use rules::Context;
-use seats::{Name, Seats, State};
+use seats::{Name, Seats};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
@@ -35,6 +35,13 @@ use std::collections::BTreeSet;
 pub const PLAYER_SEAT_TIME: Millis = 600_000;
 /// The same in a raw group, where it only keeps the room and its history for a member that is moving.
 pub const GROUP_SEAT_TIME: Millis = 10_000;
+
+/// How long a gateway may be silent before its players' turns end. They resume, so this only outlasts ordinary pauses.
+const PLAYER_PATIENCE: Millis = 10_000;
+/// A raw member cannot resume, so it keeps its turn for as long as a phone waits for a paused gateway by default.
+const GROUP_PATIENCE: Millis = 30_000;
+/// How long a `Hold` keeps a room's history, which is longer than a connection outlives a move with no answer.
+const HOLD_TIME: Millis = 60_000;
 
 /// One room's state. It is forgotten with its last seat.
 #[derive(Clone, Debug)]
@@ -46,6 +53,8 @@ pub struct Ledger {
     /// Those that the room has heard come, and not go. A join need not search a large room's seats for them.
     present: BTreeSet<Name>,
     history: History,
+    /// Until then no history is dropped for its age.
+    held_until: Millis,
     /// A successor has been given the history up to this index.
     copied_ahead: Cell<u64>,
 }
@@ -63,6 +72,7 @@ impl Room for Ledger {
             seats: Seats::default(),
             present: BTreeSet::new(),
             history: History::default(),
+            held_until: 0,
             copied_ahead: Cell::new(0),
         }
     }
@@ -77,8 +87,9 @@ impl Room for Ledger {
         }
     }
 
-    fn upkeep(&self, now: Millis, is_gone: &dyn Fn(Source) -> bool, command: &mut Vec<u8>) {
-        if let Some(gone) = self.seats.readers().find(|&reader| is_gone(reader)) {
+    fn upkeep(&self, now: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>) {
+        let patience = if self.is_group { GROUP_PATIENCE } else { PLAYER_PATIENCE };
+        if let Some(gone) = self.seats.readers().find(|&reader| silence(reader) > patience) {
             Command::Gone(gone).encode(command);
         } else if self.seats.due() <= now {
             Command::Tick.encode(command);
@@ -86,11 +97,11 @@ impl Room for Ledger {
     }
 
     fn trim(&mut self, now: Millis, age_max: Millis, limits: &HistoryLimits) {
-        let may_resume = !self.is_group || self.seats.all().iter().any(|it| matches!(it.state, State::InGrace { .. }));
-        let time_max = if may_resume { limits.time_max.max(limits.time_min) } else { limits.time_min }.min(age_max);
+        let time_min = if now < self.held_until { limits.time_min + HOLD_TIME } else { limits.time_min };
+        let time_max = if self.is_group { time_min } else { limits.time_max.max(time_min) }.min(age_max);
         self.history.drop_while(|last_at, len| {
             let age = now.saturating_sub(last_at);
-            age >= time_max || age >= limits.time_min && len > limits.long_len_max
+            age >= time_max || age >= time_min && len > limits.long_len_max
         });
     }
 

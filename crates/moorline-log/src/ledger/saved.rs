@@ -19,22 +19,24 @@ struct Saved<'a> {
     last_seat: u64,
     seats: Cow<'a, [Seat]>,
     due: Millis,
+    held_until: Millis,
     history_start: Mark,
     head: u64,
 }
 
 pub(super) fn write(ledger: &Ledger, out: &mut Vec<u8>) {
-    let &Ledger { log, is_group, last_seat, ref seats, present: _, ref history, ref copied_ahead } = ledger;
+    let &Ledger { log, is_group, last_seat, ref seats, present: _, ref history, held_until, ref copied_ahead } = ledger;
     let (from, head) = (history.oldest().max(copied_ahead.get()), history.head());
     let history_start = history.copy(from, from, out);
     out.push(VERSION);
-    encode(&Saved { log, is_group, last_seat, seats: seats.all().into(), due: seats.due(), history_start, head }, out);
+    let (seats, due) = (seats.all().into(), seats.due());
+    encode(&Saved { log, is_group, last_seat, seats, due, held_until, history_start, head }, out);
     history.copy(from, head, out);
 }
 
 pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
     let (saved, packed) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
-    let Saved { log, is_group, last_seat, seats, due, history_start, head } = saved;
+    let Saved { log, is_group, last_seat, seats, due, held_until, history_start, head } = saved;
     let history = History::load(history_start, packed).filter(|history| history.head() == head)?;
     let shown = seats.iter().filter(|seat| seat.is_announced && seat.state.is_present());
     let present = shown.map(|seat| seat.member.clone()).collect();
@@ -45,6 +47,7 @@ pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
         seats: super::Seats::restore(seats.into_owned(), due),
         present,
         history,
+        held_until,
         copied_ahead: 0.into(),
     })
 }

@@ -1,6 +1,6 @@
 //! Where each shard's copies should be: on sound gateways, in different zones, and evenly spread.
 
-use crate::{Id, Plan, Row, mix};
+use crate::{End, Id, Plan, Row, Source, mix};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +30,15 @@ impl Fitness {
     }
 }
 
+/// Whether every gateway that is heard has finished.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stop {
+    No,
+    Whole,
+    /// One that is silent may have commands in doubt, so the logs are closed.
+    BesideSilent,
+}
+
 #[derive(Clone, Copy)]
 struct Gateway {
     fitness: Fitness,
@@ -57,10 +66,11 @@ pub(super) struct Placement<'a> {
     worst: Fitness,
     wanted: usize,
     is_overloaded: bool,
+    stop: Stop,
 }
 
 impl<'a> Placement<'a> {
-    pub fn new(plan: &'a Plan, heard: &BTreeMap<Id, Fitness>, is_overloaded: bool) -> Self {
+    pub fn new(plan: &'a Plan, heard: &BTreeMap<Id, Fitness>, is_overloaded: bool, stop: Stop) -> Self {
         let count = |worst| heard.values().filter(|&&fitness| fitness <= worst).count();
         let unreachable = heard.len() - count(Fitness::LeavingAndBenched);
         let (worst, wanted) = match (count(Fitness::Sound), count(Fitness::Benched)) {
@@ -73,10 +83,10 @@ impl<'a> Placement<'a> {
         let gateway = |(&id, &fitness): (&Id, _)| {
             (id, Gateway { fitness, zone: plan.members[&id.number].zone, load: 0, leads: 0, recruits: 0 })
         };
-        Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded }
+        Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded, stop }
     }
 
-    pub fn rows(mut self, ready: &BTreeSet<u16>, random: &mut u64) -> Vec<(u16, Row)> {
+    pub fn rows(mut self, ready: &BTreeSet<u16>, ends: &BTreeMap<u16, &End>, random: &mut u64) -> Vec<(u16, Row)> {
         let plan = self.plan;
         for row in &plan.rows {
             row.copies.iter().chain(&row.recruit).for_each(|&id| self.alter(id, |it| it.load += 1));
@@ -92,15 +102,30 @@ impl<'a> Placement<'a> {
             old.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads -= 1));
             old.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits -= 1));
 
-            let new = self.row(shard, old, ready.contains(&shard), random);
+            let mut new = match ends.get(&shard).filter(|_| self.stop == Stop::BesideSilent) {
+                Some(&end) => Row { closed: old.closed.iter().chain([end]).cloned().collect(), ..Row::default() },
+                None => Row { closed: old.closed.clone(), ..self.row(shard, old, ready.contains(&shard), random) },
+            };
 
             new.copies.iter().chain(&new.recruit).for_each(|&id| self.alter(id, |it| it.load += 1));
             new.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads += 1));
             new.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits += 1));
             self.doom(&new.copies, new.recruit);
-            rows.extend((new != *old).then_some((shard, new)));
+            if new != *old {
+                self.forget_ends(&mut new.closed);
+                rows.push((shard, new));
+            }
         }
         rows
+    }
+
+    /// Keeps only what a member may yet ask for.
+    fn forget_ends(&self, closed: &mut Vec<End>) {
+        let members = &self.plan.members;
+        closed.retain_mut(|end| {
+            end.taken.retain(|it| members.get(&it.0.number()).is_some_and(|member| Source::of(member) == it.0));
+            members.values().any(|member| member.since <= end.epoch)
+        });
     }
 
     fn alter(&mut self, id: Id, alter: impl FnOnce(&mut Gateway)) {
@@ -167,11 +192,14 @@ impl<'a> Placement<'a> {
         copies.extend(old.recruit.filter(|_| is_ready));
         // A silent copy may be alive, and may still be confirming with the other two.
         if copies.iter().all(|&id| self.plan.member(id).is_none()) {
-            return self.new_log(shard, random).unwrap_or_else(|| Row { is_stranded: old.log != 0, ..old.clone() });
+            return (self.stop == Stop::No)
+                .then(|| self.new_log(shard, random))
+                .flatten()
+                .unwrap_or_else(|| Row { is_stranded: old.log != 0, ..old.clone() });
         }
         let (mut heard, unheard): (Copies, Copies) = copies.iter().copied().partition(|id| self.heard.contains_key(id));
         if heard.is_empty() {
-            return Row { copies, recruit: None, is_stranded: true, ..*old };
+            return Row { copies, recruit: None, is_stranded: true, ..old.clone() };
         }
 
         while let Some(place) = self.spare(&heard) {
@@ -195,7 +223,7 @@ impl<'a> Placement<'a> {
         if heard.len() == 1 && recruit.is_some() {
             heard.extend(unheard);
         }
-        Row { copies: heard, recruit, is_stranded: false, ..*old }
+        Row { copies: heard, recruit, is_stranded: false, is_sealed: self.stop == Stop::BesideSilent, ..old.clone() }
     }
 
     /// How many recruits a gateway may have, and still take one for a shard with so many copies. Snapshots share the links

@@ -80,8 +80,8 @@ impl Room for Chain {
         }
     }
 
-    fn upkeep(&self, _: Millis, is_gone: &dyn Fn(Source) -> bool, command: &mut Vec<u8>) {
-        if let Some(&gone) = self.readers.iter().find(|&&reader| is_gone(reader)) {
+    fn upkeep(&self, _: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>) {
+        if let Some(&gone) = self.readers.iter().find(|&&reader| silence(reader) > 10_000) {
             postcard::to_io(&Command { id: 0, act: Act::Drop(gone) }, command).unwrap();
         }
     }

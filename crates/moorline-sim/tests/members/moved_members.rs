@@ -51,7 +51,7 @@ fn a_newcomer_hears_nothing_old_although_a_member_that_is_behind_has_just_moved_
     assert_eq!([mover.heard(), newcomer.heard()], ["oldnew", "new"]);
 }
 
-fn pause_target_of(stage: &mut Stage, mover: &Player) {
+pub fn pause_target_of(stage: &mut Stage, mover: &Player) {
     stage.site.wires.borrow_mut().faults.insert((stage.gateways[1], stage.gateways[2]), Some(50 * MS));
     mover.cue(|turn, _| turn.move_to_gateway(2));
     let source = stage.gateways[1];

@@ -1,5 +1,8 @@
 //! Faults of a room's copies, among phones that talk, judged by the seeds' checker. Homes and keepers failed most of these.
 
+mod splits;
+mod stops;
+
 use moorline_core::{Metric, Micros, Publisher, SendError};
 use moorline_sim::cluster::Layer;
 use moorline_sim::cluster::groups::{Ending, Layout, Mode, Plan, Scene, run_groups_on};
@@ -225,23 +228,6 @@ fn a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_replaced_in_turn
         assert_eq!(stop_together(&mut scene, gateways, 5, 4 * SECOND, true), []);
         scene.run_for(2 * SECOND).unwrap();
     }
-    heal_and_judge(&mut scene);
-}
-
-#[test]
-fn if_all_others_stop_for_good_the_last_copies_wait_for_it_until_their_deadline() {
-    let (mut scene, four) = four_beside_a_cut();
-    let last = stop_together(&mut scene, &four, 30, 10 * SECOND, false);
-    assert!(!last.is_empty() && last.iter().all(|&it| scene.site.world[it].endpoint.owed().logs));
-    heal_and_judge(&mut scene);
-}
-
-/// No gateway can tell it from a dead one, for which an exit must not wait.
-#[test]
-#[should_panic(expected = "accepted lost")]
-fn and_its_messages_outlast_that_deadline() {
-    let (mut scene, four) = four_beside_a_cut();
-    assert_eq!(stop_together(&mut scene, &four, 5, 7 * SECOND, false), []);
     heal_and_judge(&mut scene);
 }
 

@@ -1,5 +1,7 @@
 //! Members on the shards, where homes and keepers differed or had a known issue.
 
+mod outages;
+
 use crate::long_messages::hear_beside_a_long_message;
 use crate::moved_members::come_back_from_a_paused_target;
 use crate::one_queue::{join_after_a_confirmation, move_from_a_gateway_that_goes_out};

@@ -15,9 +15,12 @@ impl Stripe {
     /// Has the node do what is due, and applies what comes of it.
     pub fn flush(&mut self, now: Instant) {
         loop {
+            for (room, token, command) in std::mem::take(&mut self.rooms.to_resend) {
+                self.node.submit(room, token, |out| out.extend(command));
+            }
             self.detach_lost_turns();
             self.node.flush(now.0, &mut |event| self.rooms.on_event(event));
-            if self.rooms.to_detach.is_empty() {
+            if self.rooms.to_detach.is_empty() && self.rooms.to_resend.is_empty() {
                 return;
             }
         }
@@ -43,7 +46,14 @@ impl Rooms {
                 }
                 pending.into_iter().for_each(|pending| self.settle(pending, true));
             }
+            // A player's message is not sent again, since the player may have given it to another gateway.
+            LogEvent::Unanswered { room, own, is_logged: Some(false) }
+                if self.pending.get(&own.token).is_some_and(|it| matches!(it.kind, Kind::Post(..))) =>
+            {
+                self.to_resend.push((room, own.token, own.command.to_vec()));
+            }
             LogEvent::Unanswered { room, own, is_logged } => {
+                let is_logged = is_logged == Some(true);
                 #[cfg(feature = "test-hooks")]
                 is_logged.then(|| self.show_logged(room, own.command));
                 if let Some(pending) = self.take_pending(room, own.token) {

@@ -8,7 +8,7 @@ use crate::shards::STRIPES;
 use crate::shards::links::ping;
 use crate::shards::rooms::Loss;
 use crate::shards::seat::{Handle, Turn};
-use crate::{Endpoint, MILLISECOND, Member, Micros};
+use crate::{Endpoint, Instant, MILLISECOND, Member, Micros, SECOND};
 use moorline_log::RoomId;
 use moorline_log::ledger::{Command, HistoryLimits};
 use std::collections::BTreeSet;
@@ -20,7 +20,8 @@ pub(super) const PROBE: u64 = u64::MAX;
 /// Silence does not show that a room is quiet: its leader may have been replaced unseen. So a shard with seats here is probed
 /// after so many ticks with no item.
 const PROBE_TICKS: u32 = 20;
-/// Its members get code 3 after so many if one of its copies has no link. That leaves a second of the 7 that are promised.
+/// Its members get code 3 after so many if it is stranded, or one of its copies has no link. That leaves a second of the 7 that
+/// are promised.
 const STALL_TICKS: u32 = 60;
 /// A link that an overload has ended is dialled again within so many.
 const UNLINKED_TICKS: u32 = 10;
@@ -28,8 +29,9 @@ const UNLINKED_TICKS: u32 = 10;
 const SLOW_TICKS: u32 = 600;
 /// A link that carries nothing is not found dead, so a quiet shard's copies are pinged this often.
 const PING_TICKS: u32 = 5;
-/// The same if no copy of the shard is heard. A gateway that starts is in within that.
-const STRANDED_TICKS: u32 = PROBE_TICKS + 10;
+
+/// After a pause this long, its rooms' positions may be near the end of their histories, until a probe has come back.
+const LONG_PAUSE: Micros = 5 * SECOND;
 
 /// For the metrics.
 #[derive(Clone, Copy, Default)]
@@ -75,34 +77,35 @@ impl Stripe {
         self.rooms.figures.unconfirmed = self.rooms.unconfirmed as u64;
     }
 
+    /// Whether the tick that ends a long pause is still to come.
+    pub fn was_paused(&self, now: Instant) -> bool {
+        now.0.saturating_sub(self.next_tick.0) > LONG_PAUSE
+    }
+
     /// Whether it needs no tick.
     pub fn is_idle(&self) -> bool {
         self.rooms.seats.is_empty() && self.node.deadline().is_none() && !self.node.has_unsent()
     }
 
     fn watch_shards(&mut self, cluster: &Cluster, slack: u32) {
-        let mut doubted = BTreeSet::new();
+        let (mut doubted, was_paused) = (BTreeSet::new(), self.was_paused(self.now));
         for index in 0..self.rooms.shards.len() {
             let shard = &mut self.rooms.shards[index];
             let Some((&room, _)) = shard.rooms.first_key_value() else { continue };
             shard.quiet += 1;
+            if (shard.quiet >= PROBE_TICKS || was_paused) && !std::mem::replace(&mut shard.is_probed, true) {
+                self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
+            }
             if shard.quiet < PROBE_TICKS {
                 shard.unlinked = 0;
                 continue;
-            }
-            if !std::mem::replace(&mut shard.is_probed, true) {
-                self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
             }
             let copies = &self.node.row(self.node.shard_of(room)).copies;
             let others = || copies.iter().copied().filter(|&copy| copy != cluster.id());
             doubted.extend(others().filter(|_| shard.quiet > PROBE_TICKS && shard.quiet % PING_TICKS == 1));
             let lacks_link = copies.is_empty() || others().any(|copy| !self.links.contains_key(&copy));
             shard.unlinked = if lacks_link { shard.unlinked + 1 } else { 0 };
-            let patience = match () {
-                () if shard.is_stranded => STRANDED_TICKS,
-                () if shard.unlinked >= UNLINKED_TICKS => STALL_TICKS,
-                () => SLOW_TICKS,
-            };
+            let patience = if shard.is_stranded || shard.unlinked >= UNLINKED_TICKS { STALL_TICKS } else { SLOW_TICKS };
             if shard.quiet >= patience + slack {
                 shard.quiet = PROBE_TICKS;
                 self.rooms.lose_shard(index, Loss::Stalled, |_| true);

@@ -1,0 +1,48 @@
+//! All the others stop, while one gateway is cut off or dead.
+
+use super::*;
+
+#[test]
+fn a_gateway_that_is_cut_off_loses_no_message_if_all_others_stop_and_it_outlasts_them() {
+    let (mut scene, four) = four_beside_a_cut();
+    assert_eq!(stop_together(&mut scene, &four, 5, 7 * SECOND, false), []);
+    heal_and_judge(&mut scene);
+}
+
+#[test]
+fn nor_if_they_start_and_stop_once_more_meanwhile() {
+    let (mut scene, four) = four_beside_a_cut();
+    assert_eq!(stop_together(&mut scene, &four, 5, 7 * SECOND, false), []);
+    four.iter().for_each(|&it| scene.restart(it));
+    scene.run_for(5 * SECOND).unwrap();
+    assert_eq!(stop_together(&mut scene, &four, 5, 7 * SECOND, false), []);
+    heal_and_judge(&mut scene);
+}
+
+/// It hears nothing from the start, but is heard for a while. The checker fails a message that enters two logs.
+#[test]
+fn the_next_log_gets_none_of_its_messages_that_the_last_had_taken() {
+    let (mut scene, _, others) = room_of(5);
+    join_on(&mut scene, others[0]);
+    let four = all_but(&scene, &others[..1]);
+    scene.record().plan.bursts = 0.2;
+    scene.site.wires.borrow_mut().cut_one_way(&four, &others[..1]);
+    scene.run_for(300 * MS).unwrap();
+    cut_off(&scene, &others[..1]);
+    scene.run_for(SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    assert_eq!(stop_together(&mut scene, &four, 5, 7 * SECOND, false), []);
+    heal_and_judge(&mut scene);
+}
+
+#[test]
+fn a_whole_cluster_that_stops_does_not_wait_for_a_dead_gateway() {
+    for (count, dead_for) in [(3, 0), (5, 0), (5, 3 * SECOND)] {
+        let (mut scene, copies, _) = room_of(count);
+        scene.record().plan.is_quiet = true;
+        scene.kill(copies[0]);
+        scene.run_for(dead_for).unwrap();
+        let living = all_but(&scene, &copies[..1]);
+        assert_eq!(stop_together(&mut scene, &living, 30, 3 * SECOND, false), []);
+    }
+}
