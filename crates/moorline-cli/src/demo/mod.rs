@@ -1,4 +1,4 @@
-//! `moorline demo`: the whole job in about 25 seconds, with no set-up.
+//! `moorline demo`: the whole job in about 35 seconds, with no set-up.
 
 mod promises;
 
@@ -42,7 +42,18 @@ pub fn run() -> Result<ExitCode> {
     let kill = Outage { gateway: 1, event: Event::outage(Action::Kill, 1.2, 1.0) };
     let leave = Outage { gateway: 2, event: Event::outage(Action::Leave, 8.2, 9.8) };
     let (results, counters) = fleet.play(workload, vec![kill, leave], show_progress)?;
-    promises::print(&results, &counters)
+
+    let workload = Workload::parse(include_str!("matches.toml"))?;
+    print(&format!(
+        "\nNow {} players for each gateway play matches by sessions that resume, and one gateway is killed.\n\n",
+        workload.phones
+    ))?;
+    let kill = Outage { gateway: 0, event: Event::outage(Action::Kill, 1.5, workload.duration_s - 1.5) };
+    let fleet = Fleet { tuning: Tuning { rooms: true, failover: true, ..fleet.tuning }, ..fleet };
+    let (matches, _) = fleet.play(workload, vec![kill], show_progress)?;
+
+    let lines = promises::of_transport(&results, &counters).into_iter().chain([promises::of_rooms(&matches)]);
+    promises::print(&[results, matches], &Vec::from_iter(lines))
 }
 
 /// If the output fails, printing the verdict says so.

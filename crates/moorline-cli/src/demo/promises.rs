@@ -8,7 +8,7 @@ use crate::phones::workload::Action;
 use moorline::Metric;
 use std::process::ExitCode;
 
-struct Line {
+pub struct Line {
     promise: &'static str,
     /// Whether the run met what the promise is about. Without that, having no faults shows nothing.
     was_tested: bool,
@@ -16,7 +16,7 @@ struct Line {
     evidence: String,
 }
 
-fn lines(results: &Results, counters: &Counters) -> [Line; 6] {
+pub fn of_transport(results: &Results, counters: &Counters) -> [Line; 6] {
     let Results { world, stats, verdict, .. } = results;
     let [wrong, stalled, hung, closes, stream_resets, failed] = FAULTS.map(|(group, _)| stats.total(group));
     let [rotations, updates, moves, rebinds, repairs] = [
@@ -77,11 +77,27 @@ fn lines(results: &Results, counters: &Counters) -> [Line; 6] {
     ]
 }
 
-pub fn print(results: &Results, counters: &Counters) -> anyhow::Result<ExitCode> {
-    let (lines, mut text) = (lines(results, counters), String::from("\n"));
-    text.extend(results.stats.examples.values().map(|example| format!("fault: {example}\n")));
-    text.extend(results.verdict.broken.iter().map(|broken| format!("broken: {broken}\n")));
-    for Line { promise, was_tested, faults, evidence } in &lines {
+/// A lost, repeated or misplaced message is wrong, and so are a gap and a fate other than `Confirmed`.
+pub fn of_rooms(Results { stats, verdict, .. }: &Results) -> Line {
+    let [wrong, stalled, ..] = FAULTS.map(|(group, _)| stats.total(group));
+    let (messages, resumed) = (verdict.delay.count(), stats.of(Group::Activity, "rooms_resumed"));
+    Line {
+        promise: "A gateway is killed, no message is lost",
+        was_tested: messages > 0 && resumed > 0,
+        faults: FAULTS.iter().map(|&(group, _)| stats.total(group)).sum(),
+        evidence: format!(
+            "{resumed} players resumed; {messages} messages checked: {wrong} lost or wrong, {stalled} stalled"
+        ),
+    }
+}
+
+pub fn print(runs: &[Results], lines: &[Line]) -> anyhow::Result<ExitCode> {
+    let mut text = String::from("\n");
+    for results in runs {
+        text.extend(results.stats.examples.values().map(|example| format!("fault: {example}\n")));
+        text.extend(results.verdict.broken.iter().map(|broken| format!("broken: {broken}\n")));
+    }
+    for Line { promise, was_tested, faults, evidence } in lines {
         let verdict = match (faults, was_tested) {
             (1.., _) => "BROKEN",
             (0, false) => "UNTESTED",
@@ -90,5 +106,6 @@ pub fn print(results: &Results, counters: &Counters) -> anyhow::Result<ExitCode>
         text += &format!("{promise:<41}{verdict}  ({evidence})\n");
     }
     crate::output::print(&text)?;
-    Ok(if lines.iter().all(|line| line.was_tested) { results.exit_code() } else { ExitCode::FAILURE })
+    let is_whole = runs.iter().all(|results| results.verdict.broken.is_empty());
+    Ok(if is_whole && lines.iter().all(|line| line.was_tested) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
-/// docs/cluster.md promises it for any number of gateways.
-const HARMLESS_PAUSE_MAX: Micros = 600_000;
+/// A gateway that is away for longer may reset its own members.
+const HARMLESS_PAUSE_MAX: Micros = 2_500_000;
 
 pub struct Target {
     pub address: SocketAddr,
@@ -47,13 +47,16 @@ impl History {
 
     /// Whether the gateway has been down or paused at any time since then.
     pub fn was_out_since(&self, since: Micros) -> bool {
-        self.kills.iter().chain(&self.pauses).any(|outage| since < outage.end)
+        self.outages_since(since) > 0
     }
 
-    /// The same, but for the pauses that a cluster must ride out.
-    pub fn may_have_left_cluster_since(&self, since: Micros) -> bool {
-        let long_pauses = self.pauses.iter().filter(|pause| pause.end - pause.start > HARMLESS_PAUSE_MAX);
-        self.kills.iter().chain(long_pauses).any(|outage| since < outage.end)
+    /// How many kills and pauses have lasted past that moment.
+    pub fn outages_since(&self, since: Micros) -> usize {
+        self.kills.iter().chain(&self.pauses).filter(|outage| since < outage.end).count()
+    }
+
+    pub fn was_paused_long_since(&self, since: Micros) -> bool {
+        self.pauses.iter().any(|pause| since < pause.end && pause.end - pause.start > HARMLESS_PAUSE_MAX)
     }
 }
 
@@ -80,9 +83,9 @@ mod tests {
     #[test]
     fn a_short_pause_excuses_no_lost_room() {
         let mut history = History::default();
-        history.pauses.push(0..200_000);
-        assert!(!history.may_have_left_cluster_since(0));
-        history.pauses.push(1_000_000..3_000_000);
-        assert!(history.may_have_left_cluster_since(0));
+        history.pauses.push(0..2_000_000);
+        assert!(!history.was_paused_long_since(0));
+        history.pauses.push(3_000_000..6_000_000);
+        assert!(history.was_paused_long_since(0));
     }
 }

@@ -135,8 +135,8 @@ fn gateways_in(folder: &Folder) -> usize {
 fn the_demo_keeps_all_five_promises_and_leaves_nothing_behind() {
     let folder = Folder::new("");
     let run = folder.run("demo");
-    let kept = run.text.lines().rev().take(6).filter(|line| line.contains(" kept "));
-    assert!(run.passed && kept.count() == 6, "{}", run.text);
+    let kept = run.text.lines().rev().take(7).filter(|line| line.contains(" kept "));
+    assert!(run.passed && kept.count() == 7, "{}", run.text);
     assert_eq!(gateways_in(&folder), 0);
     assert_eq!(std::fs::read_dir(folder.0.path()).unwrap().count(), 3, "only the test's own files are left");
 }

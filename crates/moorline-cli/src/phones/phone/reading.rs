@@ -8,7 +8,6 @@ use crate::phones::failover::Loss;
 use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
 use crate::phones::stream::{Check, Place};
-use crate::phones::target::Target;
 use crate::phones::workload::Kind;
 use crate::phones::workload::Network;
 use moorline::Turn;
@@ -16,7 +15,7 @@ use moorline::Turn;
 /// A tick stream on a clean path that is this much overdue went silent, even if it comes back.
 const TICK_SILENCE: Micros = 10 * SECOND;
 
-/// A cluster has all its gateways in this long after a fault has ended.
+/// A cluster has repaired its copies this long after a fault has ended.
 const HEALED_WITHIN: Micros = 5 * SECOND;
 
 /// Why a stream is over.
@@ -93,11 +92,14 @@ impl Phone {
         self.part.first_slot().is_some_and(|first| first.room.id == self.part.slot(place.source.into()).room.id)
     }
 
-    /// Any gateway may have been a room's home.
+    /// A cluster of three rides out one fault at a time, and one of five two.
     fn may_lose_rooms(&self, now: Micros) -> bool {
         let (setting, since) = (&self.world.setting, now.saturating_sub(HEALED_WITHIN));
-        let may_have_left = |target: &Target| target.history.lock().may_have_left_cluster_since(since);
-        setting.is_cluster && (setting.expect_outages || self.world.targets.iter().any(may_have_left))
+        let gateways = setting.balanced.as_ref().unwrap_or(&setting.gateways).len();
+        let outages: usize = self.world.targets.iter().map(|it| it.history.lock().outages_since(since)).sum();
+        let is_beyond =
+            outages > ((gateways - 1) / 2).min(2) || self.target().history.lock().was_paused_long_since(since);
+        setting.is_cluster && (setting.expect_outages || is_beyond)
     }
 
     /// Whether none of this phone's packets have been lost or held up on purpose since then.
