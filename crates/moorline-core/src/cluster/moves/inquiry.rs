@@ -3,7 +3,7 @@
 use super::names::remembered_for;
 use super::{Channel, Message, Name, PURPOSE, channel_of};
 use crate::cluster::{Cluster, Event, Link, Peer, View};
-use crate::{Instant, Micros};
+use crate::{Instant, Micros, SECOND};
 use std::collections::BTreeSet;
 
 /// It is over once every holder of one view has answered. Whoever enters later gets a name only from one of them. A
@@ -11,6 +11,8 @@ use std::collections::BTreeSet;
 #[derive(Default)]
 pub(super) struct Inquiry {
     began: Option<Instant>,
+    /// When every lease has run out that a member had in its first plan.
+    leases_end: Option<Instant>,
     /// Added to its rounds on the links, so that no answer to an earlier inquiry counts.
     base: u64,
     /// 0 until this gateway is in.
@@ -66,8 +68,10 @@ impl Inquiry {
             }
             true
         });
-        // One that is never in still has resets to send in the end.
-        let has_outlived_names = now - began >= remembered_for(lifetime);
+        // An earlier process may have given its names a longer life, but nobody adopts one that outlasts its lease.
+        let longest_lease = || cluster.plan()?.members.values().map(|it| Micros::from(it.lease_s) * SECOND).max();
+        self.leases_end = self.leases_end.or_else(|| Some(now + longest_lease()?));
+        let has_outlived_names = now - began >= remembered_for(lifetime) && self.leases_end.is_none_or(|it| it <= now);
         self.round > 0 && self.owing.is_empty() || has_outlived_names
     }
 

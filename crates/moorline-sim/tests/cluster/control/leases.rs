@@ -74,6 +74,21 @@ fn a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed() {
     }
 }
 
+/// A holder may have taken names that last for as long as its own lease.
+#[test]
+fn a_restart_with_a_shorter_idle_timeout_waits_out_the_longest_lease() {
+    let (mut scene, [restarted, silent, ..], _) = five();
+    let idle_timeout = Duration::from_micros(3 * IDLE_TIMEOUT);
+    scene.restart(silent, |setup| setup.config.transport.idle_timeout = idle_timeout);
+    run(&mut scene, SECOND);
+    scene.site.world[silent].paused = true;
+    scene.restart(restarted, |_| {});
+    run(&mut scene, ClusterSetup::lease_for(idle_timeout).as_micros() as Micros - SECOND);
+    assert_eq!(scene.count(Metric::ResetsSent), 0);
+    run(&mut scene, 4 * SECOND);
+    assert!(scene.count(Metric::ResetsSent) > 0);
+}
+
 #[test]
 fn a_gateway_that_has_been_dead_for_its_lease_holds_no_reset_up() {
     let (mut scene, [restarted, dead, ..], phone) = five();
