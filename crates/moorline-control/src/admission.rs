@@ -5,7 +5,8 @@ use crate::sightings::{Sighting, Sightings};
 use crate::state::{Holder, State, Step, are_copies};
 use moorline_log::{Id, Member, Micros, State::Up};
 
-/// A holder that is still heard after this long has not merely been restarted.
+/// A holder that is still heard after this long has not merely been restarted, and one that is silent for as long is not
+/// merely busy.
 const IN_USE_AFTER: Micros = 2_000_000;
 
 pub enum Verdict {
@@ -49,9 +50,13 @@ pub fn judge(state: &State, sightings: &Sightings, Sighting { process, beat, wai
         if !is_same_disk && !may_replace {
             return Verdict::NumberInUse;
         }
-        // The file's lock proves that the disk's last process has ended, unless the disk was copied to another host.
-        let has_ended = is_same_disk && old.address == process.address;
-        if !has_ended && plan.members[held].state == Up {
+        let (is_up, is_same_address) = (plan.members[held].state == Up, old.address == process.address);
+        let has_ended = match is_same_address {
+            // The file's lock proves it.
+            true => is_same_disk || !is_up,
+            false => !is_up && sightings.silence(old.run) >= IN_USE_AFTER,
+        };
+        if !has_ended {
             let is_in_use = *waited > IN_USE_AFTER && sightings.get(old.run).is_some_and(|it| it.waited > IN_USE_AFTER);
             return if is_in_use { Verdict::NumberInUse } else { Verdict::Nothing };
         }

@@ -3,9 +3,10 @@
 
 use crate::operator::{Refusal, Status};
 use crate::raft;
-use crate::state::{ClusterId, Count, DiskId, News, Process, State};
+use crate::state::{ClusterId, Count, DiskId, News, PROMISE, Process, State};
 use moorline_log::Report;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
@@ -25,6 +26,13 @@ pub struct Stamp {
     pub cluster: Option<ClusterId>,
     pub process: Process,
     pub promises: Count,
+}
+
+impl Stamp {
+    /// Of two processes that run with one disk's ID, the lower gives that up. It has promised less, or else began later.
+    pub fn rank(self) -> impl Ord {
+        (self.promises / PROMISE, Reverse(self.process.start), self.process.run)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -91,9 +91,11 @@ pub enum Refusal {
         "the voters that do not answer are {0:?}. Name exactly those as lost, and only if they will never run on their disks again"
     )]
     NameTheLost(Vec<u16>),
-    #[error("no gateway that answers remembers the cluster's voters: ask one that was a member")]
+    #[error(
+        "this gateway has never been a member of the cluster, or has lost its disk: ask one that still has its own"
+    )]
     NothingKnown,
-    #[error("the cluster has been recovered 255 times: found a new one")]
+    #[error("the cluster has been recovered 127 times: found a new one")]
     TooManyRecoveries,
 }
 
@@ -196,6 +198,7 @@ impl Operator {
             Ok(Ok(Outcome::Refused(refusal))) => Err(refusal.into()),
             Ok(Ok(outcome)) => Ok(outcome),
             Ok(Err(_)) | Err(Failure::OtherVersion(_)) => Err(Error::OtherVersion),
+            Err(Failure::OtherProcess) => Err(Refusal::Unconfirmed.into()),
             Err(Failure::Silence) => Err(Error::NoAnswer(self.gateway)),
         }
     }

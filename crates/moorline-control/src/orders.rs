@@ -96,6 +96,7 @@ async fn remove(node: &Node, number: u16) -> Result<(), Refusal> {
 /// asked first, and the operator must name each voter that cannot.
 async fn recover(node: &Node, lost: Vec<u16>) -> Result<Outcome, Refusal> {
     let (old, me) = (node.peers.cluster.ok_or(Refusal::NoCluster)?, node.peers.me);
+    let number = node.host.claim().number().ok_or(Refusal::NothingKnown)?;
     let (mut state, mut answered, mut asked) = (node.latest(), BTreeSet::from([me.disk]), BTreeSet::from([me.address]));
     loop {
         if node.watcher.had_leader_lately() {
@@ -134,8 +135,7 @@ async fn recover(node: &Node, lost: Vec<u16>) -> Result<Outcome, Refusal> {
     if silent != BTreeSet::from_iter(lost) {
         return Err(Refusal::NameTheLost(silent.into_iter().collect()));
     }
-    let recoveries = old.recoveries.checked_add(1).ok_or(Refusal::TooManyRecoveries)?;
-    let cluster = ClusterId { id: old.id, recoveries, draw: rand::random() };
+    let cluster = old.recovered_at(number).ok_or(Refusal::TooManyRecoveries)?;
     if !node.peers.turn(Turn::Found(cluster, state.recovered())) {
         return Err(Refusal::Unconfirmed);
     }

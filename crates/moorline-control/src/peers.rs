@@ -14,6 +14,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
+/// For an answer from the address that a disk has left.
+const ORIGINAL_LIMIT: Duration = Duration::from_millis(250);
 
 /// Why a gateway's life in one cluster ends, and another begins.
 #[derive(Clone)]
@@ -83,7 +85,8 @@ impl Peers {
     }
 
     /// Unless the speaker is a sound gateway of this very cluster, what to answer it.
-    pub fn check(&self, Stamp { cluster, process, promises }: Stamp) -> Result<(), Answer> {
+    pub async fn check(&self, stamp: Stamp) -> Result<(), Answer> {
+        let Stamp { cluster, process, promises } = stamp;
         let Some((ours, theirs)) = self.cluster.zip(cluster) else { return Err(Answer::OtherCluster) };
         if theirs.id != ours.id && self.is_time_to_warn("other cluster") {
             tracing::warn!("the gateway at {} is of another cluster, and is ignored", process.address);
@@ -94,14 +97,26 @@ impl Peers {
             return Err(Answer::OtherCluster);
         }
         if process.disk == self.me.disk && process.run != self.me.run {
-            // The book has only this process's start. Both twins compare alike, so the one that is behind gives way.
-            if (promises, process.run) < (self.disk.promises(), self.me.run) {
+            if stamp.rank() < self.stamp().rank() {
                 return Err(Answer::OldDisk);
             }
             self.turn(Turn::OldDisk);
             return Err(Answer::Unable);
         }
-        if lock(&self.book).learn(process, promises) { Ok(()) } else { Err(Answer::OldDisk) }
+        let is_current = !self.is_copy(stamp).await && lock(&self.book).learn(process, promises);
+        if is_current { Ok(()) } else { Err(Answer::OldDisk) }
+    }
+
+    /// A disk that is heard at a new address has been moved or copied. Only an answer from the old address tells which.
+    async fn is_copy(&self, new: Stamp) -> bool {
+        let Process { disk, run, start, address } = new.process;
+        let is_succeeded = |it: &Process| it.run != run && it.start <= start && it.address != address;
+        let Some(old) = self.find(disk).filter(is_succeeded) else { return false };
+        // With no cluster in its stamp, the question is answered with no such check of its own.
+        let (stamp, question) =
+            (Stamp { cluster: None, ..self.stamp() }, Question::Hello { wanted: Vec::new(), is_to_seed: false });
+        let answer = self.call(old.address, Request::Gateway { stamp, to: None, question }, ORIGINAL_LIMIT).await;
+        answer.is_some_and(|(it, _)| it.process.disk == disk && it.process.run != run && it.rank() > new.rank())
     }
 
     /// Whoever is at the address may answer.
@@ -125,16 +140,8 @@ impl Peers {
         question: Question,
         limit: Duration,
     ) -> Option<(Stamp, Answer)> {
-        let request = encode(&Request::Gateway { stamp: self.stamp(), to, question });
-        let reply = self.rpc.ask(address, &request, limit).await.inspect_err(|failure| {
-            if let Failure::OtherVersion(version) = failure
-                && self.is_time_to_warn("other version")
-            {
-                tracing::warn!("the gateway at {address} speaks version {version} of the cluster's frames, so upgrade the older one");
-            }
-        });
-        let (stamp, answer) = postcard::from_bytes::<(Stamp, Answer)>(&reply.ok()?).ok()?;
-        match (self.check(stamp), answer) {
+        let (stamp, answer) = self.call(address, Request::Gateway { stamp: self.stamp(), to, question }, limit).await?;
+        match (self.check(stamp).await, answer) {
             (_, Answer::OldDisk) => {
                 self.turn(Turn::OldDisk);
                 None
@@ -144,5 +151,22 @@ impl Peers {
             (Err(_), hello @ Answer::Hello(_)) if self.cluster.is_none() => Some((stamp, hello)),
             (Err(_), _) => None,
         }
+    }
+
+    async fn call(&self, address: SocketAddr, request: Request, limit: Duration) -> Option<(Stamp, Answer)> {
+        let request = encode(&request);
+        let reply = match self.rpc.ask(address, &request, limit).await {
+            // The peer has restarted. Gateways' questions may be served twice, or else name their disk.
+            Err(Failure::OtherProcess) => self.rpc.ask(address, &request, limit).await,
+            reply => reply,
+        };
+        if let Err(Failure::OtherVersion(version)) = reply
+            && self.is_time_to_warn("other version")
+        {
+            tracing::warn!(
+                "the gateway at {address} speaks version {version} of the cluster's frames, so upgrade the older one"
+            );
+        }
+        postcard::from_bytes(&reply.ok()?).ok()
     }
 }

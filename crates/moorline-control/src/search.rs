@@ -15,6 +15,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 const HELLO_LIMIT: Duration = Duration::from_millis(500);
+/// Two beats, by which a voter hears of gateways that joined after its backup was made.
+const LISTEN_FOR: Duration = Duration::from_millis(220);
 const SEARCH_EVERY: Duration = Duration::from_millis(100);
 /// A gateway that has a leader still greets a few seeds, which may await an invitation or have been recovered.
 const GREET_EVERY: Duration = Duration::from_secs(1);
@@ -260,33 +262,48 @@ impl Search {
         }
     }
 
-    /// A disk that was restored from a backup has forgotten votes and entries, and only others can tell. So it takes no
-    /// part in Raft until most voters have answered it.
+    /// A disk that was restored or copied has forgotten votes and entries, and only others can tell. So it takes no part in
+    /// Raft until most voters have answered it. Those may be as old, so without a leader it asks everybody else too.
     pub async fn vet_disk(&self, node: &Node) {
         let (me, logged) = (node.peers.me.disk, node.store.voters());
-        // Only a sole voter could go on without hearing from anybody.
-        let is_alone = logged.as_ref().is_some_and(|it| it.1 == [me]);
-        if is_alone {
-            node.host.seeds.await_look_up(&node.host.settings.seeds).await;
-            let all = node.host.seeds.addresses().into_iter().chain(Self::addresses_of(node, Self::members(node)));
-            join_all(BTreeSet::from_iter(all).into_iter().map(|address| self.greet(node, address, false))).await;
+        // It is the last to have heard of a change that it has logged.
+        let newer = || logged.as_ref().filter(|it| it.0 > self.voters().version);
+        let has_vouched = |disk: &&DiskId| **disk == me || lock(&self.0).vouchers.contains(disk);
+        let is_majority = |disks: &[DiskId]| disks.iter().filter(has_vouched).count() > disks.len() / 2;
+        let has_majority = || is_majority(&self.voters().disks) || newer().is_some_and(|it| is_majority(&it.1));
+        until(has_majority).await;
+        tokio::select! {
+            () = self.greet_all(node) => {}
+            () = until(|| node.watcher.last_leader().is_some()) => {}
         }
-        loop {
-            let voters = self.voters();
-            let has_vouched = |disk: &&DiskId| **disk == me || lock(&self.0).vouchers.contains(disk);
-            let is_majority = |disks: &[DiskId]| disks.iter().filter(has_vouched).count() > disks.len() / 2;
-            // It is the last to have heard of a change that it has logged.
-            let newer = logged.as_ref().filter(|it| it.0 > voters.version);
-            if is_majority(&voters.disks) || newer.is_some_and(|it| is_majority(&it.1)) {
-                if is_alone && newer.is_none() && voters.disks != [me] {
-                    // Others have gone on from a group of which it was the only voter, and its log does not show that.
-                    node.peers.turn(Turn::OldDisk);
-                    std::future::pending().await
-                }
-                return;
-            }
-            sleep(SEARCH_EVERY / 10).await;
+        until(has_majority).await;
+        if logged.as_ref().is_some_and(|it| it.1 == [me]) && newer().is_none() && self.voters().disks != [me] {
+            // Others have gone on from a group of which it was the only voter, and its log does not show that.
+            node.peers.turn(Turn::OldDisk);
+            std::future::pending().await
         }
+    }
+
+    async fn greet_all(&self, node: &Node) {
+        node.host.seeds.await_look_up(&node.host.settings.seeds).await;
+        let greet =
+            async |all: &BTreeSet<SocketAddr>| join_all(all.iter().map(|&it| self.greet(node, it, false))).await;
+        // The roster has this disk's own former address, where its original may still run.
+        let listed = Vec::from_iter(node.latest().roster.holders.values().map(|it| it.process.address));
+        let mut known = BTreeSet::from_iter(Self::addresses_of(node, Self::members(node)).chain(listed));
+        known.extend(node.host.seeds.addresses());
+        let strangers = async {
+            sleep(LISTEN_FOR).await;
+            let heard = BTreeSet::from_iter(lock(&node.sightings).addresses());
+            greet(&(&heard - &known)).await
+        };
+        tokio::join!(greet(&known), strangers);
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        sleep(SEARCH_EVERY / 10).await;
     }
 }
 

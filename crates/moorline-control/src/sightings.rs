@@ -4,6 +4,7 @@ use crate::message::Beat;
 use crate::state::{DiskId, Process};
 use moorline_log::{Micros, SILENT_AFTER};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Time is counted in ticks, so that a voter's own pause makes nobody look silent.
@@ -116,6 +117,10 @@ impl Sightings {
     pub fn silence_of_disk(&self, disk: DiskId) -> Micros {
         let runs = self.of.values().filter(|it| it.process.disk == disk);
         runs.map(|it| it.silence).fold(self.now - self.listened_since, Micros::min)
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.of.values().map(|it| it.process.address)
     }
 
     pub fn heard(&self) -> impl Iterator<Item = &Sighting> {

@@ -13,6 +13,9 @@ const RESTING_MAX: usize = 1024;
 /// More than the lost voters can have given out without a survivor's hearing of it.
 const NUMBERS_SKIPPED_BY_RECOVERY: u16 = 256;
 
+/// It keeps versions below 2^48.
+const RECOVERIES_MAX: u8 = 127;
+
 /// Raft's name for a voter. It is random and never used again, so a wiped disk cannot vote as its former self.
 pub type DiskId = u64;
 
@@ -32,14 +35,20 @@ pub fn are_copies(one: DiskId, other: DiskId) -> bool {
 pub struct ClusterId {
     pub id: u64,
     pub recoveries: u8,
-    /// Decides between recoveries that were made at once.
+    /// Decides between recoveries that were made at once. It begins with the number of the gateway that was told to.
     pub draw: u64,
 }
 
 impl ClusterId {
-    /// Versions are epochs, so they must pass all that the superseded group gave out.
+    pub fn recovered_at(self, gateway: u16) -> Option<Self> {
+        let draw = u64::from(gateway) << 48 | rand::random::<u64>() >> 16;
+        (self.recoveries < RECOVERIES_MAX).then(|| Self { id: self.id, recoveries: self.recoveries + 1, draw })
+    }
+
+    /// Versions are epochs, so they must pass all that a superseded group gave out. A recovery that loses to another has
+    /// 2^24 of them, and one that wins has 2^40.
     pub fn first_version(self) -> u64 {
-        u64::from(self.recoveries) << 40 | self.draw >> 56 << 32 | 1
+        u64::from(self.recoveries) << 41 | self.draw >> 48 << 24 | 1
     }
 }
 

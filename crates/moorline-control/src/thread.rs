@@ -58,13 +58,13 @@ impl ControlThread {
         if settings.address.ip().is_unspecified() && settings.seeds.is_empty() {
             return invalid("a gateway that listens on every address needs a seed, or an address to advertise".into());
         }
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("cluster-disk").build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("cluster-wait").build()?;
         let (mailbox, directory) = (Arc::new(Mailbox::default()), settings.state_dir.clone());
         let entered = runtime.enter();
         let rpc = Rpc::new(Udp::new(socket)?, keys);
-        let host = disk::open(&directory)
-            .and_then(|database| Disk::new(Arc::new(database), || Duration::ZERO))
-            .and_then(|disk| Host::new(settings, rpc, disk, mailbox.clone()));
+        let its_directory = directory.clone();
+        let host = Disk::open(move || disk::open_in(&its_directory).map(Arc::new), || Duration::ZERO)
+            .and_then(|disk| Host::start(settings, rpc, disk, mailbox.clone()));
         drop(entered);
         let host = match host {
             Ok(host) => host,
@@ -88,7 +88,7 @@ impl ControlThread {
             };
             let outcome = runtime.block_on(async {
                 tokio::select! {
-                    outcome = host.run() => outcome,
+                    outcome = host => outcome,
                     () = stopping => Ok(()),
                 }
             });

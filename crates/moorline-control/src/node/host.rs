@@ -2,28 +2,23 @@
 
 use super::Node;
 use crate::book::Book;
-use crate::disk::{Disk, STUCK_AFTER, Write, fact};
+use crate::disk::{Contents, Disk, Write, fact};
 use crate::mailbox::Mailbox;
-use crate::message::{Claim, Question, Voters};
+use crate::message::{Claim, Voters};
 use crate::peers::{Peers, Turn};
 use crate::search::Seeds;
-use crate::state::{ClusterId, Count, DiskId, PROMISE, Process, State};
+use crate::state::{ClusterId, Count, DiskId, Process, State};
 use crate::transport::Rpc;
 use crate::{Settings, lock, raft};
 use futures_util::FutureExt;
 use moorline_core::cluster::Expulsion;
 use moorline_log::Id;
 use serde::{Deserialize, Serialize};
+use std::future::ready;
 use std::io;
-use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
-use tokio::time::timeout;
-
-/// A start at a new address waits so long for an answer from the former one.
-const ORIGINAL_LIMIT: Duration = Duration::from_millis(250);
 
 /// What a disk knows of itself.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,14 +50,19 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(settings: Settings, rpc: Rpc, disk: Disk, mailbox: Arc<Mailbox>) -> io::Result<Self> {
-        // A damaged log is refused now, while the starter can still hear of it.
-        raft::Store::read(&disk)?;
+    /// The future ends once the gateway has left or is expelled.
+    pub fn start(
+        settings: Settings,
+        rpc: Rpc,
+        (disk, contents): (Disk, Contents),
+        mailbox: Arc<Mailbox>,
+    ) -> io::Result<impl Future<Output = io::Result<()>> + use<>> {
+        let store = raft::Store::new(&disk, &contents)?;
         let new = || Identity { disk: rand::random(), cluster: None, number: None };
         let host = Self {
-            identity: Mutex::new(disk.read("identity")?.unwrap_or_else(new)),
-            book: Arc::new(Mutex::new(disk.read("book")?.unwrap_or_default())),
-            memory: Mutex::new(disk.read("memory")?.unwrap_or_default()),
+            identity: Mutex::new(contents.fact("identity")?.unwrap_or_else(new)),
+            book: Arc::new(Mutex::new(contents.fact("book")?.unwrap_or_default())),
+            memory: Mutex::new(contents.fact("memory")?.unwrap_or_default()),
             run: rand::random(),
             start: disk.promises(),
             rpc: Arc::new(rpc),
@@ -76,7 +76,7 @@ impl Host {
         };
         let id = host.claim().number().map(|number| Id { number, process: host.run });
         host.mailbox.tell_workers(|mail| (mail.id, mail.seeds) = (id, host.settings.seeds.clone()));
-        Ok(host)
+        Ok(Arc::new(host).run(store))
     }
 
     pub fn claim(&self) -> Claim {
@@ -90,78 +90,41 @@ impl Host {
         fact("identity", &*identity)
     }
 
-    /// Ends once the gateway has left or is expelled.
-    pub async fn run(self) -> io::Result<()> {
-        let host = Arc::new(self);
+    async fn run(self: Arc<Self>, store: raft::Store) -> io::Result<()> {
         let running = async {
             tokio::select! {
-                outcome = host.live() => outcome,
-                never = host.seeds.look_up(&host) => never,
+                outcome = self.live(store) => outcome,
+                never = self.seeds.look_up(&self) => never,
             }
         };
         let outcome = AssertUnwindSafe(running).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(io::Error::other("its control thread has panicked")));
         if outcome.is_err() {
-            // The workers would never hear of a removal, so they must take it for one.
-            host.mailbox.tell_workers(|mail| _ = mail.expulsion.get_or_insert(Expulsion::Removed));
+            self.mailbox.tell_workers(|mail| _ = mail.expulsion.get_or_insert(Expulsion::ControlFailed));
         }
         outcome
     }
 
-    fn process(&self, address: SocketAddr) -> Process {
-        Process { disk: lock(&self.identity).disk, start: self.start, run: self.run, address }
-    }
-
-    async fn live(self: &Arc<Self>) -> io::Result<()> {
+    async fn live(self: &Arc<Self>, mut store: raft::Store) -> io::Result<()> {
         let address = self.seeds.own_address(self.settings.address).await;
-        if self.does_original_run(self.process(address)).await {
-            self.disk.write(self.writes_for(Turn::OldDisk)).await?;
-        }
-        let (mut store, mut is_disk_trusted, mut unsaved) = (raft::Store::read(&self.disk)?, false, None);
+        let (mut is_disk_trusted, mut saved) = (false, ready(Ok(())).boxed());
         loop {
-            let (me, cluster) = (self.process(address), lock(&self.identity).cluster);
+            let Identity { disk, cluster, .. } = *lock(&self.identity);
+            let me = Process { disk, start: self.start, run: self.run, address };
             let peers = Peers::new(me, cluster, self.rpc.clone(), self.disk.clone(), self.book.clone());
-            let pending = unsaved.take();
-            let saved = async move {
-                match pending {
-                    Some(write) => write.await,
-                    None => Ok(()),
-                }
+            let Some(turn) = Node::new(self.clone(), peers, store).live(is_disk_trusted, saved).await else {
+                return Ok(());
             };
-            let node = Node::new(self.clone(), peers, store);
-            let Some(turn) = node.live(is_disk_trusted, saved).await else { return Ok(()) };
             is_disk_trusted = matches!(turn, Turn::Found(..));
-            let mut write = self.disk.write(self.writes_for(turn)).boxed();
+            // Every turn erases the log first.
+            let writes = self.writes_for(turn);
+            store = raft::Store::new(&self.disk, &Contents::from(&writes[..]))?;
+            saved = self.disk.write(writes).boxed();
+            // A member does not wait, since it must go on beating even if its disk has failed or is frozen.
             if is_disk_trusted || cluster.is_none() {
-                write.await?;
-                store = raft::Store::read(&self.disk)?;
-            } else {
-                // A member must go on hearing plans, even if its disk has failed or is frozen.
-                let outcome = timeout(STUCK_AFTER, &mut write).await;
-                unsaved = Some(outcome.map_or(write, |it| std::future::ready(it).boxed()));
-                store = raft::Store::erased(&self.disk);
+                std::mem::replace(&mut saved, ready(Ok(())).boxed()).await?;
             }
         }
-    }
-
-    /// Whether this disk is a copy of one that runs where it was last admitted. That is asked before anybody else hears
-    /// of this process, since they would take a fresh copy for the successor, and tell the original that it is old.
-    async fn does_original_run(&self, me: Process) -> bool {
-        let former = lock(&self.memory).roster.holders.values().map(|it| it.process).find(|it| it.disk == me.disk);
-        let Some(former) = former.filter(|it| it.address != me.address) else { return false };
-        // With no cluster in its stamp, the question enters no book.
-        let peers = Peers::new(me, None, self.rpc.clone(), self.disk.clone(), Arc::default());
-        let question = Question::Hello { wanted: Vec::new(), is_to_seed: false };
-        let receive = async {
-            loop {
-                self.rpc.receive().await;
-            }
-        };
-        let answer = tokio::select! {
-            answer = peers.ask_address(former.address, question, ORIGINAL_LIMIT) => answer,
-            never = receive => never,
-        };
-        answer.is_some_and(|(it, _)| it.process.disk == me.disk && it.promises / PROMISE >= me.start / PROMISE)
     }
 
     fn writes_for(&self, turn: Turn) -> Vec<Write> {

@@ -14,6 +14,7 @@ use crate::sightings::{Sightings, TICK};
 use crate::state::{Process, State};
 use crate::watcher::Watcher;
 use crate::{admission, encode, leader, lock, orders};
+use futures_util::future::OptionFuture;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -91,9 +92,8 @@ impl Node {
             _ = rest => unreachable!("it serves for ever"),
         };
         self.store.close();
-        if let Some(group) = self.group.get() {
-            group.shut_down().await;
-        }
+        // A frozen disk holds that up, and the next life must beat at once.
+        tokio::spawn(async move { OptionFuture::from(self.group.get().map(Group::shut_down)).await });
         turn
     }
 
@@ -158,7 +158,7 @@ impl Node {
             self.search.on_invitation(stamp.process.address);
         }
         let is_search = stamp.cluster.is_none() && matches!(question, Question::Hello { .. });
-        if let (Err(refusal), false) = (self.peers.check(stamp), is_search) {
+        if let (Err(refusal), false) = (self.peers.check(stamp).await, is_search) {
             return Some(refusal);
         }
         Some(match question {

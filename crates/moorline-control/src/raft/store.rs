@@ -1,7 +1,7 @@
 //! Raft's log, vote and snapshot on the [`Disk`]. Reads come from memory.
 
 use super::Types;
-use crate::disk::{Disk, Write, fact};
+use crate::disk::{self, Disk, Write, fact};
 use crate::lock;
 use crate::state::{DiskId, State};
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -52,18 +52,11 @@ pub fn founding(voter: DiskId, version: u64, mut state: State) -> Vec<Write> {
 }
 
 impl Store {
-    pub fn read(disk: &Disk) -> io::Result<Self> {
-        let entries = disk.read_entries::<EntryOf<Types>>()?.into_iter().map(|it| (it.log_id.index, it)).collect();
-        let (vote, purged, snapshot) = (disk.read("vote")?, disk.read("purged")?, disk.read("snapshot")?);
+    pub fn new(disk: &Disk, saved: &disk::Contents) -> io::Result<Self> {
+        let entries = saved.entries::<EntryOf<Types>>()?.into_iter().map(|it| (it.log_id.index, it)).collect();
+        let (vote, purged, snapshot) = (saved.fact("vote")?, saved.fact("purged")?, saved.fact("snapshot")?);
         let (disk, quiet_until) = (Some(disk.clone()), Instant::now());
         Ok(Self(Arc::new(Mutex::new(Contents { disk, entries, vote, purged, snapshot, quiet_until }))))
-    }
-
-    /// What an [`erasure`] leaves.
-    pub fn erased(disk: &Disk) -> Self {
-        let (entries, vote, purged, snapshot) = Default::default();
-        let (disk, quiet_until) = (Some(disk.clone()), Instant::now());
-        Self(Arc::new(Mutex::new(Contents { disk, entries, vote, purged, snapshot, quiet_until })))
     }
 
     pub fn close(&self) {

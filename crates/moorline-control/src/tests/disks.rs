@@ -3,7 +3,6 @@ use crate::disk::LOG;
 use moorline_core::cluster::Expulsion;
 use moorline_log::State;
 use redb::{Database, ReadableDatabase, ReadableTableMetadata};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 #[test]
@@ -100,24 +99,6 @@ fn a_backup_from_when_the_founder_voted_alone_leads_no_cluster_of_its_own() {
 }
 
 #[test]
-fn a_copy_of_a_running_gateways_disk_is_refused_its_number_and_gets_another_at_its_next_start() {
-    let mut world = World::cluster(4);
-    for original in [world.voters()[1], world.others(&world.voters())[0]] {
-        let (id, twin) = (world.id(original), world.add());
-        world.machines[twin].disk = copy_disk(&world.machines[original].disk, empty_disk());
-        world.start(twin);
-        world.until(5000, "the twin is refused", |world| world.process(twin).has_ended());
-        assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
-        world.start(twin);
-        world.settle(10_000);
-        assert_eq!(world.state_of(id), Some(State::Up));
-        assert_ne!(world.id(twin).number, id.number);
-        world.kill(twin);
-        world.settle(10_000);
-    }
-}
-
-#[test]
 fn a_leader_whose_disk_freezes_stays_up_and_gives_up_its_vote() {
     let mut world = World::cluster(6);
     let (frozen, victim) = (world.leader(), world.voters()[1]);
@@ -169,52 +150,6 @@ fn a_backup_keeps_its_number_however_often_it_is_restored() {
     }
 }
 
-/// Starts a copy of gateway 0's disk on a new machine. It must be refused, and the original must keep its place.
-fn assert_copy_is_refused(world: &mut World, copy: Arc<Database>) {
-    let (id, logs, twin) = (world.id(0), world.logs(), world.add());
-    world.machines[twin].disk = copy;
-    world.start(twin);
-    world.until(15_000, "the twin is refused", |world| world.process(twin).has_ended());
-    assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
-    world.run(2000);
-    world.settle(5000);
-    assert_eq!(world.state_of(id), Some(State::Up));
-    assert!(world.standing(0).is_leader && world.logs() == logs);
-}
-
-#[test]
-fn a_fresh_copy_of_a_sole_voters_disk_is_refused() {
-    for gateways in [1, 2] {
-        let mut world = World::cluster(gateways);
-        let copy = copy_disk(&world.machines[0].disk, empty_disk());
-        assert_copy_is_refused(&mut world, copy);
-    }
-}
-
-#[test]
-fn a_stale_copy_does_not_make_the_original_erase_its_log() {
-    for is_original_reached in [true, false] {
-        let mut world = World::cluster(2);
-        let copy = copy_disk(&world.machines[0].disk, empty_disk());
-        world.start(1);
-        world.settle(5000);
-        if is_original_reached {
-            assert_copy_is_refused(&mut world, copy);
-            continue;
-        }
-        // Only the watcher can tell the copy.
-        let (id, twin) = (world.id(0), world.add());
-        world.machines[twin].disk = copy;
-        world.cut(&[twin], &[0]);
-        world.start(twin);
-        world.run(1000);
-        world.heal();
-        world.until(15_000, "the twin is refused", |world| world.process(twin).has_ended());
-        world.settle(5000);
-        assert!(world.standing(0).is_leader && world.state_of(id) == Some(State::Up));
-    }
-}
-
 fn recover_beside_a_bad_disk(sync_ms: u64) {
     let mut world = World::cluster(4);
     let (voters, watcher) = (world.voters(), world.others(&world.voters())[0]);
@@ -247,19 +182,34 @@ fn the_workers_are_told_when_control_cannot_go_on() {
     world.machines[machine].sync_ms.store(BROKEN, Relaxed);
     world.start(machine);
     world.until(2000, "it ends", |world| world.process(machine).has_ended());
-    assert!(world.process(machine).expulsion.is_some());
+    assert_eq!(world.process(machine).expulsion, Some(Expulsion::ControlFailed));
 }
 
+/// Only a watcher knows better, and its answers are slow to come.
 #[test]
-#[should_panic(expected = "two processes are listed with one number")]
-fn a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number() {
-    let mut world = World::cluster(1);
-    let twin = world.add();
-    world.has_one_order = false;
-    world.machines[twin].disk = copy_disk(&world.machines[0].disk, empty_disk());
-    world.cut(&[twin], &[0]);
-    world.start(twin);
-    world.run(5000);
-    let is_listed = |it| world.process(it).plan.as_ref().is_some_and(|plan| plan.member(world.id(it)).is_some());
-    assert!(!(is_listed(0) && is_listed(twin)), "two processes are listed with one number");
+fn voters_that_are_restored_together_lead_nobody() {
+    for was_watcher_a_member in [true, false] {
+        let mut world = World::cluster(3 + usize::from(was_watcher_a_member));
+        let voters = world.voters();
+        let backups = Vec::from_iter(voters.iter().map(|&it| copy_disk(&world.machines[it].disk, empty_disk())));
+        let watcher = world.others(&voters).first().copied().unwrap_or_else(|| world.add());
+        world.start(watcher);
+        world.settle(5000);
+        world.run(300);
+        assert_eq!(world.others(&world.voters()), [watcher]);
+
+        world.kill(voters[2]);
+        for (&machine, backup) in voters[..2].iter().zip(backups) {
+            world.machines[machine].disk = backup;
+            world.machines[machine].settings.seeds.clear();
+            world.start(machine);
+        }
+        if was_watcher_a_member {
+            world.cut(&[watcher], &voters);
+        }
+        world.run(400);
+        world.heal();
+        world.run(5000);
+        assert!(voters[..2].iter().all(|&it| world.process(it).plan.is_none()), "{was_watcher_a_member}");
+    }
 }

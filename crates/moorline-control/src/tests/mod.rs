@@ -2,6 +2,7 @@
 //! `Control` at every step of every test.
 
 mod chaos;
+mod copies;
 mod disks;
 mod faults;
 mod founding;

@@ -1,3 +1,4 @@
+use super::net::Datagram;
 use super::world::{World, keys};
 use crate::operator::{Error, Refusal, Status};
 use moorline_core::cluster::Expulsion;
@@ -184,4 +185,54 @@ fn the_keyring_rotates_one_gateway_at_a_time_and_nobody_falls_silent() {
     assert_eq!(world.plan().version, version);
     world.keyring = first;
     assert!(matches!(world.order(0, async |it| it.status().await), Err(Error::NoAnswer(_))));
+}
+
+/// The first gateway's answers are lost, and the operator's datagrams reach a second too.
+#[test]
+fn one_order_is_served_by_one_gateway() {
+    let mut world = World::new(0);
+    world.has_one_order = false;
+    for machine in [world.add(), world.add()] {
+        world.machines[machine].settings.seeds.clear();
+        world.start(machine);
+    }
+    let [first, second] = [0, 1].map(|it| world.address(it));
+    world.net.wires().recording = Some(Vec::new());
+    let order = world.begin_order(0, async |it| it.init(1).await);
+    let sent = |world: &World| world.net.wires().recording.replace(Vec::new()).unwrap();
+    world.until(100, "it is challenged", |world| {
+        world.net.wires().recording.iter().flatten().any(|it| it.from == first)
+    });
+    let operator = sent(&world)[0].from;
+    world.run(2);
+    world.net.wires().cuts.insert((first, operator));
+    for _ in 0..100 {
+        sent(&world)
+            .into_iter()
+            .filter(|it| it.to == first)
+            .for_each(|it| world.net.send(Datagram { to: second, ..it }));
+        world.run(10);
+    }
+    assert_eq!(refusal(world.finish_order(order)), Refusal::Unconfirmed);
+    assert!(world.standing(0).has_cluster && !world.standing(1).has_cluster);
+}
+
+#[test]
+fn of_two_recoveries_at_once_the_winner_has_the_later_plans() {
+    let mut world = World::cluster(5);
+    world.has_one_order = false;
+    (2..5).for_each(|it| world.kill(it));
+    world.cut(&[0], &[1]);
+    world.run(6000);
+    for machine in [0, 1] {
+        let Refusal::NameTheLost(lost) = refusal(recover(&mut world, machine, vec![])) else { panic!() };
+        recover(&mut world, machine, lost).unwrap();
+    }
+    // The gateway's number decides, and no lot.
+    let version = |world: &World, it| world.process(it).plan.as_ref().unwrap().version;
+    world.run(500);
+    let ranges = [0, 1].map(|it| version(&world, it) >> 24 & 0xffff);
+    assert_eq!(ranges, [0, 1].map(|it| u64::from(world.id(it).number)));
+    world.heal();
+    world.settle(10_000);
 }

@@ -65,6 +65,23 @@ fn bad_settings_and_directories_are_refused_with_the_cause() {
     assert_eq!(std::fs::read(file).unwrap(), damage);
 }
 
+/// A thread that a frozen disk holds keeps all that is in its table, even after SIGKILL.
+#[cfg(target_os = "linux")]
+#[test]
+fn no_thread_has_both_the_file_and_a_socket() {
+    let directory = tempfile::tempdir().unwrap();
+    let _running = start(directory.path(), &Keyring::random(), |_| {}).unwrap();
+    let file = directory.path().canonicalize().unwrap().join(crate::disk::FILE);
+    let list =
+        |path: &Path| Vec::from_iter(std::fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path()));
+    let table = |task: &std::path::PathBuf| {
+        let own = list(&task.join("fd")).into_iter().filter(|it| !["0", "1", "2"].iter().any(|std| it.ends_with(std)));
+        Vec::from_iter(own.flat_map(std::fs::read_link))
+    };
+    let tables = Vec::from_iter(list("/proc/self/task".as_ref()).iter().map(table).filter(|it| it.contains(&file)));
+    assert_eq!(tables, [[file]]);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn the_kernel_drops_what_names_no_secret_of_ours() {

@@ -2,8 +2,8 @@
 //!
 //! A sample has one line for each value of the file, since redb's own pages would make it megabytes.
 
-use super::world::{World, empty_disk};
-use crate::disk::{Disk, FACTS, LOG};
+use super::world::{World, empty_disk, open};
+use crate::disk::{FACTS, LOG};
 use redb::{Database, ReadableDatabase, ReadableTable};
 use std::fmt::Write;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ fn a_disk_of_version_1_leads_its_cluster_again() {
 async fn a_disk_of_a_later_version_is_refused_and_left_as_it_is() {
     let database = load(&VERSION_1.replace("format 01", "format 02"));
     let before = dump(&database);
-    let refusal = Disk::new(database.clone(), || Duration::ZERO).err().unwrap().to_string();
+    let refusal = open(&database, || Duration::ZERO).err().unwrap().to_string();
     assert!(refusal.contains("version 2, from a later release"), "{refusal}");
     assert_eq!(dump(&database), before);
 }
@@ -68,7 +68,7 @@ fn print_a_sample() {
     let mut world = World::new(0);
     world.add();
     let founding = async {
-        let disk = Disk::new(world.machines[0].disk.clone(), || Duration::ZERO).unwrap();
+        let (disk, _) = open(&world.machines[0].disk, || Duration::ZERO).unwrap();
         let cluster = crate::state::ClusterId { id: 7, recoveries: 0, draw: 0 };
         let mut writes = crate::raft::founding(9, 1, crate::state::State::new(8, 1000));
         writes.push(crate::disk::fact(

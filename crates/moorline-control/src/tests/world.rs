@@ -1,7 +1,7 @@
 //! Gateways that each have a runtime with a paused clock, and are stepped in turn. To drop one is a power cut.
 
 use super::net::Net;
-use crate::disk::{Disk, FACTS, LOG};
+use crate::disk::{Contents, Disk, FACTS, LOG};
 use crate::mailbox::{Mailbox, Port};
 use crate::node::Host;
 use crate::operator::{FIRST_NUMBER, Operator, Status};
@@ -13,6 +13,7 @@ use moorline_core::keys::{FleetKeys, Identity, Keyring};
 use moorline_log::{Id, Plan, Report, State};
 use redb::{Database, ReadableDatabase, ReadableTable};
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,8 +37,17 @@ pub fn empty_disk() -> Arc<Database> {
     Arc::new(Database::builder().create_with_backend(redb::backends::InMemoryBackend::new()).unwrap())
 }
 
+pub fn open(
+    database: &Arc<Database>,
+    sync_delay: impl Fn() -> Duration + Send + 'static,
+) -> io::Result<(Disk, Contents)> {
+    let database = database.clone();
+    Disk::open(|| Ok(database), sync_delay)
+}
+
 pub fn copy_disk(from: &Database, to: Arc<Database>) -> Arc<Database> {
     let (reading, writing) = (from.begin_read().unwrap(), to.begin_write().unwrap());
+    writing.open_table(LOG).unwrap();
     for (name, value) in reading.open_table(FACTS).unwrap().iter().unwrap().flatten() {
         writing.open_table(FACTS).unwrap().insert(name.value(), value.value()).unwrap();
     }
@@ -64,7 +74,7 @@ pub struct Machine {
 
 /// A control thread, and a stand-in for the workers.
 pub struct Process {
-    task: JoinHandle<std::io::Result<()>>,
+    task: JoinHandle<io::Result<()>>,
     runtime: Runtime,
     pub mailbox: Arc<Mailbox>,
     pub plan: Option<Arc<Plan>>,
@@ -199,10 +209,10 @@ impl World {
             BROKEN => std::panic::resume_unwind(Box::new("the disk's writer fails")),
             ms => Duration::from_millis(ms),
         };
-        let disk = Disk::new(disk.clone(), sync_delay).unwrap();
+        let disk = open(disk, sync_delay).unwrap();
         let rpc = Rpc::new(self.net.bind(settings.address), keys(keyring));
         let settings = Settings { address: advertised.unwrap_or(settings.address), ..settings.clone() };
-        let task = tokio::spawn(Host::new(settings, rpc, disk, mailbox.clone()).unwrap().run());
+        let task = tokio::spawn(Host::start(settings, rpc, disk, mailbox.clone()).unwrap());
         drop(entered);
         let (plan, expulsion, is_leaving, renewed_ms, paused_at, report_at, asked) = Default::default();
         *process = Some(Process {

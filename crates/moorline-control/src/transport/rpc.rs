@@ -1,7 +1,8 @@
 //! The asker repeats a question until it is answered, and the answerer serves it once.
 //!
 //! A recorded datagram is no use later. An answer must repeat the random ID of an open question. A question must carry a
-//! token that its receiver issued in the last seconds, and the receiver remembers its ID for longer than that.
+//! token that its receiver issued in the last seconds, and the receiver remembers its ID for longer than that. An asker
+//! signs a question for one process only, so nobody on the path can have it served by two.
 
 use super::Network;
 use super::datagram::{DATAGRAM_MAX, Header, Keys, Kind, Token, VERSION};
@@ -28,11 +29,13 @@ pub enum Failure {
     /// The question may have been served.
     Silence,
     OtherVersion(u8),
+    /// The question may have been served, and another process answers at the address now.
+    OtherProcess,
 }
 
 enum Outcome {
     Answer(Vec<u8>),
-    Challenge,
+    Challenge(Token),
     OtherVersion(u8),
 }
 
@@ -101,24 +104,23 @@ impl Rpc {
     pub async fn ask(&self, to: SocketAddr, question: &[u8], limit: Duration) -> Result<Vec<u8>, Failure> {
         debug_assert!(limit < REMEMBERED_FOR);
         let attempts = async {
+            let known = lock(&self.exchanges).tokens.get(&to).copied();
+            let mut token = known.filter(|it| it.1.elapsed() < TOKEN_LIFE).map(|it| it.0);
             loop {
-                match self.attempt(to, question).await {
+                match self.attempt(to, token.unwrap_or_default(), question).await {
                     Outcome::Answer(answer) => return Ok(answer),
                     Outcome::OtherVersion(version) => return Err(Failure::OtherVersion(version)),
-                    Outcome::Challenge => {}
+                    Outcome::Challenge(new) if token.is_none_or(|it| it.process == new.process) => token = Some(new),
+                    Outcome::Challenge(_) => return Err(Failure::OtherProcess),
                 }
             }
         };
         timeout(limit, attempts).await.unwrap_or(Err(Failure::Silence))
     }
 
-    async fn attempt(&self, to: SocketAddr, question: &[u8]) -> Outcome {
+    async fn attempt(&self, to: SocketAddr, token: Token, question: &[u8]) -> Outcome {
         let (open, (outcome, mut ended)) = (Open(self, rand::random()), oneshot::channel());
-        let token = {
-            let mut exchanges = lock(&self.exchanges);
-            exchanges.asked.insert(open.1, Asked { to, answer: Pieces::default(), outcome });
-            exchanges.tokens.get(&to).map(|it| it.0).unwrap_or_default()
-        };
+        lock(&self.exchanges).asked.insert(open.1, Asked { to, answer: Pieces::default(), outcome });
         let tag = lock(&self.keys).minting();
         let header = Header { tag, version: VERSION, kind: Kind::Question, id: open.1, token, piece: 0, pieces: 0 };
         let mut pause = FIRST_REPEAT;
@@ -171,7 +173,7 @@ impl Rpc {
         let asked = exchanges.asked.get_mut(&header.id)?;
         let outcome = match header.kind {
             Kind::Answer => Outcome::Answer(asked.answer.add(header.piece, header.pieces, body)?),
-            Kind::Challenge => Outcome::Challenge,
+            Kind::Challenge => Outcome::Challenge(header.token),
             _ => Outcome::OtherVersion(header.version),
         };
         let now = Instant::now();

@@ -36,7 +36,7 @@ pub enum ControlEvent {
     Plan(Arc<Plan>),
     /// The answer to [`Control::renew`].
     Renewed(Instant),
-    /// Another process may have this one's number, so the gateway shuts down.
+    /// Another process may have this one's number, or could get it unnoticed, so the gateway shuts down.
     Expelled(Expulsion),
 }
 
@@ -53,4 +53,9 @@ pub enum Expulsion {
     /// It was never admitted.
     #[error("a running gateway of the cluster already has this one's number")]
     NumberInUse,
+    /// It would never hear of its removal. The log has the cause.
+    #[error(
+        "this gateway cannot follow its cluster any more, since its state directory or its control thread has failed"
+    )]
+    ControlFailed,
 }

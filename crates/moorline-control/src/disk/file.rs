@@ -1,0 +1,134 @@
+//! The redb file, on a thread with descriptors of its own. One that a frozen disk holds in the kernel outlives even
+//! SIGKILL, and would otherwise keep the gateway's port (journal/disks.md).
+//!
+//! That thread must not log or wake a tokio task, since both write to descriptors that it does not have.
+
+use super::{Contents, Write, fact};
+use crate::lock;
+use crate::state::{Count, PROMISE};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError::TableDoesNotExist};
+use std::path::Path;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+pub const FILE: &str = "cluster.redb";
+/// Of everything in the file. Each value is in postcard's form, so no field may be added without raising this.
+const FORMAT: u32 = 1;
+pub const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+pub const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
+const OPEN_LIMIT: Duration = Duration::from_secs(20);
+const CLOSE_LIMIT: Duration = Duration::from_secs(1);
+
+/// Its calls block. The file stays locked until this is dropped.
+pub struct File {
+    jobs: Sender<Vec<Write>>,
+    /// Disconnected once the file is closed.
+    outcomes: Mutex<Receiver<io::Result<Count>>>,
+}
+
+impl File {
+    /// Counts this start.
+    pub fn open(
+        open: impl FnOnce() -> io::Result<Arc<Database>> + Send + 'static,
+    ) -> io::Result<(Self, Contents, Count)> {
+        let ((jobs, queue), (done, outcomes), (opened, opening)) = (channel(), channel(), channel());
+        moorline_io::spawn_without_descriptors("cluster-disk", move || {
+            let serve = || -> io::Result<()> {
+                let database = open()?;
+                let (contents, mut promises) = begin(&database)?;
+                opened.send(Ok((contents, promises))).ok();
+                for writes in queue {
+                    let outcome = commit(&database, writes, promises).map_err(io::Error::other);
+                    done.send(outcome.inspect(|&count| promises = count)).ok();
+                }
+                Ok(())
+            };
+            serve().map_err(|error| opened.send(Err(error))).ok();
+        })?;
+        let (contents, promises) = opening.recv_timeout(OPEN_LIMIT).map_err(|error| match error {
+            RecvTimeoutError::Timeout => io::Error::other(format!("its disk has not answered in {OPEN_LIMIT:?}")),
+            RecvTimeoutError::Disconnected => io::Error::other(format!("{FILE} is damaged")),
+        })??;
+        Ok((Self { jobs, outcomes: outcomes.into() }, contents, promises))
+    }
+
+    /// Returns the disk's count, once the writes are synced.
+    pub fn commit(&self, writes: Vec<Write>) -> io::Result<Count> {
+        self.jobs.send(writes).ok();
+        lock(&self.outcomes).recv().unwrap_or_else(|_| Err(io::Error::other("redb has panicked")))
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        self.jobs = channel().0;
+        lock(&self.outcomes).recv_timeout(CLOSE_LIMIT).ok();
+    }
+}
+
+/// The file's lock keeps a second process out, and proves to the cluster that the one before has ended.
+pub fn open_in(directory: &Path) -> io::Result<Database> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(directory)?;
+    let database =
+        Database::builder().set_cache_size(4 << 20).create(directory.join(FILE)).map_err(|error| match error {
+            redb::DatabaseError::DatabaseAlreadyOpen => {
+                io::Error::other("another gateway uses it, and each needs its own")
+            }
+            error => io::Error::other(error),
+        })?;
+    // A new file's name must survive a power cut too, and so must a new directory's.
+    let directory = directory.canonicalize()?;
+    fs::File::open(&directory)?.sync_all()?;
+    directory.parent().and_then(|parent| fs::File::open(parent).ok()?.sync_all().ok());
+    Ok(database)
+}
+
+fn begin(database: &Database) -> io::Result<(Contents, Count)> {
+    let contents = read(database).map_err(io::Error::other)?;
+    if let Some(other) = contents.fact::<u32>("format")?.filter(|&it| it != FORMAT) {
+        let cause = format!("{FILE} is of version {other}, from a later release. This one reads {FORMAT}");
+        return Err(io::Error::other(cause));
+    }
+    let start = contents.fact::<Count>("promises")?.unwrap_or(0) + 1;
+    Ok((contents, commit(database, vec![fact("format", &FORMAT)], start).map_err(io::Error::other)?))
+}
+
+fn read(database: &Database) -> Result<Contents, redb::Error> {
+    let (transaction, mut contents) = (database.begin_read()?, Contents::default());
+    let facts = match transaction.open_table(FACTS) {
+        Err(TableDoesNotExist(_)) => return Ok(contents),
+        facts => facts?,
+    };
+    for pair in facts.iter()? {
+        let (name, bytes) = pair?;
+        contents.facts.insert(name.value().into(), bytes.value().into());
+    }
+    for pair in transaction.open_table(LOG)?.iter()? {
+        contents.entries.push(pair?.1.value().into());
+    }
+    Ok(contents)
+}
+
+fn commit(database: &Database, writes: Vec<Write>, mut promises: Count) -> Result<Count, redb::Error> {
+    let transaction = database.begin_write()?;
+    {
+        let (mut log, mut facts) = (transaction.open_table(LOG)?, transaction.open_table(FACTS)?);
+        for write in writes {
+            match write {
+                Write::Fact(name, bytes) => _ = facts.insert(name, &*bytes)?,
+                Write::DropFact(name) => _ = facts.remove(name)?,
+                Write::Entry(index, bytes) => _ = log.insert(index, &*bytes)?,
+                Write::DropEntries(range) => log.retain_in(range, |_, _| false)?,
+                Write::Promise => promises += PROMISE,
+            }
+        }
+        facts.insert("promises", &*crate::encode(&promises))?;
+    }
+    transaction.commit()?;
+    Ok(promises)
+}

@@ -1,0 +1,119 @@
+//! A state directory that runs twice, as when a machine's image has it.
+
+use super::world::{World, copy_disk, empty_disk};
+use moorline_core::cluster::Expulsion;
+use moorline_log::State;
+use redb::Database;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+#[test]
+fn a_copy_of_a_running_gateways_disk_is_refused_its_number_and_gets_another_at_its_next_start() {
+    let mut world = World::cluster(4);
+    for original in [world.voters()[1], world.others(&world.voters())[0]] {
+        let (id, twin) = (world.id(original), world.add());
+        world.machines[twin].disk = copy_disk(&world.machines[original].disk, empty_disk());
+        world.start(twin);
+        world.until(5000, "the twin is refused", |world| world.process(twin).has_ended());
+        assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
+        world.start(twin);
+        world.settle(10_000);
+        assert_eq!(world.state_of(id), Some(State::Up));
+        assert_ne!(world.id(twin).number, id.number);
+        world.kill(twin);
+        world.settle(10_000);
+    }
+}
+
+/// Starts a copy of gateway 0's disk on a new machine. It must be refused, and the original must keep its place.
+fn assert_copy_is_refused(world: &mut World, copy: Arc<Database>) {
+    let (id, logs, twin) = (world.id(0), world.logs(), world.add());
+    world.machines[twin].disk = copy;
+    world.start(twin);
+    world.until(15_000, "the twin is refused", |world| world.process(twin).has_ended());
+    assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
+    world.run(2000);
+    world.settle(5000);
+    assert_eq!(world.state_of(id), Some(State::Up));
+    assert!(world.standing(0).is_leader && world.logs() == logs);
+}
+
+#[test]
+fn a_fresh_copy_of_a_sole_voters_disk_is_refused() {
+    for gateways in [1, 2] {
+        let mut world = World::cluster(gateways);
+        let copy = copy_disk(&world.machines[0].disk, empty_disk());
+        assert_copy_is_refused(&mut world, copy);
+    }
+}
+
+#[test]
+fn a_stale_copy_does_not_make_the_original_erase_its_log() {
+    for is_original_reached in [true, false] {
+        let mut world = World::cluster(2);
+        let copy = copy_disk(&world.machines[0].disk, empty_disk());
+        world.start(1);
+        world.settle(5000);
+        if is_original_reached {
+            assert_copy_is_refused(&mut world, copy);
+            continue;
+        }
+        // Only the watcher can tell the copy.
+        let (id, twin) = (world.id(0), world.add());
+        world.machines[twin].disk = copy;
+        world.cut(&[twin], &[0]);
+        world.start(twin);
+        world.run(1000);
+        world.heal();
+        world.until(15_000, "the twin is refused", |world| world.process(twin).has_ended());
+        world.settle(5000);
+        assert!(world.standing(0).is_leader && world.state_of(id) == Some(State::Up));
+    }
+}
+
+#[test]
+fn a_copy_that_cannot_reach_its_original_is_refused_by_those_that_can() {
+    for (gateways, place) in [(2, 0), (3, 0), (3, 1)] {
+        let mut world = World::cluster(gateways);
+        let (original, twin) = (world.voters()[place], world.add());
+        let (id, version) = (world.id(original), world.plan().version);
+        world.machines[twin].disk = copy_disk(&world.machines[original].disk, empty_disk());
+        world.machines[original].sync_ms.store(600, Relaxed);
+        world.cut(&[twin], &[original]);
+        world.start(twin);
+        world.run(5000);
+        assert_eq!((world.state_of(id), world.plan().version), (Some(State::Up), version));
+        world.heal();
+        world.until(5000, "the twin is refused", |world| world.process(twin).has_ended());
+        assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
+    }
+}
+
+#[test]
+fn a_copy_does_not_replace_an_original_that_pauses_for_a_moment() {
+    let mut world = World::cluster(4);
+    let (original, twin) = (world.others(&world.voters())[0], world.add());
+    world.machines[twin].disk = copy_disk(&world.machines[original].disk, empty_disk());
+    world.start(twin);
+    world.run(500);
+    world.pause(original);
+    world.run(1000);
+    world.resume(original);
+    world.until(5000, "one of them ends", |world| [original, twin].iter().any(|&it| world.process(it).has_ended()));
+    assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
+}
+
+/// It cannot be told from a disk that has moved: see journal/old-disks.md.
+#[test]
+#[should_panic(expected = "two processes are listed with one number")]
+fn a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number() {
+    let mut world = World::cluster(1);
+    let twin = world.add();
+    world.has_one_order = false;
+    world.machines[twin].disk = copy_disk(&world.machines[0].disk, empty_disk());
+    world.cut(&[twin], &[0]);
+    world.start(twin);
+    world.run(5000);
+    let is_listed = |it| world.process(it).plan.as_ref().is_some_and(|plan| plan.member(world.id(it)).is_some());
+    assert!(!(is_listed(0) && is_listed(twin)), "two processes are listed with one number");
+}
