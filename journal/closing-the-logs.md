@@ -37,4 +37,5 @@ Three, and five, simulated gateways beside a dead one now stop within 3 s, where
 
 ## What is left
 
-Closing needs a majority of the voters. Without one the copies wait until their deadline, as before.
+Closing needs a majority of the voters. Without one, copies wait until their deadline. If all three copies of a log are leaving then, and some member has not said
+that it leaves too, they outstay it: stopped together behind a cut, they had lost 76 messages of a phone on the other side. One that was killed among them still makes the log's end unknown.

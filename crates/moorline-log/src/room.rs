@@ -145,7 +145,7 @@ pub trait Room: Sized {
     /// The `silence` of a process that has ended is [`Millis::MAX`].
     fn upkeep(&self, now: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>);
 
-    /// Drops history that is no longer wanted, and in any case what is older than `age_max`, which falls while
+    /// Drops history that is no longer wanted, and nearly all that is older than `age_max`, which falls while
     /// memory is short. Every copy calls this about once a second.
     fn trim(&mut self, now: Millis, age_max: Millis, settings: &Self::Settings);
 

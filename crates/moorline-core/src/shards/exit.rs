@@ -2,7 +2,8 @@
 //!
 //! The planner moves its copies to gateways that stay. If that cannot be done, the copies hold it only until its deadline, so
 //! no dead sibling can. If all leave, those with copies stay for as long as a sibling that is heard may yet publish. Beside one
-//! that is silent they stay until the planner has closed the logs.
+//! that is silent they stay until the planner has closed the logs. If that cannot be done, and all of a log's copies are leaving,
+//! they outstay their deadline, since the log would take a cut-off gateway's messages with it.
 
 use super::links::tell_status;
 use super::{STRIPES, Shards};
@@ -48,6 +49,7 @@ struct Progress {
     told: BTreeSet<Id>,
     /// Their links may have ended since.
     finished: BTreeSet<Id>,
+    leavers: BTreeSet<Id>,
 }
 
 impl Exit {
@@ -102,7 +104,13 @@ impl Shards {
         progress.finished.retain(|&id| !is_leaving(id));
         progress.finished.extend(said.iter().filter(|it| it.1 == Status::Finished).map(|it| it.0));
         progress.deadline = progress.deadline.or(endpoint.evacuation().map(|it| now + it.period));
-        let (is_overdue, mut is_released) = (progress.deadline.is_some_and(|deadline| deadline <= now), true);
+        progress.leavers.extend(said.iter().filter(|it| it.1 != Status::Staying).map(|it| it.0).chain([cluster.id()]));
+        let leaves = |id: &Id| progress.leavers.contains(id);
+        let ends_a_log =
+            || plan.rows.iter().any(|it| it.copies.contains(&cluster.id()) && it.copies.iter().all(leaves));
+        let may_give_up = || plan.members.values().all(|it| leaves(&it.id)) || !ends_a_log();
+        let is_overdue = progress.deadline.is_some_and(|deadline| deadline <= now) && may_give_up();
+        let mut is_released = true;
         for sibling in plan.members.values().filter(|it| it.id != cluster.id()) {
             if sibling.state != State::Lapsed
                 && !progress.told.contains(&sibling.id)

@@ -73,7 +73,7 @@ impl Shards {
     }
 
     /// They stay good for as long as the connection has no turn. `None` with a member whose join or end has had no answer, whose
-    /// shard is in doubt, or that is cut off while its stream has yet to hear of it.
+    /// feed is far behind, or that is cut off while its stream has yet to hear of it.
     pub(crate) fn save_places(&self, connection: Key) -> Option<Vec<u8>> {
         let (mut saved, mut may_move) = (Vec::new(), true);
         self.for_members_of(connection, |stripe, index, stream| {

@@ -50,6 +50,8 @@ struct Shard {
     /// How many of the last of those found one of its copies with no link.
     unlinked: u32,
     is_probed: bool,
+    /// After a long pause this is 2, and 1 while the first probe since then is on its way.
+    catching_up: u8,
     is_stranded: bool,
 }
 
@@ -317,7 +319,7 @@ impl Stripe {
     /// The member is about to move. Returns false if this gateway may be so far behind that its position has left the history.
     pub fn hold_history(&mut self, index: SeatIndex) -> bool {
         let room = self.seat(index).room;
-        if self.rooms.shard(room).is_probed {
+        if self.rooms.shard(room).catching_up > 0 {
             return false;
         }
         // Nothing waits for its answer.

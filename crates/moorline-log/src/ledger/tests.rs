@@ -317,6 +317,22 @@ fn a_raw_group_keeps_its_history_for_a_member_that_is_moving() {
 }
 
 #[test]
+fn a_move_finds_its_history_however_short_memory_is() {
+    let mut bench = Bench::new(RoomId::Group(7));
+    let trim_after = |bench: &mut Bench, time| {
+        bench.step.now += time;
+        bench.ledger.trim(bench.step.now, 0, &bench.limits);
+    };
+    bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
+    bench.run(B, Command::Post(b"ahead of the hold"));
+    trim_after(&mut bench, 100);
+    bench.run(A, Command::Hold);
+    trim_after(&mut bench, 5000);
+    bench.run(B, Command::Join(Join { is_announced: false, is_first: true, ..bench.again(2, "b", 0) }));
+    assert_eq!(bench.take(B), ["welcome 2: seat 2 count 0 at 0 [ahead of the hold]"]);
+}
+
+#[test]
 fn history_yields_to_its_limit_and_to_the_budget_with_a_gap() {
     let mut bench = Bench::pair();
     bench.limits.len_max = 20_000;
@@ -324,7 +340,7 @@ fn history_yields_to_its_limit_and_to_the_budget_with_a_gap() {
     assert!(bench.ledger.history.footprint() <= 21_000);
     assert_eq!(bench.resume(A, 3, "ada", 2)[1], "welcome 3: seat 1 count 0 at 12 gap @ada @bo");
     assert!(bench.resume(A, 4, "ada", 11)[1].contains("at 11 [xxx"));
-    bench.ledger.trim(0, 0, &bench.limits);
+    bench.ledger.trim(1000, 0, &bench.limits);
     assert_eq!(bench.ledger.history.footprint(), 0);
     assert!(bench.resume(A, 5, "ada", 11)[1].contains("at 12 gap"));
     assert!(bench.resume(A, 6, "ada", 12)[1].ends_with("at 12"));

@@ -247,10 +247,7 @@ fn a_gateway_that_was_paused_while_all_copies_died_does_not_wait_for_a_dead_byst
 }
 
 /// Nobody is killed: each is replaced only once it says that it may exit.
-///
-/// A known issue: at their deadline they cannot tell the phone's gateway from a dead one.
 #[test]
-#[should_panic(expected = "accepted lost")]
 fn copies_that_are_stopped_while_cut_off_lose_no_message_of_a_phone() {
     let (mut scene, room, gateways) = room_of(5);
     scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };

@@ -93,7 +93,9 @@ impl Stripe {
             let shard = &mut self.rooms.shards[index];
             let Some((&room, _)) = shard.rooms.first_key_value() else { continue };
             shard.quiet += 1;
-            if (shard.quiet >= PROBE_TICKS || was_paused) && !std::mem::replace(&mut shard.is_probed, true) {
+            shard.catching_up = if was_paused { 2 } else { shard.catching_up };
+            shard.catching_up = shard.catching_up.saturating_sub((!shard.is_probed).into());
+            if (shard.quiet >= PROBE_TICKS || shard.catching_up > 0) && !std::mem::replace(&mut shard.is_probed, true) {
                 self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
             }
             if shard.quiet < PROBE_TICKS {

@@ -46,3 +46,23 @@ fn a_whole_cluster_that_stops_does_not_wait_for_a_dead_gateway() {
         assert_eq!(stop_together(&mut scene, &living, 30, 3 * SECOND, false), []);
     }
 }
+
+/// They have no majority, so nobody can close their log.
+#[test]
+fn all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut() {
+    let (mut scene, _, _) = room_of(7);
+    let copies_of = |room| Vec::from_iter(scene.site.row(room).copies.iter().map(|id| HostId(id.number as u8)));
+    let lacks_majority = |&room: &u64| copies_of(room).iter().any(|it| !scene.site.raft().voters().contains(it));
+    let room = (0..1000).find(lacks_majority).unwrap();
+    let copies = copies_of(room);
+    let outsider = all_but(&scene, &copies)[0];
+    scene.record().plan.rooms = vec![room];
+    join_on(&mut scene, outsider);
+    cut_off(&scene, &copies);
+    scene.run_for(2 * SECOND).unwrap();
+    scene.record().plan.is_quiet = true;
+    let staying = stop_together(&mut scene, &copies, 3, 8 * SECOND, true);
+    scene.site.wires.borrow_mut().faults.clear();
+    assert_eq!(stop_together(&mut scene, &staying, 3, 5 * SECOND, true), []);
+    heal_and_judge(&mut scene);
+}
