@@ -9,14 +9,13 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3` |
+| known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3`. [A limit](limits-of-raw-groups.md), by a proof. |
 | known-1 | A fault that takes both of a room's keepers … | `a_partition_that_takes_both_keepers_loses_no_message` |
 | unkept-500124 | In 1 of 500 simulated runs with many faults … | `a_living_gateways_message_is_heard_although_logs_have_one_copy`, for the stall. **None** for the loss. |
 | heirs-2 | If one keeper dies while the other is away … | `a_keeper_that_was_cut_off_when_the_other_died_loses_no_message_of_its_own_phone`, `nor_if_their_members_move_meanwhile`, `a_member_that_has_moved_loses_no_message_if_one_keeper_dies_and_the_other_is_paused_twice` |
 | vigils-2 | A gateway that is cut off loses its phones' … | `a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once`, `an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut` |
-| vigils-2, on shards | In a cluster that runs itself, a gateway that … | `and_its_messages_outlast_that_deadline` |
 | annals-1 | In a cluster that is short of CPU, with … | Case `annals-1` |
-| known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3` |
+| known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3`. [A limit](limits-of-raw-groups.md), by a proof. |
 | known-4 | A replaced process loses what it has yet to … | Case `known-4` |
 | known-6 | Firefox drops a stream that the server opens while … | **None.** It was seen once. The rest of known-6 is [a limit](limits-of-endings.md). |
 
@@ -31,7 +30,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | raft-reading-4 | A gateway that restarts with a shorter idle timeout … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |
 | asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one`, `a_message_that_is_accepted_after_a_members_greeting_does_not_wait_for_an_earlier_logs_keepers` |
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
-| partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. |
+| partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
 | diaries-2 | Behind a slow link, or after its gateway's pause … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
 | batons-4 | A member that is finished in a take-over's last … | `a_member_that_is_finished_after_the_last_records_does_not_hear_what_on_taken_over_publishes` |
 | known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
