@@ -11,6 +11,9 @@ const FULL: usize = 64 << 10;
 /// A peer that takes this long to answer is reported to the planner.
 pub(crate) const LATE_AFTER: Micros = 250_000;
 
+/// While a peer is late, so many others are pinged to compare it with. Those that are late too make room for more.
+const COMPARED: usize = 3;
+
 /// A peer that is not in the plan may be newer than the plan, or its last bytes may still be on their way.
 const STRANGER_KEPT: Micros = 600_000_000;
 
@@ -129,10 +132,16 @@ impl Links {
     }
 
     /// Pings the links that are in use, and those whose peers are in doubt.
+    ///
+    /// The planner believes no gateway that finds most others late. One that uses a single link must be able to find that.
     pub fn ping(&mut self, is_in_doubt: impl Fn(Id) -> bool, now: Micros) {
+        let has_late_member = self.late(now).any(|peer| self.all[&peer].listed_at.is_some() && !is_in_doubt(peer));
+        let mut to_compare = if has_late_member { COMPARED } else { 0 };
         for (&peer, link) in &mut self.all {
             let may_ping = peer != self.me && link.pinged_at.is_none() && !link.has_ended;
-            if may_ping && (std::mem::take(&mut link.is_used) || is_in_doubt(peer)) {
+            let is_compared = to_compare > 0 && link.listed_at.is_some();
+            if may_ping && (std::mem::take(&mut link.is_used) || is_in_doubt(peer) || is_compared) {
+                to_compare -= usize::from(is_compared);
                 link.pinged_at = Some(now);
                 link.write(0, &Frame::Ping);
             }

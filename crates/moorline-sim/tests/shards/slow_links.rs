@@ -86,9 +86,7 @@ fn a_member_waits_for_a_copy_that_is_on_its_way_to_a_new_gateway() {
     assert_eq!(scene.count(Metric::ClusterMembersLost), 0, "a member was lost");
 }
 
-/// A known issue: shards whose links are all seconds behind confirm too little, for as long as that lasts.
 #[test]
-#[should_panic(expected = "it cannot exit")]
 fn an_evacuation_loses_nobody_and_nothing_although_the_links_are_seconds_behind() {
     for leaving in [0, 3] {
         let (mut scene, _, gateways, phones) =
@@ -105,7 +103,7 @@ fn an_evacuation_loses_nobody_and_nothing_although_the_links_are_seconds_behind(
 fn evacuate_with_a_short_idle_timeout() -> bool {
     let (mut scene, _, gateways, _) = room();
     scene.back_up_links(3500 * MS).unwrap();
-    evacuate(&scene, gateways[0], 600);
+    evacuate(&scene, gateways[3], 600);
     let has_left = scene.run_until(60 * SECOND, |scene| scene.count(Metric::ClusterMovesAdopted) > 0).unwrap();
     assert!(scene.count(Metric::ClusterMovesSent) > 0);
     scene.record().phones.values().for_each(|phone| assert_eq!(phone.end, None));
@@ -129,9 +127,7 @@ fn a_gateway_outstays_its_deadline_while_it_is_cut_off_and_exits_once_that_heals
     outstay_the_deadline(3);
 }
 
-/// A known issue: shards whose links are all seconds behind confirm too little, for as long as that lasts.
 #[test]
-#[should_panic(expected = "it cannot exit")]
 fn it_exits_soon_after_its_deadline_if_its_links_are_only_slow() {
     outstay_the_deadline(0);
 }
@@ -203,4 +199,13 @@ fn links_that_lose_and_reorder_packets_slow_publishers_down_and_lose_no_message(
     scene.run_for(200 * MS).unwrap();
     assert!(servers.iter_mut().all(|server| outcome(server) == Poll::Ready(Ok(()))));
     assert_eq!((scene.count(Metric::ClusterMessagesOrdered), accepted < 300 * 40), (accepted, true));
+}
+
+#[test]
+fn no_copy_moves_while_all_links_are_equally_far_behind_although_most_gateways_use_only_one() {
+    let (mut scene, room, ..) = room();
+    let row = scene.site.row(room).clone();
+    scene.back_up_links(2 * SECOND).unwrap();
+    scene.run_for(20 * SECOND).unwrap();
+    assert_eq!(*scene.site.row(room), row);
 }
