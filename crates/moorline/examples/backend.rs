@@ -1,4 +1,7 @@
-//! A game's backend: login, requests, matches, guild chat across gateways, and a game server. docs/raw-backend.md explains it.
+//! A game's backend: login, requests, matches, guild chat across gateways, and a game server, on raw streams.
+//!
+//! It frames and parks its streams itself, and a killed gateway can cost it messages. docs/guide.md uses rooms, which see
+//! to all that. Each request has a stream of its own, and on a stream that lasts each message has a length before it.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
@@ -43,6 +46,7 @@ pub async fn attend(connection: Connection) {
     }
 }
 
+/// The name is saved with the connection, so a gateway that gets the connection later knows it.
 async fn login(connection: &Connection) -> Result<Option<Bytes>> {
     if !connection.saved().is_empty() {
         return Ok(Some(connection.saved()));
@@ -60,7 +64,7 @@ async fn login(connection: &Connection) -> Result<Option<Bytes>> {
 pub async fn serve(connection: Connection, player: Bytes, mut send: SendStream, mut recv: RecvStream) -> Result<()> {
     let mut saved = recv.saved();
     if let Ok(name) = saved.try_get_u64() {
-        return room(connection.cluster_group(name), player, send, recv, saved.into()).await;
+        return room(connection.group(name), player, send, recv, saved.into()).await;
     }
     match recv.read_u8().await? {
         REQUEST => {
@@ -68,11 +72,12 @@ pub async fn serve(connection: Connection, player: Bytes, mut send: SendStream, 
             Ok(send.send_last([&player[..], b" has bought ", &item].concat().as_slice()).await?)
         }
         // Check here that the player belongs in this room.
-        ROOM => room(connection.cluster_group(recv.read_u64().await?), player, send, recv, BytesMut::new()).await,
+        ROOM => room(connection.group(recv.read_u64().await?), player, send, recv, BytesMut::new()).await,
         kind => bail!("no stream is of kind {kind}"),
     }
 }
 
+/// The connection can move while this is parked, and `serve` then goes on from the room's name and any half message.
 async fn room(
     room: Group,
     player: Bytes,
@@ -98,6 +103,7 @@ async fn room(
     Ok(())
 }
 
+/// It joins the cluster like a gateway, and publishes without knowing where the players are.
 async fn game_server(game: &Group) -> Result<()> {
     let mut publisher = game.publisher();
     for call in ["ready", "go"] {
@@ -114,6 +120,7 @@ pub async fn ask(connection: &Connection, request: &[u8]) -> Result<Vec<u8>> {
     Ok(recv.recv_to_end(8192).await?)
 }
 
+/// A phone is in once it has read the greeting. After a reset with code 3, join again and ask for the room's state.
 pub async fn join(connection: &Connection, room: u64) -> Result<(SendStream, Heard)> {
     let (mut send, recv) = connection.open_bi().await?;
     send.send_all(&[&[ROOM], &room.to_be_bytes()[..]].concat()).await?;
@@ -163,7 +170,7 @@ async fn main() -> Result<()> {
     expect(&mut bo_chat.1, "Ada: one more race?").await?;
 
     let mut players = [join(&ada, game).await?, join(&bo, game).await?];
-    game_server(&third.endpoint().cluster_group(game)).await?;
+    game_server(&third.endpoint().group(game)).await?;
     for (_, heard) in &mut players {
         expect(heard, "ready").await?;
         expect(heard, "go").await?;

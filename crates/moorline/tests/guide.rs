@@ -1,4 +1,4 @@
-//! The guide's code is the example `backend`, which `cargo test` runs. Users copy it, so it must be right under faults.
+//! Users copy the example `backend`, which `cargo test` runs, so it must be right under faults.
 
 #[expect(dead_code, reason = "only its gateway and its phone are tested")]
 #[path = "../examples/backend.rs"]
@@ -10,14 +10,6 @@ use moorline::{Connection, ConnectionError};
 use support::*;
 
 const LAST_WORDS: &[u8] = b"R\0\0\0\0\0\0\0\x07\0\0\0\x03bye";
-
-#[test]
-fn the_guides_blocks_are_the_whole_example() {
-    let blocks = include_str!("../../../docs/raw-backend.md").split("```rust\n").skip(1);
-    let program = Vec::from_iter(blocks.map(|rest| rest.split_once("```").unwrap().0)).join("\n");
-    let (_heading, example) = include_str!("../examples/backend.rs").split_once("\n\n").unwrap();
-    assert_eq!(program, example);
-}
 
 /// The gateway's tasks begin only once `speak` has returned, as on a busy machine.
 async fn assert_last_words_are_heard(speak: impl AsyncFnOnce(&Connection)) {

@@ -72,25 +72,30 @@ impl Group {
 
 impl Endpoint {
     /// The group with this name, which is made if there is none. It lasts while it has a handle or a member.
-    pub fn group(&self, name: u64) -> Group {
-        self.group_in(Scope::Local, name)
-    }
-
-    /// The group with this name on all the gateways of the cluster, which is another than [`Self::group`] gives.
-    /// An endpoint that is not set up for a cluster gives that one.
     ///
-    /// It is used by the same calls, and differs in these ways:
+    /// In a cluster it is one group on all the gateways, and differs from [a local one](Self::local_group) in these ways:
     /// - A member gets every message from some point on, in the one order, or its stream is reset with
     ///   [`SendError::GroupLost`](crate::SendError::GroupLost). If a message of its own is lost, its stream is stopped too.
-    /// - Joining can take a round trip to another gateway. [`Turn::join_with`](crate::Turn::join_with) tells the peer when it is done.
+    /// - Joining takes a round trip to its log, so it needs [`Turn::join_with`](crate::Turn::join_with), whose greeting
+    ///   tells the peer when it is done.
     /// - A message is accepted before it is safe. The FIN that follows [`Member::finish`](crate::Member::finish)
     ///   confirms a member's messages, and [`Publisher::confirmed`](crate::Publisher::confirmed) a game server's.
     /// - Messages, joins, FINs and closes keep the order of their calls on each gateway. Another gateway's message is sure
-    ///   to come first only once it is confirmed, so a member's close takes a round trip to the home.
+    ///   to come first only once it is confirmed, so a member's close takes a round trip to the log.
     /// - A publisher with 64 KiB unconfirmed gets [`Full`](crate::Full). A message over 256 MiB panics.
     /// - A member does not keep its connection from [moving to another gateway](crate::Turn::move_to_gateway).
-    pub fn cluster_group(&self, name: u64) -> Group {
+    pub fn group(&self, name: u64) -> Group {
         self.group_in(if self.spanning().is_some() { Scope::Cluster } else { Scope::Local }, name)
+    }
+
+    /// The group with this name on this endpoint alone. Outside a cluster that is what [`Self::group`] gives.
+    pub fn local_group(&self, name: u64) -> Group {
+        self.group_in(Scope::Local, name)
+    }
+
+    #[doc(hidden)]
+    pub fn cluster_group(&self, name: u64) -> Group {
+        self.group(name)
     }
 
     pub(crate) fn group_in(&self, scope: Scope, name: u64) -> Group {
@@ -146,9 +151,22 @@ impl ConnectionRef {
         self.endpoint.group(name)
     }
 
-    /// See [`Endpoint::cluster_group`].
+    /// See [`Endpoint::local_group`].
+    pub fn local_group(&self, name: u64) -> Group {
+        self.endpoint.local_group(name)
+    }
+
+    #[doc(hidden)]
     pub fn cluster_group(&self, name: u64) -> Group {
-        self.endpoint.cluster_group(name)
+        self.group(name)
+    }
+}
+
+impl Group {
+    /// Whether a join takes effect at its call, and so needs no greeting.
+    #[doc(hidden)]
+    pub fn check_joins_at_once(&self) -> Result<(), crate::SendError> {
+        if self.spans_cluster() { Err(crate::SendError::NoGreeting) } else { Ok(()) }
     }
 }
 

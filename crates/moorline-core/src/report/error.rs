@@ -215,7 +215,13 @@ pub enum SendError {
     /// The group that it was to join belongs to another endpoint. The stream is as it was.
     #[error("the group belongs to another endpoint")]
     ForeignGroup,
-    /// A group that spans the cluster has lost its log or its home, so the stream was reset. What its member published
+    /// A join to a group that spans a cluster takes a round trip, and only a greeting tells the peer from when it hears
+    /// all. The stream is as it was.
+    #[error(
+        "a group that spans a cluster needs `join_with`, whose greeting may be empty. For a group of one gateway, call `local_group`"
+    )]
+    NoGreeting,
+    /// A group that spans the cluster has lost its log, or this gateway cannot reach it, so the stream was reset. What its member published
     /// may not have arrived. Joining again with another stream can work at once.
     #[error("the group's messages can no longer be given without a gap")]
     GroupLost,

@@ -264,5 +264,5 @@ saved!(enum ConnectionError => ConnectionError<'a> {
     HandshakeTimedOut, Unreachable { reason }, VersionMismatch, EndpointStopped, Moved, MoveUnanswered,
 } else Unknown);
 saved!(enum SendError => SendError<'a> {
-    Stopped(code), Reset(code), Overflow, NotOpen, ForeignGroup, GroupLost, Connection(error),
+    Stopped(code), Reset(code), Overflow, NotOpen, ForeignGroup, GroupLost, NoGreeting, Connection(error),
 } else Unknown);

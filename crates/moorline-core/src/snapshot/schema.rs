@@ -747,6 +747,7 @@ schema! {
         5 ForeignGroup,
         6 Connection { 1 error: ConnectionError<'a> },
         7 GroupLost,
+        8 NoGreeting,
     }
 }
 

@@ -9,7 +9,7 @@ fn a_queued_close_follows_what_the_handler_publishes_for_an_earlier_message() {
     for spans_cluster in [false, true] {
         let mut stage = Stage::new();
         let player = stage.connect(1);
-        let group = if spans_cluster { stage.group(1) } else { stage.endpoint(1).group(7) };
+        let group = if spans_cluster { stage.group(1) } else { stage.endpoint(1).local_group(7) };
         player.join(group.clone());
         stage.run(300 * MS);
         player.cue(move |_, ends| {

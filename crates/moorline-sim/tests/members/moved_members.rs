@@ -18,7 +18,7 @@ fn a_member_that_moves_after_it_has_finished_gets_its_rest_and_its_fin_and_nothi
         player.cue(|turn, _| turn.move_to_gateway(2));
         stage.run(300 * MS);
         stage.check_move_behind_unconfirmed();
-        stage.endpoint(2).group(stage.room).publish(b"local").unwrap();
+        stage.endpoint(2).local_group(stage.room).publish(b"local").unwrap();
         player.ends().member.take_if(|_| is_dropped);
         stage.run(50 * MS);
         stage.pause_home(false);

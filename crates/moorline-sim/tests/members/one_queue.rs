@@ -56,7 +56,7 @@ fn a_close_delivers_what_was_published_just_before_it() {
         let mut stage = Stage::new();
         let (player, group) = (if has_just_joined { stage.connect(1) } else { stage.member(1) }, stage.group(1));
         player.cue(move |turn, ends| {
-            ends.member.get_or_insert_with(|| turn.join(STREAM, &group).unwrap());
+            ends.member.get_or_insert_with(|| turn.join_with(STREAM, &group, &[]).unwrap());
             group.publish(b"result").unwrap();
             turn.close(0, "");
             ends.member.take_if(|_| drops_member);
@@ -86,7 +86,7 @@ fn a_close_from_another_thread_delivers_nothing_that_is_published_after_its_call
     for spans_cluster in [false, true] {
         let mut stage = Stage::new();
         let player = stage.connect(1);
-        let group = if spans_cluster { stage.group(1) } else { stage.endpoint(1).group(7) };
+        let group = if spans_cluster { stage.group(1) } else { stage.endpoint(1).local_group(7) };
         player.join(group.clone());
         stage.run(300 * MS);
         group.publish(b"result").unwrap();

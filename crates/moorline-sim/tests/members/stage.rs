@@ -50,7 +50,7 @@ impl Player {
     }
 
     pub fn join(&self, group: Group) {
-        self.cue(move |turn, ends| ends.member = Some(turn.join(STREAM, &group).unwrap()));
+        self.cue(move |turn, ends| ends.member = Some(turn.join_with(STREAM, &group, &[]).unwrap()));
     }
 
     pub fn say(&self, message: &[u8]) -> bool {

@@ -40,7 +40,7 @@ fn nor_does_it_pass_a_message_in_a_group_that_it_has_not_joined() {
 #[test]
 fn a_connection_whose_record_has_waited_in_vain_is_served_where_it_was() {
     let mut stage = Stage::new();
-    let (mover, local) = (stage.connect(1), stage.endpoint(1).group(7));
+    let (mover, local) = (stage.connect(1), stage.endpoint(1).local_group(7));
     stage.pause_home(true);
     stage.group(1).publish(b"stuck").unwrap();
     mover.cue(|turn, _| turn.move_to_gateway(2));

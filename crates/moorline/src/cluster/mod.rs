@@ -1,4 +1,4 @@
-//! A cluster that runs itself: see [`ServerBuilder::join_cluster`], and docs/running-a-cluster.md.
+//! A cluster that runs itself: see [`ServerBuilder::join_cluster`], and docs/cluster.md.
 //!
 //! The functions here are an operator's. Each names one gateway by its usual address, proves the keyring, and blocks for
 //! a few seconds at most.
@@ -53,7 +53,7 @@ impl Join {
 }
 
 impl ServerBuilder {
-    /// Makes this server a gateway of the cluster that its seeds are in. Its [groups](crate::Endpoint::cluster_group) then
+    /// Makes this server a gateway of the cluster that its seeds are in. Its [groups](crate::Endpoint::group) then
     /// span the cluster, and packets for the others' connections are forwarded to them.
     ///
     /// It needs Linux, a [keyring](Self::keyring), and a [state directory](Self::state_dir) of its own that outlives the

@@ -6,15 +6,20 @@ use crate::{Group, Member, SendError, StreamId};
 use std::sync::{Arc, Weak};
 
 impl Connection {
-    /// The group with this name among those of its listener or client. It is made if there is none.
+    /// The group with this name among those of its listener or client, or of its listener's cluster.
+    /// See [`Endpoint::group`](crate::Endpoint::group).
     pub fn group(&self, name: u64) -> Group {
         self.hold.connection.group(name)
     }
 
-    /// The group with this name on all the gateways of its listener's cluster.
-    /// See [`Endpoint::cluster_group`](crate::Endpoint::cluster_group).
+    /// See [`Endpoint::local_group`](crate::Endpoint::local_group).
+    pub fn local_group(&self, name: u64) -> Group {
+        self.hold.connection.local_group(name)
+    }
+
+    #[doc(hidden)]
     pub fn cluster_group(&self, name: u64) -> Group {
-        self.hold.connection.cluster_group(name)
+        self.group(name)
     }
 }
 
@@ -30,7 +35,10 @@ impl SendStream {
     ///
     /// A member keeps its connection from moving, unless it is [parked](crate::Park) with this half. After a take-over,
     /// joining the same group again gives back the stream's place, with no message lost.
+    ///
+    /// A group that spans a cluster gives [`SendError::NoGreeting`], and needs [`Self::join_with`].
     pub fn join(&mut self, group: &Group) -> Result<Member, SendError> {
+        group.check_joins_at_once()?;
         self.join_with(group, &[])
     }
 

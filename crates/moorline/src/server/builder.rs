@@ -41,6 +41,7 @@ pub enum Datapath {
 #[diagnostic::on_unimplemented(
     message = "a cluster no longer runs on a list: call `join_cluster` and `state_dir`, and found it once with `moorline::cluster::init`",
     label = "give these addresses to `Join::seeds`",
+    note = "`group` now spans the cluster, so call `local_group` for a group of one gateway",
     note = "it cannot mix with a running cluster of 0.2.1: start a second one, and drain the first. CHANGELOG.md has the steps"
 )]
 pub trait GatewayList {}

@@ -23,7 +23,8 @@ fn message(sender: usize, number: u16) -> Message {
 async fn relay(connection: Connection, room: u64) {
     let (mut send, mut recv) = connection.accept_bi().await.unwrap();
     recv.read_u8().await.unwrap();
-    let (member, mut message) = (send.join_with(&connection.cluster_group(room), b"!").unwrap(), message(0, 0));
+    assert_eq!(send.join(&connection.group(room)).err(), Some(SendError::NoGreeting));
+    let (member, mut message) = (send.join_with(&connection.group(room), b"!").unwrap(), message(0, 0));
     while recv.read_exact(&mut message).await.is_ok() {
         member.publish_or_wait(&message).await.unwrap();
     }
@@ -67,7 +68,7 @@ async fn members_on_three_gateways_hear_each_other_and_a_game_server_in_one_orde
             relays.spawn(relay(listener.accept().await.unwrap(), 7));
         }
         all_in.wait().await;
-        let (room, namesake) = (listeners[0].endpoint().cluster_group(7), listeners[0].endpoint().group(7));
+        let (room, namesake) = (listeners[0].endpoint().group(7), listeners[0].endpoint().local_group(7));
         assert_eq!([room.members(), namesake.members()], [2, 0]);
         let mut publisher = room.publisher();
         for number in 0..MESSAGES {

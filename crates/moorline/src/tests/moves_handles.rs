@@ -133,20 +133,20 @@ async fn one_that_is_refused_is_accepted_again_with_its_unread_bytes_although_th
 async fn a_member_of_a_cluster_group_moves_and_misses_nothing() {
     let (scene, connection) = Scene::new(|id| carrying(id).moves_unread(true)).await;
     let [(_upload, mut heard), (mut send, recv)] = scene.stream(&connection).await;
-    let member = send.join_with(&connection.cluster_group(7), b"!").unwrap();
+    let member = send.join_with(&connection.group(7), b"!").unwrap();
     assert_eq!(patiently(heard.read_u8()).await.unwrap(), b'!');
     // Tasks on both gateways could publish what is unread.
     let parked = (send, recv, member).park("");
     scene.expect_stay(&connection).await;
     let (send, mut recv, member) = patiently(parked.resume()).await.unwrap();
     assert_eq!(patiently(recv.read_u16()).await.unwrap().to_be_bytes(), *b"ab");
-    let (_parked, room) = ((send, recv, member).park(""), scene.listeners[2].endpoint().cluster_group(7));
+    let (_parked, room) = ((send, recv, member).park(""), scene.listeners[2].endpoint().group(7));
     room.publish(b"a").unwrap();
     connection.move_to_gateway(1);
     let moved = scene.accept(1).await;
     room.publish(b"b").unwrap();
     let (mut send, _recv) = moved.accept_bi().await.unwrap();
-    let _member = send.join_with(&moved.cluster_group(7), b"!").unwrap();
+    let _member = send.join_with(&moved.group(7), b"!").unwrap();
     room.publish(b"cd").unwrap();
     assert_eq!(patiently(heard.read_u32()).await.unwrap().to_be_bytes(), *b"abcd");
 }
@@ -212,7 +212,7 @@ async fn tasks_that_always_overlap_survive_an_evacuation() {
 async fn an_evacuation_waits_for_the_task_that_relays_a_closed_connections_last_message() {
     let (scene, connection) = Scene::new(carrying).await;
     let [phone, (mut send, mut recv)] = scene.stream(&connection).await;
-    let member = send.join(&connection.cluster_group(7)).unwrap();
+    let member = send.join_with(&connection.group(7), b"").unwrap();
     patiently(scene.phone.close(0, "")).await.unwrap();
     drop(phone);
     let _task = tokio::spawn(async move {

@@ -221,7 +221,7 @@ impl Handler for Served {
         }
         if record.plan.joins && self.member.is_none() {
             let (stream, group) =
-                (turn.open_stream(Direction::Unidirectional).expect("it is the first"), turn.group(1));
+                (turn.open_stream(Direction::Unidirectional).expect("it is the first"), turn.local_group(1));
             self.member = turn.join(stream, &group).ok();
         }
         let rtt_min = turn.stats().rtt_min.as_micros() as u64;
