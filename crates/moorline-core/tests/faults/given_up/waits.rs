@@ -388,24 +388,21 @@ fn a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_
     assert_eq!(end_after_a_lost_close(), ConnectionError::Reset);
 }
 
+/// known-13
 #[test]
-#[should_panic(expected = "the code was lost")]
-fn a_quiet_peer_that_loses_a_close_still_gets_its_code() {
-    assert!(matches!(end_after_a_lost_close(), ConnectionError::PeerClosed { code: 7, .. }), "the code was lost");
-}
-
-#[test]
-fn a_quiet_phone_gets_its_servers_code_after_an_outage_that_ends_within_the_close() {
-    for outage in [RTT, SECOND, 6 * SECOND] {
+fn a_quiet_peer_gets_the_code_of_any_close_after_an_outage_that_ends_within_the_close_timeout() {
+    let cases = [RTT, SECOND, 6 * SECOND].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((outage, is_abort), is_clients) in cases.flat_map(|it| [(it, false), (it, true)]) {
         let (mut world, client, server) = World::connected(|_| {});
+        let (closer, peer) = if is_clients { (client, server) } else { (server, client) };
         world.quieten();
         world.lose(|_| true);
-        server.connection.close(7, "").unwrap();
+        if is_abort { closer.connection.abort(7, "") } else { closer.connection.close(7, "") }.unwrap();
         world.run_for(outage);
         world.heal();
-        world.expect(SECOND + outage / 2, |_| client.error().is_some());
-        assert!(matches!(client.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
-        world.expect(SECOND, |world| world[SERVER].endpoint.is_idle());
+        world.expect(SECOND + outage / 2, |_| peer.error().is_some());
+        assert!(matches!(peer.error(), Some(ConnectionError::PeerClosed { code: 7, .. })));
+        world.expect(SECOND, |world| [SERVER, CLIENT].iter().all(|&host| world[host].endpoint.is_idle()));
     }
 }
 
