@@ -45,8 +45,17 @@ pub struct LateMarks {
     pub(super) taken: AtomicU64,
     /// What was taken after this has overfilled a group, and still keeps the old process's publishers waiting.
     pub(super) released: AtomicU64,
-    /// Behind the last member's finish. A writer need not set it.
+    /// Behind the last member's finish, or close. A writer need not set it.
     pub(super) finished: AtomicU64,
+    /// It is 1 while the writer's application may have more to store or relay. A writer need not set it.
+    pub(super) is_at_work: AtomicU64,
+}
+
+impl LateMarks {
+    /// Whether the old process has yet to complete its hand-over. If it has ended so, it may have lost data.
+    pub fn is_at_work(&self) -> bool {
+        self.is_at_work.load(SeqCst) != 0
+    }
 }
 
 #[derive(Default)]
@@ -59,8 +68,10 @@ pub(super) struct Inherited {
 struct State {
     /// The oldest first.
     logs: Vec<Reader>,
-    /// While it is not known which process will serve, none reads.
+    /// While it is not known which process will serve, none takes an item.
     is_suspended: bool,
+    /// A successor that has all records and logs may read on even so, since its state is void unless it commits.
+    may_read_ahead: bool,
     /// The members that have left meanwhile, each with the stamp before which it is owed the logs' publications.
     leavers: Vec<(u64, Key, Leaving)>,
     /// The groups that take no message meanwhile, since such a member would hear it.
@@ -78,6 +89,9 @@ pub(crate) enum Leaving {
 
 struct Reader {
     log: Arc<dyn LateLog>,
+    taken: u64,
+    /// Until the commit, the marks and the bytes are the predecessor's.
+    is_owned: bool,
     /// By name, what groups have taken although they were full.
     debts: BTreeMap<u64, usize>,
     /// The slots whose queues have an [`Operation::Overtaking`].
@@ -92,7 +106,7 @@ thread_local!(static IS_READING: Cell<bool> = const { Cell::new(false) });
 
 impl Reader {
     fn has_unread(&self) -> bool {
-        self.log.marks().taken.load(SeqCst) < self.log.marks().written.load(SeqCst)
+        self.taken < self.log.marks().written.load(SeqCst)
     }
 
     /// In this order, since the writer may add a last item.
@@ -100,14 +114,10 @@ impl Reader {
         self.is_unreadable || !self.log.has_writer() && !self.has_unread()
     }
 
-    fn taken(&self) -> u64 {
-        self.log.marks().taken.load(SeqCst)
-    }
-
     /// While it is suspended: whether an unread item is for that group. Each is looked at once, however many members ask.
     fn has_publication(&mut self, name: u64) -> bool {
         let end = self.log.marks().written.load(SeqCst);
-        self.scanned = self.scanned.max(self.taken());
+        self.scanned = self.scanned.max(self.taken);
         while self.scanned < end
             && let Some((_, len)) = self.peek(self.scanned)
         {
@@ -144,9 +154,12 @@ impl Reader {
     }
 
     fn release(&self) {
-        let marks = self.log.marks();
-        if self.debts.is_empty() {
-            marks.released.store(marks.taken.load(SeqCst), SeqCst);
+        if self.is_owned {
+            self.log.marks().taken.store(self.taken, SeqCst);
+            if self.debts.is_empty() {
+                self.log.marks().released.store(self.taken, SeqCst);
+            }
+            self.log.discard_before(self.taken);
         }
     }
 }
@@ -158,13 +171,23 @@ fn goes_ahead(late: &Operation, stamp: u64, queued: &Operation) -> bool {
 }
 
 impl Endpoint {
-    /// In a successor, before its commit. It reads none before [`Self::resume_late_logs`].
+    /// In a successor, before its commit. The predecessor's own log `is_last`, and follows all records.
     #[doc(hidden)]
-    pub fn inherit_late_log(&self, log: Arc<dyn LateLog>) {
+    pub fn inherit_late_log(&self, log: Arc<dyn LateLog>, is_last: bool) {
         let mut state = lock(&self.0.inherited.state);
         let (debts, overtaken, published_to) = Default::default();
-        state.logs.push(Reader { log, debts, overtaken, published_to, scanned: 0, is_unreadable: false });
-        state.is_suspended = true;
+        let (taken, is_owned) = (log.marks().taken.load(SeqCst), false);
+        state.logs.push(Reader {
+            log,
+            taken,
+            is_owned,
+            debts,
+            overtaken,
+            published_to,
+            scanned: 0,
+            is_unreadable: false,
+        });
+        (state.is_suspended, state.may_read_ahead) = (true, is_last);
         self.0.inherited.has_any.store(true, SeqCst);
     }
 
@@ -178,20 +201,30 @@ impl Endpoint {
     #[doc(hidden)]
     pub fn resume_late_logs(&self) {
         self.with_late_logs(|state| {
-            state.is_suspended = false;
-            state.leavers.sort_by_key(|&(stamp, ..)| stamp);
-            for (stamp, connection, leaving) in std::mem::take(&mut state.leavers) {
-                _ = self.read_logs(&mut state.logs, None, stamp);
-                self.end_ahead(connection, leaving);
-            }
-            _ = self.read_logs(&mut state.logs, None, u64::MAX);
+            state.may_read_ahead = false;
             for reader in &mut state.logs {
-                reader.overtaken.clear();
-                reader.published_to.clear();
+                reader.is_owned = true;
+                reader.release();
             }
-            state.closed.drain(..).for_each(|group| group.resume());
+            self.take_all_late(state);
         });
         lock(&self.0.inherited.state).is_suspended = false;
+    }
+
+    /// Takes all that the logs hold.
+    fn take_all_late(&self, state: &mut State) {
+        state.is_suspended = false;
+        state.leavers.sort_by_key(|&(stamp, ..)| stamp);
+        for (stamp, connection, leaving) in std::mem::take(&mut state.leavers) {
+            _ = self.read_logs(&mut state.logs, None, stamp);
+            self.end_ahead(connection, leaving);
+        }
+        _ = self.read_logs(&mut state.logs, None, u64::MAX);
+        for reader in &mut state.logs {
+            reader.overtaken.clear();
+            reader.published_to.clear();
+        }
+        state.closed.drain(..).for_each(|group| group.resume());
     }
 
     /// They are another process's now, or nobody's.
@@ -235,9 +268,10 @@ impl Endpoint {
     /// Ahead of this process's own publication, which a member that an earlier process has finished must not hear.
     #[inline]
     pub(crate) fn catch_up_with_finishes(&self) {
-        self.with_late_logs(|State { logs, is_suspended, .. }| {
-            if !*is_suspended && logs.iter().any(|it| it.taken() < it.log.marks().finished.load(SeqCst)) {
-                _ = self.read_logs(logs, None, u64::MAX);
+        self.with_late_logs(|state| {
+            let may_read = !state.is_suspended || state.may_read_ahead;
+            if may_read && state.logs.iter().any(|it| it.taken < it.log.marks().finished.load(SeqCst)) {
+                self.take_all_late(state);
             }
         });
     }
@@ -299,11 +333,12 @@ impl Endpoint {
         }
         // Whatever was accepted before one of these has been written by now, and so is found ahead of it.
         let goals = Vec::from_iter(readers.iter().map(|reader| reader.log.marks().written.load(SeqCst)));
+        let burst = readers.iter().zip(&goals).map(|(reader, goal)| goal - reader.taken).sum();
         let (mut is_held, mut forced_until) = (vec![false; readers.len()], None);
-        let is_due = |reader: &Reader, goal| !reader.is_unreadable && reader.taken() < goal;
+        let is_due = |reader: &Reader, goal| !reader.is_unreadable && reader.taken < goal;
         while (0..readers.len()).any(|index| !is_held[index] && is_due(&readers[index], goals[index])) {
             let free = readers.iter_mut().enumerate().filter(|&(index, _)| !is_held[index]);
-            let heads = free.filter_map(|(index, reader)| Some((reader.peek(reader.taken())?, index)));
+            let heads = free.filter_map(|(index, reader)| Some((reader.peek(reader.taken)?, index)));
             let heads = heads.filter(|&((stamp, _), _)| stamp <= until);
             let Some(((stamp, len), index)) = heads.min_by_key(|&((stamp, _), _)| stamp) else { break };
             let (reader, task) = (&mut readers[index], task.filter(|_| Some(stamp) > forced_until));
@@ -312,14 +347,14 @@ impl Endpoint {
                 continue;
             }
             let mut written = vec![0; len as usize];
-            let is_read = reader.log.read_at(reader.taken() + HEAD_LEN, &mut written);
+            let is_read = reader.log.read_at(reader.taken + HEAD_LEN, &mut written);
             match is_read.then(|| Item::read(&written).ok()).flatten() {
                 None => reader.give_up(),
                 Some(Item::Operation(_, operation)) if operation.is_ending() && is_held.contains(&true) => {
                     forced_until = Some(stamp);
                     is_held.fill(false);
                 }
-                Some(item) => is_held[index] = self.take_item(reader, item, (stamp, len), task).is_pending(),
+                Some(item) => is_held[index] = self.take_item(reader, item, (stamp, len), burst, task).is_pending(),
             }
         }
         let is_in_debt = readers.iter().any(|reader| !reader.debts.is_empty());
@@ -331,12 +366,13 @@ impl Endpoint {
         reader: &mut Reader,
         item: Item<'_>,
         (stamp, len): (u64, u32),
+        burst: u64,
         task: Option<&Context<'_>>,
     ) -> Poll<()> {
         match item {
             Item::Operation(key, operation) => {
                 let goes_ahead = |late: &_, queued: &_| goes_ahead(late, stamp, queued);
-                self.push_late(key, operation, reader.overtaken.contains(&key.slot).then_some(&goes_ahead));
+                self.push_late(key, operation, burst, reader.overtaken.contains(&key.slot).then_some(&goes_ahead));
             }
             Item::Publication { group, sender, message } => match task {
                 Some(context) => ready!(self.group(group).poll_publish_late(context, sender, message)),
@@ -344,9 +380,8 @@ impl Endpoint {
                 None => *reader.debts.entry(group).or_default() += message.len(),
             },
         }
-        reader.log.marks().taken.store(reader.taken() + HEAD_LEN + u64::from(len), SeqCst);
+        reader.taken += HEAD_LEN + u64::from(len);
         reader.release();
-        reader.log.discard_before(reader.taken());
         Poll::Ready(())
     }
 

@@ -78,7 +78,7 @@ impl Operation {
             Self::Overtaking(stream, stamp) => call(OVERTAKING, stream.map_or(NONE, |it| it.0), stamp, &[]),
             Self::Fail(_) => call(REPLACED, 0, 0, &[]),
             // A group's record says what each member is owed, and unread bytes are offered again.
-            Self::Supply(_) | Self::ResumeReading(_) | Self::Excuse(..) => Passage::Needless,
+            Self::Supply(_) | Self::ResumeReading(_) | Self::Excuse { .. } => Passage::Needless,
             Self::RunUnlessMoved(_) | Self::AwaitRoom(..) | Self::AwaitStreams(..) | Self::AskForStreams(_) => {
                 Passage::Needless
             }

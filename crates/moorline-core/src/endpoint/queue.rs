@@ -28,6 +28,8 @@ pub(crate) enum Cost {
     Reserved(usize),
     Control(usize),
     Posted(usize),
+    /// Makes room for the post that follows, whose bytes were in memory already. Never refused.
+    Excuse(usize),
     Droppable(usize),
     /// Droppable too, and taken even by a connection that has ended.
     Packet(usize),
@@ -117,6 +119,12 @@ impl<O: Queued> Queue<O> {
         let add = |used: u32, size: usize| used.saturating_add(size.try_into().unwrap_or(u32::MAX));
         match operation.cost() {
             Cost::Reserved(_) | Cost::Last => true,
+            Cost::Excuse(size) => {
+                if self.posted != u32::MAX && memory.total() < memory.pressure_from {
+                    self.posted = self.posted.saturating_sub(size.try_into().unwrap_or(u32::MAX));
+                }
+                true
+            }
             Cost::Control(_) => self.operations.len() < OPERATIONS_MAX,
             Cost::Posted(size) => {
                 let is_pressed = self.posted >= POSTED_MAX_UNDER_PRESSURE && memory.total() >= memory.pressure_from;

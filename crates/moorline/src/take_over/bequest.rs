@@ -76,7 +76,8 @@ impl Bequest {
         let thread = thread::Builder::new().name("hand-over".into()).spawn(move || {
             let Ok((mut predecessor, hooks)) = opened.recv() else { return };
             let (endpoint, is_over) = (predecessor.endpoint.clone(), predecessor.is_over.clone());
-            let reception = Reception { endpoint, logs: predecessor.estate.logs.clone(), is_over, calls };
+            let (logs, succession) = (predecessor.estate.logs.clone(), predecessor.succession.clone());
+            let reception = Reception { endpoint, logs, succession, is_over, calls };
             _ = open_reception.send((reception, Arc::downgrade(&predecessor.estate.listener)));
             let departure = await_successor(&mut predecessor, &shared, &called);
             *lock(&predecessor.is_over) = true;

@@ -56,6 +56,7 @@ impl Departure {
         leave_hints();
         self.await_application();
         let is_complete = self.deliver();
+        is_complete.then(|| self.late().complete());
         self.succession.set_departing(false);
         // Not sooner, since a program on the handles may exit when its `accept` ends.
         self.succession.annex().inspect(|_| self.endpoint.stop_accepting());

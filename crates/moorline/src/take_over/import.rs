@@ -120,10 +120,10 @@ impl Import {
 
     /// Imports the commit's records. An ending among them follows what the older logs hold, and not the predecessor's.
     pub fn last(&mut self, records: &[u8], endpoint: &Endpoint) -> io::Result<()> {
-        self.older_logs.drain(..).for_each(|log| endpoint.inherit_late_log(log));
+        self.older_logs.drain(..).for_each(|log| endpoint.inherit_late_log(log, false));
         self.sorter.sort(records, &mut self.shares).map_err(unfit)?;
         self.give(0)?;
-        self.last_log.take().into_iter().for_each(|log| endpoint.inherit_late_log(log));
+        self.last_log.take().into_iter().for_each(|log| endpoint.inherit_late_log(log, true));
         Ok(())
     }
 

@@ -3,9 +3,10 @@
 
 use super::messages::{self, AMENDMENT, HELLO, LATE, PASSING, READ_ON, unfit};
 use super::{late, patiently, unparker};
+use crate::succession::Succession;
 use crate::sync::lock;
 use moorline_core::Endpoint;
-use moorline_core::take_over::Unfit;
+use moorline_core::take_over::{LateLog, Unfit};
 use moorline_io::{Line, LineListener, Message};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -24,6 +25,7 @@ const READ_LOGS_EVERY: Duration = Duration::from_millis(50);
 pub(super) struct Reception {
     pub endpoint: Endpoint,
     pub logs: late::Logs,
+    pub succession: Arc<Succession>,
     /// The server takes no more calls. Nothing late is applied while it is locked, as it is from a freeze's last round on.
     pub is_over: Arc<Mutex<bool>>,
     /// Each with its first message. The server's drop sends `None`.
@@ -54,10 +56,19 @@ impl Reception {
     /// On a thread of its own, since a caller can hold this one up. It ends with the logs.
     fn watch_logs(&self) {
         let (endpoint, logs) = (self.endpoint.clone(), self.logs.clone());
+        let (succession, is_over) = (self.succession.clone(), self.is_over.clone());
+        // A log that is held here passes to the next successor, so one of the two tells its application.
+        let mut at_work = Vec::from_iter(logs.iter().filter_map(Weak::upgrade));
         let watch = move || {
             let waker = unparker();
             while logs.iter().any(|log| log.strong_count() > 0) {
+                let ended =
+                    Vec::from_iter(at_work.extract_if(.., |log| !succession.is_starting() && !log.has_writer()));
                 _ = endpoint.poll_late_logs(&Context::from_waker(&waker));
+                if *lock(&is_over) {
+                    return;
+                }
+                ended.into_iter().filter(|log| log.marks().is_at_work()).for_each(|_log| succession.tell_of_loss());
                 thread::park_timeout(READ_LOGS_EVERY);
             }
         };

@@ -244,3 +244,41 @@ async fn what_a_task_that_stayed_adds_to_the_shared_state_is_added_to_the_succes
     patiently(old.accept()).await.unwrap_err();
     assert_eq!(after.0.load(SeqCst), 111);
 }
+
+/// known-4. The old server is this test again, in a process of its own.
+#[test]
+fn a_successor_hears_if_a_replaced_process_is_killed_before_its_hand_over_is_complete() {
+    use std::io::{BufRead, BufReader};
+    use std::process::{Command, Stdio};
+    const IS_BUSY: &str = "MOORLINE_TEST_OLD_SERVER_IS_BUSY";
+    if let Ok(is_busy) = std::env::var(IS_BUSY) {
+        let await_parent = || _ = std::io::stdin().read_line(&mut String::new());
+        let builder = server().hand_over(|_| eprintln!("says done")).on_replaced(move |_| {
+            if is_busy == "true" {
+                eprintln!("says busy");
+                await_parent();
+            }
+        });
+        let server = builder.serve(ANY_PORT, echo).unwrap();
+        eprintln!("says {}", server.local_addr());
+        return await_parent();
+    }
+    for (is_busy, deploys) in [(true, 1), (true, 2), (false, 1)] {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args([std::thread::current().name().unwrap(), "--exact", "--nocapture"]);
+        command.env(IS_BUSY, is_busy.to_string()).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut old = command.spawn().unwrap();
+        let lines = BufReader::new(old.stderr.take().unwrap()).lines();
+        let mut said = lines.filter_map(|line| Some(line.unwrap().strip_prefix("says ")?.to_owned()));
+        let (address, (tell, told)) = (said.next().unwrap().parse().unwrap(), mpsc::channel());
+        let start = |number| {
+            let (tell, builder) = (tell.clone(), server().take_over(true).hand_over(|_| {}));
+            builder.on_predecessor_lost(move || _ = tell.send(number)).serve(address, echo).unwrap()
+        };
+        let _servers = Vec::from_iter((1..=deploys).map(start));
+        assert_eq!(said.next().unwrap(), if is_busy { "busy" } else { "done" });
+        old.kill().and_then(|()| old.wait()).unwrap();
+        let patience = Duration::from_millis(if is_busy { 60_000 } else { 500 });
+        assert_eq!(told.recv_timeout(patience).ok(), is_busy.then_some(deploys));
+    }
+}

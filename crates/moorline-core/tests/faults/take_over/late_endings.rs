@@ -357,27 +357,25 @@ fn a_writers_join_follows_what_an_earlier_process_has_posted() {
     Ending::Finish.check(&mut scene, &phone);
 }
 
-/// The bound on late posts is that of any others (journal/limits-of-take-overs.md).
+/// Only what the log has held at once is excused.
 #[test]
-fn a_backlog_of_20_mb_of_late_posts_resets_its_stream_as_it_does_without_a_deploy() {
-    for (deploys, megabytes) in [(true, 16), (false, 20), (true, 20)] {
-        let (mut scene, host, phone) = Ending::Finish.scene();
-        let first = host.latest();
-        deploys.then(|| scene.deploy());
-        scene.world.recording = false;
-        (0..100 * megabytes).for_each(|_| first.post(STREAM, vec![7; 10_000].into()).unwrap());
-        host.latest().run(|turn| _ = turn.finish(STREAM)).unwrap();
-        scene.world.run_for(30 * SECOND);
-        let (Reading { data, end }, endpoint) = (phone.read(STREAM), &scene.world[scene.gateway].endpoint);
-        let is_reset = matches!(end, Some(Err(_))) && endpoint.total(Metric::StreamOverflows) > 0;
-        let is_whole = (data.len(), end) == (megabytes * 1_000_000, Some(Ok(())));
-        assert!(if megabytes == 20 { is_reset } else { is_whole }, "{megabytes} MB, {deploys}");
+fn late_posts_that_outrun_their_reader_reset_its_stream_before_they_hold_more_than_a_burst() {
+    let (mut scene, host, phone) = Ending::Finish.scene();
+    let first = host.latest();
+    scene.deploy();
+    scene.world.recording = false;
+    for _ in 0..20 {
+        (0..100).for_each(|_| first.post(STREAM, vec![7; 10_000].into()).unwrap());
+        read_logs(&scene.world[scene.gateway].endpoint);
+        scene.world.run_for(MS);
     }
+    scene.world.run_for(SECOND);
+    assert!(matches!(phone.read_end(STREAM), Some(Err(_))));
+    assert_eq!(scene.world[scene.gateway].endpoint.total(Metric::StreamOverflows), 1);
 }
 
-/// A known issue: a log is read into the queue with no regard for its bound.
+/// ledges-10
 #[test]
-#[should_panic(expected = "a reader that keeps up was reset")]
 fn a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up() {
     let play = |is_paused: bool| {
         let (mut scene, host, phone) = Ending::Finish.scene();
@@ -627,9 +625,7 @@ fn a_members_finish_at_a_second_commit_is_not_dropped_while_an_older_log_is_unre
     Ending::MembersFinish.check(&mut scene, &phone);
 }
 
-/// A known issue: the logs are still suspended while `on_taken_over` runs.
 #[test]
-#[should_panic(expected = "it has heard more")]
 fn a_member_that_is_finished_after_the_last_records_does_not_hear_what_on_taken_over_publishes() {
     let (mut scene, host, phone) = Ending::MembersFinish.scene();
     let (mut member, successor) = (Some(host.take_member()), host.clone());
@@ -641,4 +637,19 @@ fn a_member_that_is_finished_after_the_last_records_does_not_hear_what_on_taken_
     scene.world.run_for(SECOND);
     assert_eq!(phone.read_end(STREAM), Some(Ok(())));
     assert!(phone.read(STREAM).data.is_empty(), "it has heard more");
+}
+
+#[test]
+fn what_a_successor_has_read_ahead_of_a_commit_that_fails_is_still_in_the_log() {
+    let (mut scene, host, phone) = Ending::MembersFinish.scene();
+    let (first, mut member) = (host.latest(), Some(host.take_member()));
+    scene.deploy();
+    let (successor, _second) = (host.clone(), host.take_member());
+    scene.before_commit = Box::new(move || {
+        Ending::MembersFinish.follow(&first, &first, || member.take().unwrap());
+        successor.latest().group(0).publish(b" secret").unwrap();
+    });
+    scene.fails_at_commit = true;
+    TakeOver::new(&mut scene, None).run().0.unwrap_err();
+    Ending::MembersFinish.check(&mut scene, &phone);
 }
