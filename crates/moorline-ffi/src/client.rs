@@ -193,6 +193,15 @@ fn next_event(registry: &mut Registry, woken: &Woken) -> Option<Event> {
     })
 }
 
+/// What the last release's header has in place of the macro.
+///
+/// cbindgen:ignore
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorline_client_poll(client: Client, event: *mut Event) -> Status {
+    // SAFETY: the header's rule for pointers, and that header's event has this size.
+    unsafe { moorline_client_poll_sized(client, event, Event::SIZE_MIN) }
+}
+
 /// Moves every connection to a new socket, as after a change of network. `address` is an IP address and a port, such
 /// as "192.0.2.7:0", or null for any. PATH_CHANGED follows for each connection that moves. One that may not, as for want
 /// of an unused ID, stays on the old socket until it may. On failure the old socket stays in use.
