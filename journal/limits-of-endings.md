@@ -1,21 +1,22 @@
 # Limits of endings
 
 Each of these was a known issue. Each section says what was fixed, and why the rest cannot be. Another model checked these arguments by reading, and repeated no run. It accepted known-8 as quinn's bug, pages-4 as Firefox's, known-6 as a limit, and partings-3 on one gateway as a stated limit.
-It did not accept known-13, since a client's single close and an abort's three repeats are choices, nor the stream that Firefox drops, which was seen only once. Those two stay among the known issues.
+It did not accept known-13, since a client's single close and an abort's three repeats were choices, nor the stream that Firefox drops, which had been seen only once. The first has since been fixed, and the second reproduced.
 
 ## known-13: a lost close
 
-**Fixed.** A server now repeats an abort within its closing period, until the client answers. It did so for a graceful close and a drain already. It costs no packet if the first is heard.
+**Fixed.** There is one rule for both ends and for both kinds of close. An end answers an application's close once, and repeats its own until it has that answer or a reset, within `close_timeout`.
+Before, a client sent its close once, and a server forgot an abort after three probe timeouts. A server's answer costs one packet for each connection.
+`a_quiet_peer_gets_the_code_of_any_close_after_an_outage_that_ends_within_the_close_timeout` plays both ends, both kinds and outages of up to 6 s.
+
+`close` still returns once its frame has left, and `wait_idle` awaits the answer. Waiting in `close` would cost every caller a round trip, and 10 s with a peer that has gone. A process that exits first is the dead end of the next paragraph.
 
 **The limit.** An end that closes must forget the connection at some time. Take the run in which every packet that it sends from its close until then is lost. Its peer receives exactly what it would
 if that end had died just before the close, so it cannot report the code. It gets a reset or a timeout, which is true, and explicit.
 
 The same goes for a stream that was read whole: its sender's last ACK is among those packets, so the sender cannot tell that run from one in which the stream's end was lost. It must report the error.
 
-**Not done, and no limit.** A client sends its close once, and again only in answer to a packet. Repeats would make the loss rarer. A server does not answer a close, so every client would send every repeat, or every server an answer.
-Most clients also exit at their close. We did not build it.
-
-`a_quiet_peer_that_loses_a_close_still_gets_its_code` loses every copy, and is expected to fail.
+`a_quiet_peer_that_loses_a_close_keeps_all_that_was_delivered_and_gets_a_true_error` loses every copy.
 
 ## known-6: `delivered` for a page
 
@@ -24,7 +25,18 @@ So the server receives the same packets whether the page reads or not, and must 
 
 A stream's `delivered` therefore means what it means for any peer: its transport has the bytes. A close never confirms a page, and `close_delivery` calls that `Unknown`. The count was not repeated on today's browsers.
 
-Firefox also drops an incoming stream if no read waits for one. That is its bug: the specification has the stream queued, and Chromium does that. It has no test here.
+## known-6: Firefox drops a stream
+
+It is Firefox 140's bug. `testbed/known/cases/pages/streams-without-a-read` shows it with aioquic as the server, so with no code of ours. That opens six streams of each kind, 300 ms apart, and sees all twelve acknowledged whole.
+One read waits for the first stream, none for the next four, and five for the last. It needs aioquic, and the browser as `firefox-esr` on the path. Each cell is one run.
+
+| Browser | Streams of each kind that the page got | With a read always waiting |
+|---|---|---|
+| Firefox 140.9 ESR, from conda-forge | **0 and 1** | all six |
+| Firefox 157, from conda-forge | all six | all six |
+| Chromium 156 | all six | not run |
+
+So it is worse than we had written: once a stream has had to wait, even one that a read awaits is not given. Firefox 153 was not run.
 
 ## pages-4: a reloaded Firefox page finishes a cut upload
 

@@ -1,10 +1,10 @@
-# Three limits of a take-over
+# Limits of a take-over
 
-These arguments are a model's. Another model checked them, and **accepted none whole**, so all three stay among the known issues:
+These arguments are a model's. Another model checked their first form, and accepted none whole:
 
-- known-4's loss is a limit, but its silence is a choice: the successor knows of the death, and tells its application nothing. And the last paragraph is wrong, since a sender whose handler was saved lives on, and gets no error.
-- ledges-10 needs some bound, but those bytes are already held in the log. Reading it as the stream drains would cure it.
-- known-59's argument refutes one cure. Parked bytes could go to shared memory as they are parked.
+- known-4's loss is a limit, but its silence was a choice. The successor now tells its application.
+- ledges-10 was no limit, and [is fixed](bugs/ledges-10-late-backlog-resets.md).
+- known-59's argument refutes one cure. Parked bytes could go to shared memory as they are parked. It stays among the known issues.
 
 ## known-4: a replaced process that is killed loses what it had yet to relay
 
@@ -29,21 +29,12 @@ These arguments are a model's. Another model checked them, and **accepted none w
 **If the successor ends first,** the receivers' connections end with it, each by a close, a reset or a timeout. No stream is left that could miss the message.
 A single process that drains while a task still stores does the same. The old process's calls fail once it has seen that end, and `is_complete` is false if any accepted one was not taken.
 
-**What a program can do.** The sender keeps a message until the application has answered it. The sender's connection always ends with an error here, so it knows to send again.
-Case `known-4` shows the limit.
+**The successor is told.** The log of late calls has a mark, which its writer clears when its hand-over is complete, and a lock, which ends with the process. A successor that finds the lock gone and the mark set logs an error,
+and calls `on_predecessor_lost`. It keeps the log until that call has returned, so a further take-over cannot lose the news. `a_successor_hears_if_a_replaced_process_is_killed_before_its_hand_over_is_complete` kills a real process, after one deploy and after two.
+A process of 0.2.1 sets no mark.
 
-## ledges-10: over 16 MiB of late posts reset their stream
-
-**Claim.** Some bound must reset a reader that would have kept up, and late posts have the same bound as any others.
-
-1. `post` never waits, and memory is finite. So if whoever takes the posts stands still, some post must fail. Dropping it would leave a hole, so the stream is reset.
-2. While the taker stands still, a quick reader and one that has stopped look alike, since neither is sent anything. So the bound cannot depend on the reader.
-3. In one process the taker is the worker, and a connection's queue holds 16 MiB (`POSTED_MAX`). After a hand-over the taker is the successor, which reads the log
-   into that same queue, and excuses up to as much in the stream's backlog. A program that overflows there would overflow without a deploy, behind a worker that stalls for as long.
-4. The phone gets a reset, and the successor's handler gets the error. Nothing is lost in silence.
-
-The number itself is a choice. [A higher one was tried](bugs/ledges-10-late-backlog-resets.md): an ending must fetch the whole log at once, so one slow reader could then hold half of the budget.
-`a_backlog_of_20_mb_of_late_posts_resets_its_stream_as_it_does_without_a_deploy` plays step 3. The expected failure stays until this argument has been checked.
+The library itself closes nothing. Every byte that a send had accepted has arrived, so no promise of its own is broken. Most such kills are of a process that only waits for a forgotten stream, and would cost every phone its connection.
+We had written that the sender's connection always ends here. That was wrong: one whose handler was saved lives on, and learns of the loss only from the application.
 
 ## known-59: large parked states can fail a take-over
 

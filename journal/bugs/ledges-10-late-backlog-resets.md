@@ -1,4 +1,4 @@
-# ledges-10 (open): a backlog of late posts resets a reader that keeps up
+# ledges-10: a backlog of late posts resets a reader that keeps up
 
 **Found by** a model that tested take-overs on real processes, just after [the log](../late-calls-in-shared-memory.md) was built.
 
@@ -9,9 +9,9 @@
 **What failed.** I exempted late posts from the queue's bound, up to half of the memory budget. The test still failed, at the backlog's bound. Lifting that too would let a slow
 reader hold the whole budget, since nothing tells a burst from a steady relay by the time it is applied. So I undid it.
 
-**What a cure needs.** The log would have to be read as each stream drains. But an ending must fetch all of it at once, or wait, and waiting is what [broke the fence](freezes-1-to-7-the-fence.md).
+**What we had guessed a cure needs.** That the log be read as each stream drains, which an ending cannot wait for. We then argued that it is a limit, and a second reader refused that.
 
-**Tests.** `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` is expected to fail. Its control, in which the log is read as it grows, passes.
-`late_posts_past_half_of_the_memory_budget_reset_their_stream_through_a_log_too` demands the old process's bound with a log, and passes.
+**Fix.** The log does tell a burst from a steady relay: by how much of it is unread when it is read. Each late post is excused up to that amount, or 16 MiB if that is more. Those bytes were in memory already, and the log gives them up.
+The queue does not count late posts until all queues hold half of the budget, which is the log's own bound.
 
-**Since then** it is argued to be [a limit](../limits-of-take-overs.md).
+**Tests.** `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` was expected to fail. `late_posts_that_outrun_their_reader_reset_its_stream_before_they_hold_more_than_a_burst` holds the steady relay to its bound.
