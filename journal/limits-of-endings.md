@@ -27,10 +27,10 @@ A stream's `delivered` therefore means what it means for any peer: its transport
 
 ## known-6: Firefox drops a stream
 
-It is Firefox 140's bug. `testbed/known/cases/pages/streams-without-a-read` shows it with aioquic as the server, so with no code of ours. That opens six streams of each kind, 300 ms apart, and sees all twelve acknowledged whole.
-One read waits for the first stream, none for the next four, and five for the last. It needs aioquic, and the browser as `firefox-esr` on the path. Each cell is one run.
+It is Firefox 140's bug. `testbed/known/cases/pages/second-server dropped` shows it with aioquic as the server, so with no code of ours. That opens six streams, 300 ms apart, and sees each acknowledged whole.
+One read waits for the first stream, none for the next four, and five for the last. An earlier form of the script had the same results with bidirectional streams.
 
-| Browser | Streams of each kind that the page got | With a read always waiting |
+| Browser | Streams that the page got | With a read always waiting |
 |---|---|---|
 | Firefox 140.9 ESR, from conda-forge | **0 and 1** | all six |
 | Firefox 157, from conda-forge | all six | all six |
