@@ -1,9 +1,10 @@
 //! One of a failover's connections: first a candidate, and then perhaps the application's.
 
 use super::order::{is_hopeless, is_unanswered};
+use super::scouts::{Scout, Scouts};
 use super::{Current, FailoverRef, State};
 use crate::connection::{Application, Connection, Context, Event, Target};
-use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, SECOND, Turn, micros};
+use crate::{Code, ConnectionError, ConnectionRef, Instant, MILLISECOND, Micros, Turn, micros};
 use std::net::SocketAddr;
 use std::sync::MutexGuard;
 
@@ -11,9 +12,6 @@ use std::sync::MutexGuard;
 const ANSWER_SLACK: Micros = 50 * MILLISECOND;
 /// A dial's limit passes in so many parts, of which one absence of this end's takes one at most.
 const LIMIT_PARTS: u64 = 4;
-/// Half of the time that a ferry or a server gives a handshake by default. After such an absence a dial may have to begin
-/// anew, for which the rest of its limit is too short.
-const SLEEP_MIN: Micros = 5 * SECOND;
 
 /// What a failover's connections tell each other. They may be on different threads.
 enum Signal {
@@ -60,8 +58,11 @@ pub(super) struct Member {
     part_ends: Instant,
     /// The connection's [`dial_hold_ups`](Connection::dial_hold_ups) that have been made up for.
     hold_ups: u64,
-    /// Its limit has passed, but so has an absence of [`SLEEP_MIN`].
+    /// Its limit has passed, but so has an absence of half as long, which may have cost it its tunnel or its handshake.
     has_slept: bool,
+    /// While it is one, and so no candidate yet.
+    scout: Option<Scout>,
+    scouts: Scouts,
 }
 
 fn signal(connection: &ConnectionRef, signal: Signal) {
@@ -83,7 +84,7 @@ fn was_away(cx: &Context, span: Micros) -> bool {
 }
 
 impl Member {
-    pub fn new(failover: FailoverRef, target: Target) -> Self {
+    pub fn new(failover: FailoverRef, target: Target, scout: Option<Scout>) -> Self {
         Self {
             failover,
             address: target.address,
@@ -94,6 +95,8 @@ impl Member {
             part_ends: Instant::NEVER,
             hold_ups: 0,
             has_slept: false,
+            scout,
+            scouts: Scouts::NONE,
         }
     }
 
@@ -115,15 +118,26 @@ impl Member {
         if let (Role::Dialling(_), Some(_)) = (&self.role, &self.target.host) {
             self.address = turn.route().remote;
         }
+        if let Event::Established | Event::Closed(_) = event {
+            self.scouts.dismiss(&self.failover);
+        }
         match (event, &mut self.role) {
-            (Event::Established, _) => return self.stand_by(turn),
+            (Event::Established, _) => {
+                let is_dismissed = self.scout.take().is_some_and(|it| !it.replace_candidate(&self.failover, turn));
+                return !is_dismissed && self.stand_by(turn);
+            }
+            (Event::Timer, Role::Dialling(_)) if turn.now() < self.part_ends => {
+                self.scouts.dial_next(&self.failover, turn);
+                turn.set_timer(Some(self.part_ends.min(self.scouts.next_at)));
+            }
             (Event::Timer, Role::Dialling(_)) => self.on_part_of_limit(turn),
             (Event::Timer, _) => return self.claim(turn),
             (Event::Message(message), role) => match (message.downcast_ref(), role) {
                 (Some(&Signal::Limit { wait, limit }), Role::Dialling(start)) => {
                     (*start, self.limit) = (turn.now() + wait, limit);
                     self.part_ends = *start + limit / LIMIT_PARTS;
-                    turn.set_timer(Some(self.part_ends));
+                    self.scouts.plan(&self.failover, *start);
+                    turn.set_timer(Some(self.part_ends.min(self.scouts.next_at)));
                 }
                 (Some(Signal::Review), &mut Role::Dialling(start)) if turn.now() < start => {
                     self.redial_if_outdated(turn, start - turn.now());
@@ -165,11 +179,11 @@ impl Member {
         self.parts_passed += u64::from(std::mem::replace(&mut self.hold_ups, hold_ups) == hold_ups);
         if self.parts_passed < LIMIT_PARTS {
             self.part_ends = if self.part_ends + part > turn.now() { self.part_ends } else { turn.now() } + part;
-            return turn.set_timer(Some(self.part_ends));
+            return turn.set_timer(Some(self.part_ends.min(self.scouts.next_at)));
         }
         self.role = Role::Overdue;
         let absence = turn.connection.note_absence_in_dial(turn.cx);
-        self.has_slept = absence >= SLEEP_MIN && self.failover.state().order.has_second_dial();
+        self.has_slept = absence >= self.limit / 2 && self.failover.state().order.has_second_dial();
         if !self.has_slept {
             turn.connection.shun_flow(turn.cx);
         }

@@ -8,6 +8,7 @@
 
 mod member;
 mod order;
+mod scouts;
 mod suspicion;
 
 use crate::config::require;
@@ -15,6 +16,7 @@ use crate::endpoint::{Endpoint, lock};
 use crate::{Code, ConfigError, ConnectionError, ConnectionRef, Dial, DialError, MILLISECOND, Micros, Service, micros};
 use member::Member;
 use order::Order;
+use scouts::Scout;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -31,8 +33,12 @@ pub struct FailoverConfig {
     /// How long an address has to complete the handshake before the next is tried, and as much again for each round
     /// that has failed. 2 s, in which the first packet is sent at least three times. A connection that a drain's notice has
     /// made ready waits for as long. A suspend or a long frame of the client's takes a quarter of it at most, and none if
-    /// the dial was waiting for the client. If a dial runs out of time after a suspend of 5 s, its server gets one more.
+    /// the dial was waiting for the client. If a dial runs out of time after a suspend of half that time, its server gets one more.
     pub dial_timeout: Duration,
+    /// How many further addresses are dialled, one after another, while the first after a loss has no answer at all. Whichever
+    /// completes its handshake first is taken. Each waits three round trips and at least 250 ms, or half of `dial_timeout`
+    /// if no round trip is known. 0, since clients with one list may then come to different servers.
+    pub dials_ahead: usize,
     /// The longest random wait before the first dial after a loss, which spreads a dead server's clients out. It doubles
     /// with each round that fails, each refusal for overload, and each connection that lasts under 10 s. 500 ms.
     pub backoff_min: Duration,
@@ -50,6 +56,7 @@ impl Default for FailoverConfig {
     fn default() -> Self {
         Self {
             dial_timeout: Duration::from_secs(2),
+            dials_ahead: 0,
             backoff_min: Duration::from_millis(500),
             backoff_max: Duration::from_secs(8),
             replaced_code: 0,
@@ -133,9 +140,9 @@ impl Endpoint {
         let tickets_wanted = crate::tls::TICKETS_MAX - 1;
         let state = Mutex::new(State { order, current: None, candidate: None, tickets_wanted, end_cause: None });
         let failover = FailoverRef(Arc::new(Shared { endpoint: self.clone(), config, service, state }));
-        let first = failover.plan_dial(&mut failover.state(), 0);
+        let first = failover.plan_dial(&mut failover.state(), 0, 0);
         // A host may step the worker as soon as that is woken, so no lock is held then.
-        failover.try_dial(first, |candidate| failover.state().candidate = Some(candidate))?;
+        failover.try_dial(first, None, |candidate| failover.state().candidate = Some(candidate))?;
         Ok(failover)
     }
 }
@@ -182,25 +189,31 @@ impl FailoverRef {
         lock(&self.0.state)
     }
 
-    /// The next dial, and how long its handshake may take.
-    fn plan_dial(&self, state: &mut State, wait: Micros) -> (Dial, Micros) {
-        debug_assert!(state.candidate.is_none() && state.end_cause.is_none());
+    /// The next dial, or the one so far `ahead` of the candidate's, and how long its handshake may take.
+    fn plan_dial(&self, state: &mut State, wait: Micros, ahead: usize) -> (Dial, Micros) {
+        debug_assert!(state.candidate.is_none() == (ahead == 0) && state.end_cause.is_none());
         let rtt = state.current.as_ref().map_or(INITIAL_RTT, |it| it.rtt.clamp(INITIAL_RTT_MIN, INITIAL_RTT));
-        let mut dial = Dial { delay: wait, initial_rtt: Some(rtt), ..state.order.begin_dial().clone() };
+        let mut dial = Dial { delay: wait, initial_rtt: Some(rtt), ..state.order.begin_dial(ahead).clone() };
         state.tickets_wanted = state.tickets_wanted.saturating_add(1);
         dial.tls = dial.tls.asking_for_tickets(state.tickets_wanted);
         (dial, micros(self.0.config.dial_timeout) * state.order.round())
     }
 
-    fn try_dial(&self, (dial, limit): (Dial, Micros), note: impl FnOnce(ConnectionRef)) -> Result<(), DialError> {
-        let (wait, member) = (dial.delay, Box::new(Member::new(self.clone(), dial.target())));
+    fn try_dial(
+        &self,
+        (dial, limit): (Dial, Micros),
+        scout: Option<Scout>,
+        note: impl FnOnce(ConnectionRef),
+    ) -> Result<(), DialError> {
+        let (wait, member) = (dial.delay, Box::new(Member::new(self.clone(), dial.target(), scout)));
         Member::limit_handshake(&self.0.endpoint.dial_application(dial, member, note)?, wait, limit);
         Ok(())
     }
 
     fn dial(&self, mut state: MutexGuard<'_, State>, wait: Micros) {
         if state.end_cause.is_none()
-            && let Err(error) = self.try_dial(self.plan_dial(&mut state, wait), |it| state.candidate = Some(it))
+            && let Err(error) =
+                self.try_dial(self.plan_dial(&mut state, wait, 0), None, |it| state.candidate = Some(it))
         {
             let cause = match error {
                 DialError::EndpointStopped => ConnectionError::EndpointStopped,

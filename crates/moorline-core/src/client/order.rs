@@ -71,9 +71,14 @@ impl Order {
         self.is_dial_outdated
     }
 
-    pub fn begin_dial(&mut self) -> &Dial {
+    pub fn begin_dial(&mut self, ahead: usize) -> &Dial {
         self.is_dial_outdated = false;
-        &self.dials[(self.round.first + self.round.failed) % self.dials.len()]
+        &self.dials[(self.round.first + self.round.failed + ahead) % self.dials.len()]
+    }
+
+    /// Only beside the first dial after a loss, so that a client in a tunnel does not dial several times as much.
+    pub fn may_dial_ahead(&self, ahead: usize) -> bool {
+        (self.rounds_failed, self.round.failed) == (0, 0) && !self.is_dial_outdated && ahead < self.dials.len()
     }
 
     /// Counted from 1.

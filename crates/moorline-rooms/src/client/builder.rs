@@ -13,7 +13,8 @@ use std::time::Duration;
 pub struct SessionConfig {
     /// What each of its rooms uses.
     pub room: RoomConfig,
-    /// How it dials. The defaults are a failover's, but for a `backoff_min` of 250 ms.
+    /// How it dials. The defaults are a failover's, but for a `backoff_min` of 250 ms and 3 `dials_ahead`, since any gateway
+    /// of a cluster will do.
     pub failover: FailoverConfig,
     /// How long a gateway that acknowledges packets may leave a login, a join, a leave or a hurried message unanswered, before
     /// the session goes to the next. It doubles with each gateway in a row that does so, up to 16 times. 5 s.
@@ -30,7 +31,7 @@ pub struct SessionConfig {
 impl Default for SessionConfig {
     fn default() -> Self {
         let mut failover = FailoverConfig::default();
-        failover.backoff_min = Duration::from_millis(250);
+        (failover.backoff_min, failover.dials_ahead) = (Duration::from_millis(250), 3);
         failover.redials_after = |error| error.is_drain() || (FailoverConfig::default().redials_after)(error);
         Self {
             room: RoomConfig::default(),

@@ -109,6 +109,24 @@ fn a_dead_gateways_phones_in_matches_hear_their_rooms_again_within_a_second_and_
 }
 
 #[test]
+fn so_do_they_if_the_next_gateway_on_their_lists_dies_too() {
+    for seed in 0..4 {
+        let (mut scene, rng) = (rooms_of(5, 4, 5, seed, &SessionConfig::default()), &mut StdRng::seed_from_u64(seed));
+        chat(&mut scene, rng, 20, 6.0, 11 * SECOND, say);
+        let (victims, killed_at) = (seed as usize..seed as usize + 2, scene.now());
+        scene.machines()[victims.clone()].iter().for_each(|&machine| scene.site.kill(machine));
+        chat(&mut scene, rng, 20, 6.0, 4 * SECOND, say);
+        for stay in (0..20).filter(|stay| victims.contains(&(stay % 5))) {
+            let record = scene.record();
+            let back = record.stays[stay].events.iter().find(|it| it.0 > killed_at && it.1 == Event::Back);
+            let silence = back.map_or(Micros::MAX, |it| it.0 - killed_at);
+            assert!(silence <= 1500 * MS, "with seed {seed}, stay {stay} was away for {} ms", silence / MS);
+        }
+        finish(scene);
+    }
+}
+
+#[test]
 fn an_idle_session_sends_only_its_connections_keep_alives() {
     let (mut scene, rng) = (rooms_of(2, 1, 1, 0, &SessionConfig::default()), &mut StdRng::seed_from_u64(0));
     chat(&mut scene, rng, 2, 15.0, 2 * SECOND, say);

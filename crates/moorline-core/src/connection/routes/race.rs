@@ -206,6 +206,11 @@ impl Connection {
         }
     }
 
+    /// Whether nothing at all has come from the server.
+    pub fn is_dial_unanswered(&self) -> bool {
+        self.cold.handshake.as_ref().is_some_and(|handshake| handshake.ids.is_unanswered())
+    }
+
     /// How often the dial's next step has waited for the end of a long frame or a suspend.
     pub fn dial_hold_ups(&self) -> u64 {
         self.routes().and_then(|routes| routes.race.as_ref()).map_or(0, |race| race.hold_ups)

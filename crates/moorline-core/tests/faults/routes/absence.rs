@@ -288,9 +288,8 @@ fn a_failover_that_sleeps_while_its_tunnel_opens_keeps_to_its_first_server() {
     }
 }
 
-/// A known issue. Here the tunnel is lost as it is to a new address, in less time than earns a second dial.
+/// Here the tunnel is lost as it is to a new address.
 #[test]
-#[should_panic(expected = "it has given up its first server")]
 fn a_failover_that_loses_its_tunnel_in_a_short_suspend_keeps_to_its_first_server() {
     for (awake, asleep) in [300, 450, 600, 750].into_iter().flat_map(|it| [3000, 4500].map(|ms| (it, ms))) {
         let mut world = sleep_in_a_dial_by_tcp(awake * MS, asleep * MS, |world| {
