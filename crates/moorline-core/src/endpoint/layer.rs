@@ -97,6 +97,12 @@ impl Turn<'_> {
         self.connection.streams.set_kept(stream, is_kept);
     }
 
+    /// In [`Handler::on_data`]: whether none of the stream has been taken before, but for a layer's prefix.
+    pub fn is_at_start(&self, stream: StreamId) -> bool {
+        let prefix_len = self.config().framing.map_or(0, |_| crate::wire::PREFIX_LEN as u64);
+        self.connection.streams.consumed_of(stream).is_some_and(|consumed| consumed <= prefix_len)
+    }
+
     /// Whether the handler will hear any more of the stream's receiving half.
     pub fn has_reader(&self, stream: StreamId) -> bool {
         self.connection.streams.has_reader(stream)

@@ -206,8 +206,12 @@ impl Endpoint {
         assert!(self.has_rooms(), "rooms need a cluster that has a control");
         let shards = self.shards_or(|seed| Shards::new(self, None, SHARDS, seed));
         if !shards.0.has_players.load(Relaxed) && !shards.0.has_players.swap(true, Relaxed) {
-            // Workers that ended before this found no shards to stop.
-            if self.is_shut_down() && self.cluster().is_none() { shards.stop() } else { shards.mark_all() }
+            // Workers that ended or handed over before this found no shards to stop.
+            if self.is_shut_down() && self.cluster().is_none() || self.late().is_some() {
+                shards.stop()
+            } else {
+                shards.mark_all()
+            }
         }
         shards
     }

@@ -55,6 +55,7 @@ impl Default for Limits {
 struct Shared {
     hooks: Box<dyn RoomHandler>,
     limits: Limits,
+    ignores_openings: bool,
 }
 
 /// Serves sessions and rooms by an application's rules. It works the same on one gateway and in a cluster.
@@ -74,12 +75,19 @@ impl Rooms {
 
     /// Calls `handler` on each connection's worker. This needs no runtime.
     pub fn with_handler(handler: impl RoomHandler) -> Self {
-        Self(Shared { hooks: Box::new(handler), limits: Limits::default() })
+        Self(Shared { hooks: Box::new(handler), limits: Limits::default(), ignores_openings: false })
     }
 
     /// Replaces the default limits.
     pub fn limits(self, limits: Limits) -> Self {
         Self(Shared { limits, ..self.0 })
+    }
+
+    /// Says that the application's handlers have no [`on_stream_opened`](moorline::Handler::on_stream_opened). A successor
+    /// without rooms can then take a connection over although one of its streams has no first byte yet. Otherwise it closes
+    /// that connection, since it cannot tell the application of the stream.
+    pub fn ignoring_openings(self) -> Self {
+        Self(Shared { ignores_openings: true, ..self.0 })
     }
 
     /// Starts a server that has only rooms and requests. It closes a connection that sends any other stream, or has not

@@ -108,6 +108,11 @@ impl Sorter {
         taken
     }
 
+    /// Whether a predecessor may have left the stream out of what it saved.
+    fn was_left_unsorted(&self, turn: &Turn<'_>, stream: StreamId) -> bool {
+        self.shared.ignores_openings && is_sorted(turn, stream) && turn.is_at_start(stream)
+    }
+
     #[cold]
     fn sort(&mut self, turn: &mut Turn<'_>, at: usize, data: &[u8], fin: bool) -> usize {
         let opening = Opening::of(data, fin);
@@ -129,10 +134,14 @@ impl Sorter {
     }
 }
 
+fn is_sorted(turn: &Turn<'_>, stream: StreamId) -> bool {
+    stream.direction() == Direction::Bidirectional && stream.initiator() != turn.side()
+}
+
 #[warn(clippy::missing_trait_methods, reason = "a default would keep a call from the application")]
 impl Handler for Sorter {
     fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
-        if stream.direction() == Direction::Bidirectional && stream.initiator() != turn.side() {
+        if is_sorted(turn, stream) {
             self.unsorted.push(Unsorted { stream: stream.0, stop: None });
         } else {
             self.inner.on_stream_opened(turn, stream);
@@ -143,6 +152,11 @@ impl Handler for Sorter {
         if self.session_of(stream).is_some() {
             self.read_marked(turn, stream, data, fin)
         } else if let Some(at) = self.unsorted_at(stream) {
+            self.sort(turn, at, data, fin)
+        } else if data.first() == MARK.first() && self.was_left_unsorted(turn, stream) {
+            let stop = if let Err(SendError::Stopped(code)) = turn.send(stream, &[]) { Some(code) } else { None };
+            let at = self.unsorted.partition_point(|unsorted| unsorted.stream < stream.0);
+            self.unsorted.insert(at, Unsorted { stream: stream.0, stop });
             self.sort(turn, at, data, fin)
         } else {
             self.inner.on_data(turn, stream, data, fin)
@@ -199,7 +213,8 @@ impl Handler for Sorter {
     fn save(&self, out: &mut Vec<u8>) -> bool {
         let start = out.len();
         let is_saved = self.inner.save(out);
-        if self.session.is_some() || !self.unsorted.is_empty() || out[start..].starts_with(&MARK) {
+        let has_untold = !self.unsorted.is_empty() && !self.shared.ignores_openings;
+        if self.session.is_some() || has_untold || out[start..].starts_with(&MARK) {
             let own = (&self.unsorted, self.session.as_ref().map(|session| session.save()));
             let own = postcard::to_extend(&own, [&MARK[..], &[SAVED_VERSION]].concat());
             out.splice(start..start, own.expect("a vector takes any bytes"));

@@ -129,6 +129,36 @@ mod take_overs {
     }
 
     #[tokio::test(flavor = "multi_thread")]
+    async fn streams_with_no_first_byte_pass_to_a_server_with_rooms_and_to_one_without() {
+        let scene = Scene::new();
+        let with_rooms = || scene.rooms().ignoring_openings().beside(replaceable(&scene));
+        let serve =
+            |builder: ServerBuilder, at| tokio::task::block_in_place(|| builder.serve(at, Echo::default()).unwrap());
+        for has_rooms in [true, false] {
+            let first = serve(with_rooms(), ANY_PORT);
+            let phone = soon(scene.client.connect(first.local_addr(), "localhost")).await.unwrap();
+            let (mut send, mut recv) = phone.open_bi().await.unwrap();
+            assert_eq!(ask(&phone, b"one").await, b"one");
+            let _next = serve(if has_rooms { with_rooms() } else { replaceable(&scene) }, first.local_addr());
+            let marked = [&moorline_rooms::wire::MARK[..], b"\xff"].concat();
+            send.send_last(&marked[..]).await.unwrap();
+            let is_echoed = soon(recv.recv_to_end(100)).await.is_ok_and(|answer| answer == marked);
+            assert_eq!(is_echoed, !has_rooms);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_game_server_that_first_uses_a_room_after_the_hand_over_is_told_so() {
+        let (scene, (tell, handed_over)) = (Scene::new(), tokio::sync::oneshot::channel());
+        let old = scene.rooms().serve(scene.builder().hand_over(|_| _ = tell.send(())), ANY_PORT).unwrap();
+        let _new = start(&scene, old.local_addr());
+        soon(handed_over).await.unwrap();
+        let room = RoomControl::new(old.endpoint(), 1).unwrap();
+        assert_eq!(soon(room.kick(b"ada")).await, Err(moorline_rooms::ServerError::Unconfirmed));
+        expect(&room.join(), &["Closed"]).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
     async fn a_player_whose_gateway_was_replaced_while_it_was_away_still_leaves() {
         let scene = Scene::new();
         let old = start(&scene, ANY_PORT);

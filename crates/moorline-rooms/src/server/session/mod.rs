@@ -233,7 +233,12 @@ impl Session {
     }
 
     /// Puts a stream's first frame to the application.
-    fn ask(&mut self, Shared { hooks, limits }: &Shared, turn: &mut Turn<'_>, frame: Up<'_>) -> Result<Step, Broken> {
+    fn ask(
+        &mut self,
+        Shared { hooks, limits, .. }: &Shared,
+        turn: &mut Turn<'_>,
+        frame: Up<'_>,
+    ) -> Result<Step, Broken> {
         let is_logging_in = self.roles().any(|role| matches!(role, Role::Login(_)));
         let is_busy = self.calls.count() >= limits.calls;
         Ok(match (frame, &self.login) {

@@ -78,7 +78,7 @@ impl Seated {
     /// After [`Full`] the frame must stay unread, and is offered again.
     pub fn on_frame(
         &mut self,
-        Shared { hooks, limits }: &Shared,
+        Shared { hooks, limits, .. }: &Shared,
         turn: &Turn<'_>,
         player: &Bytes,
         rate: &mut Rate,
