@@ -70,7 +70,8 @@ fn damaged_streams_keep_the_properties() {
             match rng.random_range(0..8) {
                 0 => Up::Join(Join { room: 7, attempt: 1, is_first: true, from: Start::At(position) }).put(&mut input),
                 1 => Up::Hello { instance: 1, token: b"token" }.put(&mut input),
-                _ => Down::Welcome(Welcome { position, seat, count, last_refused, players }).put(&mut input),
+                _ => Down::Welcome(Welcome { position, seat, count, last_refused, skips: false, players })
+                    .put(&mut input),
             }
             let message = Down::Message { from: b"Bo", message: &[1; 70] };
             let end = Down::End { cause: Cause::Kicked, reason: b"why" };

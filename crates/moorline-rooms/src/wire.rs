@@ -85,6 +85,8 @@ pub struct Welcome<'a> {
     pub count: u64,
     /// The number, from 1, of the last of those that was refused, or 0.
     pub last_refused: u64,
+    /// Whether that is not where the join has asked to begin. Only a phone that asked for a position could tell otherwise.
+    pub skips: bool,
     /// Who is present at `position`. It may be empty if a join that is not a first one gets the position it asked for.
     pub players: Players<'a>,
 }
@@ -250,11 +252,12 @@ impl<'a> Down<'a> {
         let player = |body: &mut Reader<'a>| Some(body.take_rest()).filter(|name| name.len() <= PLAYER_MAX);
         Some(match kind {
             0 => Self::Hello,
-            1 => Self::Welcome(Welcome {
+            1 | 11 => Self::Welcome(Welcome {
                 position: parse_position(body)?,
                 seat: body.varint()?,
                 count: body.varint()?,
                 last_refused: body.varint()?,
+                skips: kind == 11,
                 players: Players::parse(body.take_rest())?,
             }),
             2 => Self::Message { from: body.u8_prefixed()?, message: body.take_rest() },
@@ -277,7 +280,7 @@ impl<'a> Down<'a> {
     pub fn put(&self, out: &mut Vec<u8>) {
         match *self {
             Self::Hello => put(out, 0, &[], |_| {}),
-            Self::Welcome(welcome) => put(out, 1, &[welcome.players.0], |head| {
+            Self::Welcome(welcome) => put(out, if welcome.skips { 11 } else { 1 }, &[welcome.players.0], |head| {
                 put_position(head, welcome.position);
                 [welcome.seat, welcome.count, welcome.last_refused].into_iter().for_each(|it| head.varint(it));
             }),

@@ -29,7 +29,14 @@ fn entered() -> Member {
     let mut member = Member::new(7, Start::Now, RoomConfig::default());
     member.attach(1);
     let (position, players) = (Position { epoch: 1, index: 0 }, Players::default());
-    member.receive(&frames(&[Down::Welcome(Welcome { position, seat: 1, count: 0, last_refused: 0, players })]));
+    member.receive(&frames(&[Down::Welcome(Welcome {
+        position,
+        seat: 1,
+        count: 0,
+        last_refused: 0,
+        skips: false,
+        players,
+    })]));
     assert_eq!(events(&mut member).len(), 1);
     member
 }

@@ -42,11 +42,10 @@ fn describe_up(frame: Up<'_>) -> String {
 
 fn describe_down(frame: Down<'_>) -> String {
     match frame {
-        Down::Welcome(Welcome { position: Position { epoch, index }, seat, count, last_refused, players }) => {
+        Down::Welcome(Welcome { position: Position { epoch, index }, seat, count, last_refused, skips, players }) => {
             let players = Vec::from_iter(players.iter().map(text)).join(",");
-            format!(
-                "welcome at={epoch}:{index} seat={seat} count={count} last_refused={last_refused} players={players}"
-            )
+            let kind = if skips { "skip" } else { "welcome" };
+            format!("{kind} at={epoch}:{index} seat={seat} count={count} last_refused={last_refused} players={players}")
         }
         Down::Message { from, message } => format!("message from={} {}", text(from), text(message)),
         Down::Joined(player) => format!("joined {}", text(player)),
@@ -138,4 +137,15 @@ fn exchanges_go_as_the_cases_say_whole_and_in_pieces() {
     for exchange in cases("exchanges") {
         [usize::MAX, 1].into_iter().for_each(|piece_len| play(&exchange, piece_len));
     }
+}
+
+#[test]
+fn a_members_position_passes_a_gap_only_with_that_event() {
+    let asked = Position { epoch: 5, index: 1 };
+    let mut member = Member::new(7, Start::At(asked), RoomConfig::default());
+    member.attach(1);
+    member.receive(&bytes(&"40cb 0000000000000005 09 01 00 00".into()));
+    let positions =
+        Vec::from_iter(std::iter::from_fn(|| Some((describe_event(member.next_event()?), member.position()?))));
+    assert_eq!(positions, [("entered ".into(), asked), ("gap history_gone ".into(), Position { index: 9, ..asked })]);
 }

@@ -153,8 +153,10 @@ impl Room {
     fn seat(&self, seat: Inner, join: Join<'_>) -> Seat {
         let mut seat = Some(seat);
         let add = |stripe: &mut Stripe| {
-            let index = stripe.add(&self.group, Some(self.format), seat.take()?, Some(join));
-            if shards(&self.group).is_cut_off() {
+            // Such a join would be applied at the heal, and its replay charged to the member.
+            let is_cut_off = shards(&self.group).is_cut_off();
+            let index = stripe.add(&self.group, Some(self.format), seat.take()?, (!is_cut_off).then_some(join));
+            if is_cut_off {
                 stripe.rooms.lose(index, Loss::CutOff);
             }
             Some(index)

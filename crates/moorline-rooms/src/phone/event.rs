@@ -17,7 +17,8 @@ pub enum Fate {
     Refused,
     /// Nobody hears it: its lifetime passed, or the room ended, before the log had it.
     Expired,
-    /// Others may or may not have heard it, and nobody can say any more. It is not sent again.
+    /// Others may or may not have heard it, and nobody can say any more: the log or the seat was lost, or a gap hides
+    /// which of several messages were refused. It is not sent again.
     Unknown,
 }
 
@@ -73,7 +74,7 @@ pub enum Event {
     Gap {
         /// Why.
         cause: GapCause,
-        /// Who is present now. After [`GapCause::Unread`] it is empty.
+        /// Who is present now. It is empty after [`GapCause::Unread`], and if the member has been kicked or has left meanwhile.
         players: Vec<Bytes>,
     },
     /// The last event, after every fate.

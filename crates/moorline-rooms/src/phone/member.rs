@@ -396,9 +396,9 @@ impl Member {
             self.hurry();
         }
         let asked = if let Start::At(asked) = self.start { Some(asked) } else { None };
-        (self.start, self.stage) = (Start::At(position), Stage::Welcomed);
+        self.stage = Stage::Welcomed;
         let gap = match asked.filter(|&asked| asked != position) {
-            None => None,
+            None => (asked.is_none() && welcome.skips).then_some(GapCause::HistoryGone),
             Some(asked) if asked.epoch != position.epoch => Some(GapCause::LogLost),
             Some(asked) if asked.index > position.index && !is_first => return Err(Broken("its log has gone back")),
             Some(asked) => {
@@ -414,11 +414,16 @@ impl Member {
             }
         };
         let players = || Vec::from_iter(welcome.players.iter().map(Bytes::copy_from_slice));
+        // A position that the application stores must not be past a gap that it has yet to hear of.
+        if gap.is_none() {
+            self.start = Start::At(position);
+        }
         if is_first {
             self.tell(Event::Entered { players: players() });
         }
         self.set_away(self.is_silent);
         if let Some(cause) = gap {
+            self.start = Start::At(position);
             self.tell(Event::Gap { cause, players: players() });
         }
         Ok(())

@@ -70,9 +70,9 @@ pub(super) fn put_welcome(welcome: &Welcome<'_>, out: &mut Vec<u8>) {
         return Down::End { cause: Cause::Full, reason: b"the room has too many players to list" }.put(out);
     }
     let players = Players::collect(&mut names, welcome.present.iter().filter_map(|member| player_of(member)));
-    let &Welcome { start, seat, count, last_refused, replay, .. } = welcome;
+    let &Welcome { start, seat, count, last_refused, has_gap: skips, replay, .. } = welcome;
     let position = Position { epoch: start.log, index: start.index };
-    Down::Welcome(wire::Welcome { position, seat, count, last_refused, players }).put(out);
+    Down::Welcome(wire::Welcome { position, seat, count, last_refused, skips, players }).put(out);
     replay.for_each(|replayed| put_entry(&replayed.entry, replayed.is_own, out));
 }
 

@@ -189,3 +189,18 @@ fn a_game_server_hears_by_its_listener_and_is_slowed_and_told_of_the_end() {
     lone.world.kill(lone.gateway);
     assert_eq!((&*heard.get(), &*outcomes.get()), ("1.2 3.Stopped", "true false "));
 }
+
+#[test]
+fn a_join_that_a_gateway_refuses_while_it_is_cut_off_never_reaches_the_log() {
+    let (mut scene, _, gateways) = crate::room::room_of(3);
+    let [away, other] = [0, 1].map(|at| scene.site.world[gateways[at]].endpoint.room(7, &Text));
+    let [refused, witness] = [(); 2].map(|()| Heard::default());
+    let _seat = other.take_seat(join(b"witness", 0), Box::new(witness.clone()));
+    scene.run_for(SECOND).unwrap();
+    scene.site.wires.borrow_mut().cut(&gateways[..1], &gateways[1..]);
+    scene.run_for(3 * SECOND).unwrap();
+    drop(away.take_seat(Join { is_announced: true, ..join(b"referee", 0) }, Box::new(refused.clone())));
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.run_for(10 * SECOND).unwrap();
+    assert_eq!((&*refused.get(), &*witness.get()), ("CutOff", ""));
+}
