@@ -42,8 +42,17 @@ const PLAYER_PATIENCE: Millis = 10_000;
 const GROUP_PATIENCE: Millis = 30_000;
 /// How long a `Hold` keeps a room's history, which is longer than a connection outlives a move with no answer.
 const HOLD_TIME: Millis = 60_000;
-/// However short memory is, a room keeps this much time and bytes, for a move whose `Hold` is on its way.
-const SPARED: (Millis, usize) = (1000, 16 << 10);
+
+/// What a room keeps however short memory is: all of its last moment, and a little for longer.
+struct Spared {
+    all_time: Millis,
+    time: Millis,
+    len: usize,
+}
+
+/// For a move whose `Hold` is on its way, and for one whose join is.
+const SPARED: Spared = Spared { all_time: 200, time: 1000, len: 16 << 10 };
+const SPARED_WHILE_HELD: Spared = Spared { all_time: 1000, time: 10_000, len: 256 << 10 };
 
 /// One room's state. It is forgotten with its last seat.
 #[derive(Clone, Debug)]
@@ -99,14 +108,14 @@ impl Room for Ledger {
     }
 
     fn trim(&mut self, now: Millis, age_max: Millis, limits: &HistoryLimits) {
-        let (time_min, (spared_time, spared_len)) = match now < self.held_until {
-            true => (limits.time_min + HOLD_TIME, (limits.time_min, limits.long_len_max)),
+        let (time_min, spared) = match now < self.held_until {
+            true => (limits.time_min + HOLD_TIME, SPARED_WHILE_HELD),
             false => (limits.time_min, SPARED),
         };
         let time_max = if self.is_group { time_min } else { limits.time_max.max(time_min) };
         self.history.drop_while(|last_at, len| {
             let age = now.saturating_sub(last_at);
-            let must_yield = age >= age_max && (age >= spared_time || len > spared_len);
+            let must_yield = age >= age_max.max(spared.all_time) && (age >= spared.time || len > spared.len);
             must_yield || age >= time_max || age >= time_min && len > limits.long_len_max
         });
     }

@@ -333,6 +333,32 @@ fn a_move_finds_its_history_however_short_memory_is() {
 }
 
 #[test]
+fn so_does_a_quick_move_in_a_loud_room() {
+    let mut bench = Bench::new(RoomId::Group(7));
+    bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
+    for (command, time) in [(Command::Mark, 100), (Command::Hold, 800)] {
+        bench.run(A, command);
+        (0..40).for_each(|_| bench.run(B, Command::Post(&[b'.'; 8000])));
+        bench.step.now += time;
+        bench.ledger.trim(bench.step.now, 0, &bench.limits);
+    }
+    assert_eq!(bench.ledger.history.oldest(), 0);
+    bench.ledger.trim(bench.step.now + 1000, 0, &bench.limits);
+    assert!(bench.ledger.history.footprint() <= bench.limits.long_len_max);
+}
+
+/// A copy must bound its memory, and cannot know that the mover's target is only slow.
+#[test]
+#[should_panic(expected = "the mover has a gap")]
+fn known_issue_a_slow_move_in_a_loud_room_loses_its_place() {
+    let mut bench = Bench::new(RoomId::Group(7));
+    bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
+    bench.run(A, Command::Hold);
+    (0..600).for_each(|_| bench.run(B, Command::Post(&[b'.'; 8000])));
+    assert_eq!(bench.ledger.history.oldest(), 0, "the mover has a gap");
+}
+
+#[test]
 fn history_yields_to_its_limit_and_to_the_budget_with_a_gap() {
     let mut bench = Bench::pair();
     bench.limits.len_max = 20_000;
