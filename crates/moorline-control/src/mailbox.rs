@@ -4,6 +4,7 @@ use crate::lock;
 use moorline_core::Instant;
 use moorline_core::cluster::{Control, ControlEvent, Expulsion};
 use moorline_core::keys::FleetKeys;
+use moorline_io::Relay;
 use moorline_log::{Id, Plan, Report};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
@@ -59,9 +60,18 @@ pub struct Mailbox {
     /// There is something to beat about.
     pub for_thread: Notify,
     for_starter: Condvar,
+    relay: Option<Arc<Relay>>,
 }
 
 impl Mailbox {
+    pub fn new(relay: Option<Arc<Relay>>) -> Self {
+        Self { relay, ..Self::default() }
+    }
+
+    pub fn set_has_workers(&self, has_workers: bool) {
+        self.relay.iter().for_each(|it| it.set_has_workers(has_workers));
+    }
+
     pub fn open(&self) -> MutexGuard<'_, Mail> {
         lock(&self.mail)
     }
@@ -123,6 +133,7 @@ impl Control for Port {
     }
 
     fn leave(&mut self) {
+        self.1.set_has_workers(false);
         self.1.tell_thread(|mail| mail.has_ended = true);
     }
 

@@ -170,7 +170,7 @@ fn call<T: Send>(
         tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?
-            .block_on(async { order(&Operator { rpc: Rpc::new(Udp::new(socket)?, keys), gateway }).await })
+            .block_on(async { order(&Operator { rpc: Rpc::new(Udp::new(socket.into())?, keys), gateway }).await })
     };
     std::thread::scope(|scope| {
         std::thread::Builder::new().spawn_scoped(scope, run)?.join().unwrap_or_else(|it| std::panic::resume_unwind(it))

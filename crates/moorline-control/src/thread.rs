@@ -6,8 +6,9 @@ use crate::node::Host;
 use crate::transport::{Rpc, Udp};
 use moorline_core::cluster::Control;
 use moorline_core::keys::FleetKeys;
+use moorline_io::ControlSockets;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -44,8 +45,8 @@ pub struct ControlThread {
 }
 
 impl ControlThread {
-    /// Opens the state directory, and serves `socket`, which has the gateway's own port.
-    pub fn start(settings: Settings, socket: UdpSocket, keys: Arc<FleetKeys>) -> io::Result<Self> {
+    /// Opens the state directory, and serves the gateway's own port.
+    pub fn start(settings: Settings, port: ControlSockets, keys: Arc<FleetKeys>) -> io::Result<Self> {
         let invalid = |cause: String| Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
         if settings.zone.len() > ZONE_LEN_MAX {
             return invalid(format!("a zone's name may have {ZONE_LEN_MAX} bytes at most"));
@@ -59,9 +60,9 @@ impl ControlThread {
             return invalid("a gateway that listens on every address needs a seed, or an address to advertise".into());
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("cluster-wait").build()?;
-        let (mailbox, directory) = (Arc::new(Mailbox::default()), settings.state_dir.clone());
+        let (mailbox, directory) = (Arc::new(Mailbox::new(port.relay.clone())), settings.state_dir.clone());
         let entered = runtime.enter();
-        let rpc = Rpc::new(Udp::new(socket)?, keys);
+        let rpc = Rpc::new(Udp::new(port)?, keys);
         let its_directory = directory.clone();
         let host = Disk::open(move || disk::open_in(&its_directory).map(Arc::new), || Duration::ZERO)
             .and_then(|disk| Host::start(settings, rpc, disk, mailbox.clone()));
@@ -105,6 +106,7 @@ impl ControlThread {
     /// the cluster has given one. `None` if that takes longer than `limit`.
     pub fn await_control(&self, limit: Duration) -> io::Result<Option<Box<dyn Control>>> {
         let id = self.mailbox.await_id(limit).map_err(io::Error::other)?;
+        self.mailbox.set_has_workers(id.is_some());
         Ok(id.map(|id| Box::new(Port(id, self.mailbox.clone())) as _))
     }
 

@@ -3,7 +3,8 @@
 use crate::{BindError, ServerBuilder};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{ConfigError, Endpoint};
-use std::net::{SocketAddr, UdpSocket};
+use moorline_io::ControlSockets;
+use std::net::SocketAddr;
 
 pub(crate) enum Join {}
 
@@ -13,13 +14,13 @@ pub(crate) enum Control {}
 pub(crate) struct Readiness(());
 
 impl Join {
-    pub fn check(&self, _: &ServerBuilder, _: bool) -> Result<(), ConfigError> {
+    pub fn check(&self, _: &ServerBuilder) -> Result<(), ConfigError> {
         match *self {}
     }
 }
 
 impl Control {
-    pub fn start(_: &mut ServerBuilder, _: UdpSocket, _: SocketAddr) -> Result<Self, BindError> {
+    pub fn start(_: &mut ServerBuilder, _: ControlSockets, _: SocketAddr) -> Result<Self, BindError> {
         unreachable!("no builder has a `Join`")
     }
 

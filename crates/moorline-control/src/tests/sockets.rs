@@ -20,7 +20,7 @@ fn start(
     let (state_dir, address) = (directory.into(), socket.local_addr()?);
     let mut settings = Settings { state_dir, seeds: vec![], zone: "".into(), number: None, address, lease_s: 120 };
     adjust(&mut settings);
-    Ok((ControlThread::start(settings.clone(), socket, keys(keyring))?, settings))
+    Ok((ControlThread::start(settings.clone(), socket.into(), keys(keyring))?, settings))
 }
 
 fn refusal(directory: &Path, adjust: impl FnOnce(&mut Settings)) -> String {
@@ -86,7 +86,7 @@ fn no_thread_has_both_the_file_and_a_socket() {
 #[tokio::test]
 async fn the_kernel_drops_what_names_no_secret_of_ours() {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let (address, network) = (socket.local_addr().unwrap(), Udp::new(socket).unwrap());
+    let (address, network) = (socket.local_addr().unwrap(), Udp::new(socket.into()).unwrap());
     network.admit_only(&[*b"tag1", *b"tag2"]);
     for tag in [b"tag0", b"tag2", b"tag3", b"tag1"] {
         network.send(address, &[&CONTROL_PREFIX[..], tag].concat());
@@ -119,7 +119,7 @@ async fn datagrams_that_wait_for_dead_neighbours_do_not_cut_off_a_live_one() {
     }
     let (socket, live) = (UdpSocket::bind("0.0.0.0:0").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
     socket2::SockRef::from(&socket).set_send_buffer_size(100_000).unwrap();
-    let network = Udp::new(socket).unwrap();
+    let network = Udp::new(socket.into()).unwrap();
     (0..2000).for_each(|count: u16| network.send(([10, 9, 0, 2 + count as u8 % 8], 9).into(), &[0; 1200]));
 
     network.send(live.local_addr().unwrap(), b"beat");

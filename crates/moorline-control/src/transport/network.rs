@@ -3,6 +3,7 @@
 use super::datagram::Tag;
 use crate::lock;
 use futures_util::future::BoxFuture;
+use moorline_io::{ControlSockets, Relay};
 use socket2::SockRef;
 use std::io::{self, ErrorKind::WouldBlock};
 use std::net::{IpAddr, SocketAddr};
@@ -25,35 +26,42 @@ pub trait Network: Send + Sync + 'static {
 }
 
 pub struct Udp {
-    socket: UdpSocket,
+    port: ControlSockets,
     local: SocketAddr,
-    spare: Mutex<Spare>,
+    readers: Mutex<Readers>,
 }
 
-/// What waits for a dead neighbour's ARP answer is charged to its socket, so a few dead gateways can fill one. The live
-/// ones are then reached from this one, at another port, which is replaced whenever it is full too.
 #[derive(Default)]
-struct Spare {
-    socket: Option<UdpSocket>,
+struct Readers {
+    /// Copies of the port's sockets, unless workers read those.
+    port: Vec<UdpSocket>,
+    /// What waits for a dead neighbour's ARP answer is charged to its socket, so a few dead gateways can fill one. The live
+    /// ones are then reached from this one, at another port, which is replaced whenever it is full too.
+    spare: Option<UdpSocket>,
     receiver: Option<Waker>,
 }
 
 impl Udp {
     /// It needs a tokio runtime.
-    pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
-        Ok(Self { local: socket.local_addr()?, socket: adopt(socket)?, spare: Mutex::default() })
+    pub fn new(port: ControlSockets) -> io::Result<Self> {
+        let readers = Readers { port: adopt_copies(&port)?, ..Readers::default() }.into();
+        Ok(Self { local: port.sockets[0].local_addr()?, port, readers })
     }
 
     fn send_by_spare(&self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
-        let mut spare = lock(&self.spare);
-        if spare.socket.as_ref().is_some_and(|socket| !is_full_for(socket, to, datagram)) {
+        let mut readers = lock(&self.readers);
+        if readers.spare.as_ref().is_some_and(|socket| !is_full_for(socket.into(), to, datagram)) {
             return Ok(());
         }
-        let socket = spare.socket.insert(adopt(std::net::UdpSocket::bind((self.local.ip(), 0))?)?);
-        is_full_for(socket, to, datagram);
-        spare.receiver.take().into_iter().for_each(Waker::wake);
+        let socket = &*readers.spare.insert(adopt(std::net::UdpSocket::bind((self.local.ip(), 0))?)?);
+        is_full_for(socket.into(), to, datagram);
+        readers.receiver.take().into_iter().for_each(Waker::wake);
         Ok(())
     }
+}
+
+fn adopt_copies(port: &ControlSockets) -> io::Result<Vec<UdpSocket>> {
+    port.sockets.iter().map(|it| adopt(it.try_clone()?)).collect()
 }
 
 fn adopt(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
@@ -62,8 +70,8 @@ fn adopt(socket: std::net::UdpSocket) -> io::Result<UdpSocket> {
 }
 
 /// Sends. Any other failure is a loss, which the asker sees as silence.
-fn is_full_for(socket: &UdpSocket, to: SocketAddr, datagram: &[u8]) -> bool {
-    SockRef::from(socket).send_to(datagram, &to.into()).is_err_and(|error| error.kind() == WouldBlock)
+fn is_full_for(socket: SockRef<'_>, to: SocketAddr, datagram: &[u8]) -> bool {
+    socket.send_to(datagram, &to.into()).is_err_and(|error| error.kind() == WouldBlock)
 }
 
 impl Network for Udp {
@@ -71,15 +79,25 @@ impl Network for Udp {
         if let (IpAddr::V4(ip), true) = (to.ip(), self.local.is_ipv6()) {
             to.set_ip(ip.to_ipv6_mapped().into());
         }
-        if is_full_for(&self.socket, to, datagram) {
+        if is_full_for((&self.port.sockets[0]).into(), to, datagram) {
             self.send_by_spare(to, datagram).ok();
         }
     }
 
     fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<SocketAddr> {
-        let mut spare = lock(&self.spare);
-        spare.receiver = Some(context.waker().clone());
-        for socket in spare.socket.iter().chain([&self.socket]) {
+        let relay = self.port.relay.as_deref();
+        if let Some((from, datagram)) = relay.and_then(|it| it.take(context.waker())) {
+            buffer.put_slice(&datagram[..datagram.len().min(buffer.remaining())]);
+            return Poll::Ready(from);
+        }
+        let mut readers = lock(&self.readers);
+        readers.receiver = Some(context.waker().clone());
+        if relay.is_some_and(Relay::has_workers) {
+            readers.port.clear();
+        } else if readers.port.is_empty() {
+            readers.port = adopt_copies(&self.port).unwrap_or_default();
+        }
+        for socket in readers.spare.iter().chain(&readers.port) {
             match socket.poll_recv_from(context, buffer) {
                 Poll::Ready(Ok(from)) => return Poll::Ready(from),
                 // It reports an earlier send's failure, once.
@@ -95,6 +113,7 @@ impl Network for Udp {
     fn admit_only(&self, tags: &[Tag]) {
         use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
         const UDP_HEADER_LEN: usize = 8;
+        let (own, None) = (SockRef::from(&self.port.sockets[0]), &self.port.relay) else { return };
         let instruction = |code: u32, skip: usize, value| socket2::SockFilter::new(code as u16, skip as u8, 0, value);
         let offset = UDP_HEADER_LEN + moorline_core::keys::CONTROL_PREFIX.len();
         let mut program = vec![instruction(BPF_LD | BPF_W | BPF_ABS, 0, offset as u32)];
@@ -102,9 +121,9 @@ impl Network for Udp {
             program.push(instruction(BPF_JMP | BPF_JEQ, tags.len() - index, u32::from_be_bytes(tag)));
         }
         program.extend([instruction(BPF_RET, 0, 0), instruction(BPF_RET, 0, u32::MAX)]);
-        if let Err(error) = SockRef::from(&self.socket).attach_filter(&program) {
+        if let Err(error) = own.attach_filter(&program) {
             // An earlier filter would drop what a new secret signs.
-            SockRef::from(&self.socket).detach_filter().ok();
+            own.detach_filter().ok();
             tracing::warn!(%error, "the kernel refused a socket filter, so a flood can crowd out the cluster's beats");
         }
     }

@@ -115,7 +115,8 @@ mod tests {
     fn control_datagrams_have_a_socket_that_a_full_worker_does_not_share() {
         let first = crate::bind("127.0.0.1:0".parse().unwrap(), OPTIONS).unwrap();
         let address = local_addr(&first).unwrap();
-        let (mut datapaths, steer, control) = crate::open_cluster_server(first, 1, OPTIONS).unwrap();
+        let (mut datapaths, steer, control) = crate::open_cluster_server(first, false, 1, OPTIONS).unwrap();
+        let control = &control.sockets[0];
         steer(&Steering::new(7, 1));
         let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
         let (short, long) = ([&b"\x40ctrl"[..], &[0; 1200]].concat(), [&b"\xc0ctrm"[..], &[0; 1200]].concat());

@@ -8,8 +8,9 @@ use moorline_core::cluster::ClusterSetup;
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{FleetKeys, Identity};
 use moorline_core::{ConfigError, Endpoint};
+use moorline_io::ControlSockets;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -46,14 +47,12 @@ fn rooms_work(endpoint: &Endpoint) -> bool {
 }
 
 impl Join {
-    pub(crate) fn check(&self, builder: &ServerBuilder, is_socket_supplied: bool) -> Result<(), ConfigError> {
+    pub(crate) fn check(&self, builder: &ServerBuilder) -> Result<(), ConfigError> {
         let cause = if builder.keyring.is_none() {
             "a cluster needs a keyring, which its gateways and operators prove to each other"
         } else if builder.state_dir.is_none() {
             "a cluster needs a state directory of its own that outlives the process, since its gateways keep their \
              numbers and votes there"
-        } else if is_socket_supplied {
-            "a cluster needs to bind its own port, since its beats have a socket of their own there"
         } else if self.address.is_some_and(|it| it.ip().is_unspecified() || it.port() == 0) {
             "the address to advertise is not one that another gateway can reach"
         } else if self.address.is_some_and(|it| builder.shared_addresses.contains(&it.ip())) {
@@ -67,7 +66,7 @@ impl Join {
 
 impl Control {
     /// Blocks until the server has a number, and gives that to the builder.
-    pub fn start(builder: &mut ServerBuilder, socket: UdpSocket, address: SocketAddr) -> Result<Self, BindError> {
+    pub fn start(builder: &mut ServerBuilder, sockets: ControlSockets, address: SocketAddr) -> Result<Self, BindError> {
         let (Some(join), Some(keyring), Some(state_dir)) = (&builder.join, &builder.keyring, &builder.state_dir) else {
             unreachable!("the settings have been checked");
         };
@@ -81,7 +80,7 @@ impl Control {
             lease_s: lease.as_secs() as u32,
         };
         let keys = Arc::new(FleetKeys::new(keyring, &Identity::Numbered(0)));
-        let thread = ControlThread::start(settings, socket, keys).map_err(BindError::Cluster)?;
+        let thread = ControlThread::start(settings, sockets, keys).map_err(BindError::Cluster)?;
         let port = thread.await_control(join.number_timeout).map_err(BindError::Cluster)?.ok_or_else(|| {
             let cause = "no cluster has given it a number: check its seeds, and that the cluster has been founded";
             BindError::Cluster(io::Error::new(io::ErrorKind::TimedOut, cause))

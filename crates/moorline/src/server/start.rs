@@ -70,7 +70,8 @@ impl ServerBuilder {
     pub(super) fn open(&mut self, local: Local, service: Arc<dyn Service>) -> Result<(Server, Vec<Driver>), BindError> {
         let (address, has_port_to_pass) = (local.address(), self.has_port_to_pass(&local)?);
         let (options, failed) = (self.socket_options(address)?, BindError::at(address));
-        self.join.iter().try_for_each(|join| join.check(self, matches!(local, Local::Supplied(_))))?;
+        self.join.iter().try_for_each(|join| join.check(self))?;
+        let is_supplied = matches!(local, Local::Supplied(_));
         // A supplied socket may share its port, or be another network namespace's.
         let network = if let Local::Address(_) = local { sys::network_stack() } else { None };
         let (socket, open): (_, fn(_, _, _) -> _) = match local {
@@ -79,9 +80,8 @@ impl ServerBuilder {
         };
         let address = sys::local_addr(&socket).map_err(failed)?;
         let (datapaths, steer, control) = match self.join {
-            Some(_) => {
-                sys::open_cluster_server(socket, self.settings.workers, options).map(|it| (it.0, it.1, Some(it.2)))
-            }
+            Some(_) => sys::open_cluster_server(socket, is_supplied, self.settings.workers, options)
+                .map(|it| (it.0, it.1, Some(it.2))),
             None => open(socket, self.settings.workers, options).map(|(datapaths, steer)| (datapaths, steer, None)),
         }
         .map_err(failed)?;

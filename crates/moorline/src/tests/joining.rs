@@ -83,9 +83,28 @@ fn a_server_that_cannot_be_in_a_cluster_is_refused_with_the_cause() {
     let with = |join: Join| site.gateway("a").join_cluster(join);
     assert!(refusal(server().keyring(Keyring::random()).join_cluster(site.join())).contains("state directory"));
     assert!(refusal(server().state_dir(site.directory.path()).join_cluster(site.join())).contains("keyring"));
-    assert!(refusal(site.gateway("a").portable_sockets(true)).contains("portable"));
     assert!(refusal(with(site.join().advertise("0.0.0.0:1".parse().unwrap()))).contains("advertise"));
     assert!(refusal(with(site.join().number_timeout(Duration::from_millis(50)))).contains("has been founded"));
-    let supplied = site.gateway("a").serve_on(UdpSocket::bind(ANY_PORT).unwrap(), echo);
-    assert!(supplied.unwrap_err().to_string().contains("its own port"));
+}
+
+/// Neither has a socket for control alone. The joiner needs its datagrams before it has workers, and the founder after
+/// they have ended, to pass its vote on.
+#[test]
+fn portable_and_supplied_sockets_found_join_and_leave() {
+    for is_portable in [true, false] {
+        let site = Site::new();
+        let serve = |builder: ServerBuilder, address| match is_portable {
+            true => builder.workers(2).portable_sockets(true).serve(address, echo).unwrap(),
+            false => builder.workers(2).serve_on(UdpSocket::bind(address).unwrap(), echo).unwrap(),
+        };
+        let founder = serve(site.gateway("a").gateway_id(1), site.seed);
+        cluster::init(site.seed, &site.keyring, 2).unwrap();
+        let joiner = serve(site.gateway("b"), ANY_PORT);
+        eventually(|| founder.health().is_ready() && joiner.health().is_ready());
+        let client = client().bind(ANY_PORT).unwrap();
+        pollster::block_on(client.connect(joiner.local_addr(), "localhost")).unwrap();
+
+        founder.shut_down();
+        eventually(|| cluster::status(joiner.local_addr(), &site.keyring).unwrap().leader == Some(2));
+    }
 }
