@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""Measures what an idle cluster costs, with all its gateways on loopback. Linux only.
+"""Grows an idle cluster on loopback and shrinks it again, and measures it at each size. Linux only.
 
-Usage: idle.py PATH/TO/moorline GATEWAYS
+Usage: idle.py PATH/TO/moorline [SIZE...]    (by default 4 16 40 100)
 
-It runs the gateways without --cluster and then with it, and prints each one's CPU in percent of a core. Then it kills
-gateway 0, which is a judge, and prints how soon the last gateway on the list knows. Last it pauses the other judges
-until everybody is out, and prints how soon all are back.
+At each size it prints the CPU and memory of Raft's leader, a voter and another gateway. Then it kills a follower and
+the leader, and prints how soon a third gateway has a plan without it, and how soon all shards have three copies again.
 """
 
 import signal
@@ -15,105 +14,142 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 
 FIRST_PORT = 20_000
-JUDGES = 8
-MEASURED_S = 10
-PATIENCE_S = 60
-
-Gateways = list[subprocess.Popen[bytes]]
+MEASURED_S = 5
+PATIENCE_S = 120
 
 
-def metric(number: int, name: str) -> int:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(f"http://127.0.0.1:{FIRST_PORT + number}/metrics", timeout=PATIENCE_S) as page:
-            lines = page.read().decode().splitlines()
-    except OSError:
-        return -1
-    return next(int(line.split()[1]) for line in lines if line.startswith(f"moorline_{name} "))
-
-
-def await_metric(number: int, name: str, is_wanted: Callable[[int], bool]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not is_wanted(metric(number, name)):
-        if time.monotonic() > deadline:
-            sys.exit(f"gateway {number} is stuck at {name} {metric(number, name)}")
+def until(what: str, holds: Callable[[], object], began: float) -> str:
+    while not holds():
+        if time.monotonic() > began + PATIENCE_S:
+            sys.exit(f"not within {PATIENCE_S} s: {what}")
         time.sleep(0.01)
+    return f"{what} {time.monotonic() - began:.2f} s"
 
 
-@contextmanager
-def running(moorline: Path, count: int, flags: list[str]) -> Iterator[Gateways]:
-    with tempfile.TemporaryDirectory() as site:
-        for words in (["cert"], ["keys", "create", "keyring"]):
-            subprocess.run([moorline, *words], cwd=site, check=True, capture_output=True)
-        Path(site, "list").write_text("".join(f"{n} 127.0.0.1:{FIRST_PORT + n}\n" for n in range(count)))
-        common = ["--workers", "1", "--no-pin", "--no-restart-hints", "--secret-file", "keyring", "--gateways", "list"]
-        gateways: Gateways = []
+class Gateway:
+    def __init__(self, moorline: Path, site: str, index: int) -> None:
+        self.site, self.address, self.log = site, f"127.0.0.1:{FIRST_PORT + index}", Path(site, f"{index}.log")
+        flags = f"--workers 1 --no-pin --secret-file keyring --listen {self.address} --metrics {self.address}"
+        flags += f" --cluster --state-dir state-{index} --zone {index % 3}"
+        flags += "".join(f" --join 127.0.0.1:{FIRST_PORT + seed}" for seed in range(3))
+        self.command = [str(moorline), "gateway", *flags.split()]
+        self.start()
+
+    def start(self) -> None:
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(self.command, cwd=self.site, stderr=log)
+
+    def get(self, path: str) -> str | None:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            for number in range(count):
-                address = f"127.0.0.1:{FIRST_PORT + number}"
-                own = ["--id", str(number), "--listen", address, "--metrics", address]
-                command = [str(moorline), "gateway", *own, *common, *flags]
-                gateways.append(subprocess.Popen(command, cwd=site, stderr=subprocess.DEVNULL))
-            yield gateways
-        finally:
-            for gateway in gateways:
-                gateway.kill()
-                gateway.wait()
+            with opener.open(f"http://{self.address}{path}", timeout=PATIENCE_S) as page:
+                return bytes(page.read()).decode()
+        except OSError:
+            return None
+
+    def is_ready(self) -> bool:
+        return self.get("/readyz") is not None
+
+    def metric(self, name: str) -> int:
+        lines = (self.get("/metrics") or "").splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith(f"moorline_cluster_{name} "))
+
+    def cpu_ns(self) -> int:
+        tasks = Path(f"/proc/{self.process.pid}/task")
+        return sum(int(path.read_text().split()[0]) for path in tasks.glob("*/schedstat"))
+
+    def resident_mib(self) -> float:
+        return int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) / 256
 
 
-def cpu_ns(gateway: subprocess.Popen[bytes]) -> int:
-    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{gateway.pid}/task").glob("*/schedstat"))
+def await_ready(gateways: list[Gateway], began: float) -> str:
+    return [until("ready in", each.is_ready, began) for each in gateways][-1]
 
 
-def print_cpu(title: str, gateways: Gateways) -> None:
-    time.sleep(2)
-    before = [(cpu_ns(gateway), time.monotonic_ns()) for gateway in gateways]
+def await_calm(gateways: list[Gateway]) -> None:
+    """Until the copies have stopped moving, which the links' bytes show."""
+    sent, began = -1, time.monotonic()
+
+    def is_calm() -> bool:
+        nonlocal sent
+        time.sleep(1)
+        before, sent = sent, gateways[-1].metric("link_bytes_sent_total")
+        return before >= 0 and sent - before < 2000 * len(gateways)
+
+    until("calm in", is_calm, began)
+
+
+def print_cost(gateways: list[Gateway]) -> None:
+    roles = [("other", "voter", "leader")[each.metric("is_voter") + each.metric("is_leader")] for each in gateways]
+    before = [(each.cpu_ns(), time.monotonic_ns()) for each in gateways]
     time.sleep(MEASURED_S)
-    shares = [
-        100 * (cpu_ns(gateway) - cpu) / (time.monotonic_ns() - began)
-        for gateway, (cpu, began) in zip(gateways, before, strict=True)
+    costs = [
+        (100 * (each.cpu_ns() - cpu) / (time.monotonic_ns() - began), each.resident_mib())
+        for each, (cpu, began) in zip(gateways, before, strict=True)
     ]
-    for name, some in (("the first 8", shares[:JUDGES]), ("the others", shares[JUDGES:])):
-        if some:
-            print(f"{title}, {name}: median {statistics.median(some):.2f}%, most {max(some):.2f}%")
+    for role in sorted(set(roles)):
+        cpu, memory = zip(*(cost for cost, its in zip(costs, roles, strict=True) if its == role), strict=True)
+        print(f"  {role}: {statistics.median(cpu):.1f}% of a core, {statistics.median(memory):.0f} MiB")
 
 
-def print_recovery(gateways: Gateways) -> None:
-    for judge in gateways[1:JUDGES]:
-        judge.send_signal(signal.SIGSTOP)
-    time.sleep(2)
-    for judge in gateways[1:JUDGES]:
-        judge.send_signal(signal.SIGCONT)
-    resumed = time.monotonic()
-    for number in reversed(range(1, len(gateways))):
-        await_metric(number, "cluster_terms_ended_total", lambda value: value > 0)
-        await_metric(number, "cluster_members", lambda value: value == len(gateways) - 1)
-    print(f"after an outage all were seen to be in within {time.monotonic() - resumed:.2f} s")
+def print_recovery(gateways: list[Gateway], is_leader: bool) -> None:
+    victim = next(each for each in gateways if each.metric("is_leader") == is_leader)
+    witness = next(each for each in reversed(gateways) if each is not victim and not each.metric("is_leader"))
+    victim.process.kill()
+    killed = time.monotonic()
+    out = until("out in", lambda: witness.metric("silent_members"), killed)
+    whole = until("three copies in", lambda: witness.metric("shards_short") == 0, killed)
+    victim.process.wait()
+    victim.start()
+    print(f"  killed {'leader' if is_leader else 'follower'}: {out}, {whole},", await_ready([victim], time.monotonic()))
+
+
+def play(moorline: Path, site: str, sizes: list[int], gateways: list[Gateway]) -> None:
+    def run(*words: str) -> None:
+        subprocess.run([moorline, *words], cwd=site, check=True, capture_output=True)
+
+    run("cert")
+    run("keys", "create", "keyring")
+    gateways.extend(Gateway(moorline, site, index) for index in range(3))
+    run("cluster", "init", gateways[0].address, "--secret-file", "keyring")
+    await_ready(gateways, time.monotonic())
+    for size in sizes:
+        began = time.monotonic()
+        gateways.extend(Gateway(moorline, site, index) for index in range(len(gateways), size))
+        print(f"grown to {size}:", await_ready(gateways, began), flush=True)
+        await_calm(gateways)
+        print_cost(gateways)
+        for is_leader in (False, True):
+            print_recovery(gateways, is_leader)
+            await_calm(gateways)
+    for size in [*sizes[-2::-1], 3]:
+        began = time.monotonic()
+        for each in gateways[size:]:
+            each.process.send_signal(signal.SIGTERM)
+        codes = {each.process.wait(PATIENCE_S) for each in gateways[size:]}
+        del gateways[size:]
+        left = {name: gateways[0].metric(name) for name in ("has_leader", "silent_members", "shards_stranded")}
+        print(f"shrunk to {size} in {time.monotonic() - began:.2f} s: exit codes {codes}, {left}", flush=True)
+        if codes != {0} or list(left.values()) != [1, 0, 0]:
+            sys.exit("the gateways have not left cleanly")
 
 
 def main() -> None:
-    if len(sys.argv) != 3:
+    if len(sys.argv) < 2:
         sys.exit(__doc__)
-    moorline, count = Path(sys.argv[1]).resolve(), int(sys.argv[2])
-    with running(moorline, count, []) as gateways:
-        for number in range(count):
-            await_metric(number, "connections", lambda value: value == 0)
-        print_cpu("no cluster", gateways)
-    with running(moorline, count, ["--cluster"]) as gateways:
-        for number in range(count):
-            await_metric(number, "cluster_members", lambda value: value == count)
-        print_cpu("cluster", gateways)
-        gateways[0].kill()
-        killed = time.monotonic()
-        await_metric(count - 1, "cluster_members", lambda value: value == count - 1)
-        print(f"a killed judge was out in {time.monotonic() - killed:.2f} s")
-        print("terms that ended elsewhere:", sum(metric(n, "cluster_terms_ended_total") for n in range(1, count)))
-        print_recovery(gateways)
+    gateways: list[Gateway] = []
+    site = tempfile.mkdtemp(prefix="moorline-idle-")
+    print("the logs are in", site)
+    try:
+        play(Path(sys.argv[1]).resolve(), site, [int(size) for size in sys.argv[2:]] or [4, 16, 40, 100], gateways)
+    finally:
+        for each in gateways:
+            each.process.kill()
+            each.process.wait()
 
 
 if __name__ == "__main__":

@@ -122,7 +122,7 @@ pub struct Beat {
     pub has_raft: bool,
     /// No voter's answers reach it, so it is as good as silent.
     pub is_deaf: bool,
-    /// The leader has not answered it lately, so the other voters are to stand between them.
+    /// The leader has not answered it lately, so this voter is to stand between them.
     pub wants_relay: bool,
     pub wants_read: bool,
 }

@@ -111,6 +111,8 @@ struct Found {
     /// A gateway that has this one among its seeds.
     inviter: Option<SocketAddr>,
     founders: usize,
+    /// Those that owe an answer to a greeting get no other.
+    greeting: BTreeSet<SocketAddr>,
 }
 
 /// While it lives, this gateway says that it is founding a cluster.
@@ -214,7 +216,12 @@ impl Search {
                 let others = Self::addresses_of(node, others).filter(|it| is_lost && !seeds.contains(it));
                 for (address, is_to_seed) in seeds.iter().map(|&it| (it, true)).chain(others.map(|it| (it, false))) {
                     let its_node = node.clone();
-                    node.peers.spawn(async move { _ = its_node.search.greet(&its_node, address, is_to_seed).await });
+                    if lock(&self.0).greeting.insert(address) {
+                        node.peers.spawn(async move {
+                            its_node.search.greet(&its_node, address, is_to_seed).await;
+                            lock(&its_node.search.0).greeting.remove(&address);
+                        });
+                    }
                 }
             }
             sleep(SEARCH_EVERY).await;

@@ -14,10 +14,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
-/// A new report goes at once, but not more often than this.
+/// A new report goes to the leader at once, but it gets no more than one in this time from all gateways together.
+const REPORT_GAP: Duration = Duration::from_micros(500);
 const BEAT_GAP_MIN: Duration = Duration::from_millis(5);
 const BEAT_LIMIT: Duration = Duration::from_millis(400);
 /// One beat has then gone unanswered.
@@ -113,6 +114,7 @@ impl Watcher {
     /// Ends only if the process has ended, and there is no leader to tell.
     async fn beat(&self, node: &Arc<Node>) {
         let (host, peers) = (&node.host, &node.peers);
+        let (mut due, mut last_voters) = (Instant::now(), BTreeSet::new());
         loop {
             if let Some(failure) = node.group.get().and_then(|it| it.failure()) {
                 self.give_up_vote(&failure);
@@ -132,6 +134,7 @@ impl Watcher {
             }
             report.ready.truncate(READY_MAX);
             let Heard { leader, was_admitted, unanswered_beats, .. } = *lock(&self.heard);
+            let leader = leader.filter(|it| it.1.elapsed() <= RELAY_AFTER).map(|it| it.0);
             let beat = Beat {
                 sequence: host.beats.fetch_add(1, Relaxed),
                 version: node.known.borrow().version(),
@@ -144,21 +147,40 @@ impl Watcher {
                 can_vote: standing.can_vote,
                 has_raft: node.group.get().is_some(),
                 is_deaf: unanswered_beats >= DEAF_AFTER_BEATS && !node.leads(),
-                wants_relay: leader.is_none_or(|it| it.1.elapsed() > RELAY_AFTER),
+                wants_relay: false,
                 wants_read: asked.is_some(),
             };
             let mut voters = node.search.contacts(node);
             // A leader that has just given up its vote must still hear itself.
             voters.extend(node.leads().then_some(peers.me.disk));
-            for voter in voters {
-                peers.spawn(Self::beat_to(node.clone(), voter, beat.clone(), asked));
+            let relay = leader.is_none().then(|| self.choose_relay(node, &voters)).flatten();
+            if Instant::now() >= due || voters != last_voters {
+                (due, last_voters) = (Instant::now() + BEAT_EVERY, voters.clone());
+            } else if let Some(leader) = leader {
+                voters = [leader].into();
             }
-            sleep(BEAT_GAP_MIN).await;
-            if timeout(BEAT_EVERY - BEAT_GAP_MIN, host.mailbox.for_thread.notified()).await.is_err() {
+            for voter in voters {
+                let beat = Beat { wants_relay: Some(voter) == relay, ..beat.clone() };
+                peers.spawn(Self::beat_to(node.clone(), voter, beat, asked));
+            }
+            let gap = REPORT_GAP * node.known.borrow().plan.members.len() as u32;
+            sleep_until(due.min(Instant::now() + gap.max(BEAT_GAP_MIN))).await;
+            if timeout_at(due, host.mailbox.for_thread.notified()).await.is_err() || Instant::now() >= due {
                 let mut heard = lock(&self.heard);
                 heard.unanswered_beats = heard.unanswered_beats.saturating_add(1);
             }
         }
+    }
+
+    /// One for each beat, in turn. With all, a leader that is late would get every beat five times.
+    fn choose_relay(&self, node: &Node, voters: &BTreeSet<DiskId>) -> Option<DiskId> {
+        let former = lock(&self.heard).leader.map(|it| it.0);
+        let mut others = Vec::from_iter(voters.iter().copied().filter(|&it| it != node.peers.me.disk));
+        if others.iter().any(|&it| Some(it) != former && self.hears_voter(it)) {
+            others.retain(|&it| Some(it) != former && self.hears_voter(it));
+        }
+        let turn = node.host.beats.load(Relaxed).wrapping_add(node.peers.me.run) as usize;
+        others.get(turn % others.len().max(1)).copied()
     }
 
     async fn beat_to(node: Arc<Node>, voter: DiskId, beat: Beat, asked: Option<moorline_core::Instant>) {

@@ -18,7 +18,7 @@ fn play(seed: u64) {
     world.settle(20_000);
     let mut backup = None;
     for _ in 0..FAULTS {
-        let (mut machines, fault) = (world.all(), random.random_range(0..17));
+        let (mut machines, fault) = (world.all(), random.random_range(0..18));
         machines.shuffle(&mut random);
         let (victim, (few, rest)) = (machines[0], machines.split_at(random.random_range(1..4)));
         println!("seed {seed}, {} ms: fault {fault} for {few:?}", world.now_ms);
@@ -60,6 +60,15 @@ fn play(seed: u64) {
                     world.start(machine);
                     world.until(20_000, "it is ready", |world| world.standing(machine).is_settled);
                 }
+            }
+            17 => {
+                mend(&mut world);
+                let twin = world.add();
+                world.machines[twin].disk = copy_disk(&world.machines[victim].disk, empty_disk());
+                world.cut(&[twin], &few[..few.len() - 1]);
+                world.start(twin);
+                world.until(20_000, "the copy is refused", |world| world.process(twin).expulsion.is_some());
+                world.machines.pop();
             }
             12 if is_running => world.begin_leaving(victim),
             13 if !is_running && world.running().contains(&rest[0]) => {

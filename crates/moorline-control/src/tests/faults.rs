@@ -240,3 +240,27 @@ fn any_two_of_three_return_from_a_power_cut_long_after_one_has_died() {
     world.start(2);
     world.settle(10_000);
 }
+
+/// A voter that is short of CPU answers late. If that brought it more to read, it would never catch up.
+#[test]
+fn late_answers_do_not_multiply_the_datagrams_to_a_voter() {
+    for late in [1, 5] {
+        let mut world = World::cluster(20);
+        let voters = world.voters();
+        let seeds = Vec::from_iter(voters.iter().map(|&it| world.address(it)));
+        world.net.wires().names.insert(SEEDS.into(), seeds);
+        world.run(11_000);
+        let leader = world.address(voters[0]);
+        let count = |world: &mut World| {
+            world.net.wires().recording = Some(Vec::new());
+            world.run(2000);
+            let recording = world.net.wires().recording.take().unwrap();
+            recording.iter().filter(|it| it.to == leader).count()
+        };
+        let at_rest = count(&mut world);
+        world.cut_one_way(&voters[..late], &world.others(&voters));
+        world.run(2000);
+        let in_trouble = count(&mut world);
+        assert!(in_trouble < 3 * at_rest, "{in_trouble} with {late} late, and {at_rest} at rest");
+    }
+}

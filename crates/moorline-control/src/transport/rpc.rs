@@ -23,6 +23,8 @@ const TOKEN_LIFE: Duration = Duration::from_secs(3);
 const REMEMBERED_FOR: Duration = Duration::from_secs(6);
 const FIRST_REPEAT: Duration = Duration::from_millis(30);
 const REPEAT_MAX: Duration = Duration::from_millis(120);
+/// To a peer that has let a question run out of time. It may be short of CPU, and repeats would keep it so.
+const SLOW_REPEAT: Duration = Duration::from_millis(450);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Failure {
@@ -63,6 +65,8 @@ struct Exchanges {
     asked: HashMap<u64, Asked>,
     /// The last from each peer, and when it came.
     tokens: HashMap<SocketAddr, (Token, Instant)>,
+    /// Peers that have let a question run out of time since their last reply, and when they last did.
+    slow: HashMap<SocketAddr, Instant>,
     served: HashMap<u64, Served>,
     served_in_order: VecDeque<(Instant, u64)>,
 }
@@ -115,7 +119,13 @@ impl Rpc {
                 }
             }
         };
-        timeout(limit, attempts).await.unwrap_or(Err(Failure::Silence))
+        timeout(limit, attempts).await.unwrap_or_else(|_| {
+            let slow = &mut lock(&self.exchanges).slow;
+            if slow.insert(to, Instant::now()).is_none() {
+                slow.retain(|_, at| at.elapsed() < REMEMBERED_FOR);
+            }
+            Err(Failure::Silence)
+        })
     }
 
     async fn attempt(&self, to: SocketAddr, token: Token, question: &[u8]) -> Outcome {
@@ -123,9 +133,12 @@ impl Rpc {
         lock(&self.exchanges).asked.insert(open.1, Asked { to, answer: Pieces::default(), outcome });
         let tag = lock(&self.keys).minting();
         let header = Header { tag, version: VERSION, kind: Kind::Question, id: open.1, token, piece: 0, pieces: 0 };
-        let mut pause = FIRST_REPEAT;
+        let (mut pause, mut sent) = (FIRST_REPEAT, None::<Instant>);
         loop {
-            self.send(to, header, question);
+            if sent.is_none_or(|at| at.elapsed() >= SLOW_REPEAT || !lock(&self.exchanges).slow.contains_key(&to)) {
+                self.send(to, header, question);
+                sent = Some(Instant::now());
+            }
             if let Ok(outcome) = timeout(pause, &mut ended).await {
                 return outcome.expect("only its asker drops a question");
             }
@@ -177,6 +190,7 @@ impl Rpc {
             _ => Outcome::OtherVersion(header.version),
         };
         let now = Instant::now();
+        exchanges.slow.remove(&asked.to);
         if exchanges.tokens.insert(asked.to, (header.token, now)).is_none() {
             exchanges.tokens.retain(|_, (_, came)| now - *came < TOKEN_LIFE);
         }
