@@ -32,7 +32,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
 | diaries-2 | Behind a slow link, or after its gateway's pause … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
-| batons-4 | A member that is finished in a take-over's last … | `a_member_that_is_finished_after_the_last_records_does_not_hear_what_on_taken_over_publishes` |
 | known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
 | known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
@@ -98,9 +97,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |  | In a cluster that runs itself, a machine that … | `testbed/resume/faults.py`'s `power-cut`, which CI does not play. It follows from [never replacing a log that may be alive](in-sync-copies.md). |
 |  | In a cluster that runs itself, three voters with … | **None.** [The record](first-record-of-shards.md#after-the-fixes) has the run. |
 |  | In a cluster that runs itself, a gateway that … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait. |
-|  | A roll-back to the last release closes a connection … | **None.** It was found by reading. |
-|  | In a take-over from the last release, a WebTransport … | **None.** aioquic showed it on real processes. |
-|  | In a lone gateway's take-over every session joins its … | **None.** [The runs](rooms-layer.md). The second was found by reading. |
+|  | A successor without `Rooms` closes a connection that has … | **None.** [Why it closes](rooms-layer.md#a-stream-with-no-first-byte-in-a-roll-back). |
+|  | In a lone gateway's take-over every session joins its … | **None.** [The runs](rooms-layer.md). |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back`, `any_number_of_stopped_gateways_can_be_removed_at_once_under_faults` |
 |  | A split during a change of the list can … | `lists_that_are_one_judge_apart_leave_one_side_in_if_a_split_parts_them` |
 | ops-3 | A deploy of a cluster of two loses rooms … | `a_deploy_of_two_ends_no_term_and_loses_no_member` |
@@ -112,7 +110,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
 | known-27 | A process that is replaced or drained waits while … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection`, `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream` |
 | relays-3 | A member that `restore` does not rejoin gets a … | **None.** The case in the freeze is fixed. |
-| ledges-10 | Over 16 MiB of late posts to one connection … | `a_backlog_of_20_mb_of_late_posts_reaches_a_reader_that_keeps_up` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
 | known-59 | Megabytes of parked state that change just before the … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |
 | known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
@@ -123,7 +120,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | dials-2 | A phone that sleeps or is cut off for … | `so_is_one_after_a_longer_suspend_if_the_server_did_fail` |
-| wakers-1 | A failover on TCP can skip a healthy first … | `a_failover_that_loses_its_tunnel_in_a_short_suspend_keeps_to_its_first_server`. None for the dying route. |
+| wakers-1 | A failover on TCP can skip a healthy first … | **None.** |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |

@@ -58,3 +58,15 @@ With raw groups it was 17 to 52 ms. A full gateway has not been tried.
 
 - A game server in a process that had handed over waited for ever, since that process's nodes stopped only at its shutdown.
 - A game server was not told who was present, since the list went only to members that were themselves announced.
+
+## A stream with no first byte in a roll-back
+
+The layer keeps such a stream from the application until it knows whose it is, and saved the list in its own form. 0.2.1 cannot read that, and closed the connection.
+
+| Option | Verdict |
+|---|---|
+| Always leave the list out | 0.2.1 tells of a stream only as it arrives. Its handles discard the bytes of one that they were not told of, so this would lose data. |
+| Tell the application before the freeze | The stream may turn out to be a session's login, which the application would then be given. |
+| **Leave it out if the application ignores openings** | Chosen, and `moorline gateway` says so. A successor with rooms looks for the mark at any stream's start. |
+
+For any other application the close stays, and is explicit. aioquic's connection passed from this release to 0.2.1 with such a stream, and was closed before the change.

@@ -48,7 +48,16 @@ Each ran `moorline phones --rooms --cluster --expect-outages`, and none lost, re
 | One gateway, three runs | 60, 58, 60 | 687 / 842, 697 / 822, 721 / 968 |
 | Two at once | 119 | 764 / 2,810 |
 
-After two kills, a phone whose next gateway is the other dead one waits out a dial's 2 s. A limit of 1 s would halve that, but the fallback to TCP may need that whole second. It was left.
+After two kills, a phone whose next gateway is the other dead one waits out a dial's 2 s. A limit of 1 s would halve that, but the fallback to TCP may need that whole second.
+
+| Option | Verdict |
+|---|---|
+| A short limit for the first dials | A phone that needs TCP, or whose radio must wake, would give up on a living gateway. |
+| Several candidates as equals | Every rule of the failover knows one candidate. |
+| **Scouts** (`client/scouts.rs`) | Chosen. The candidate keeps its whole limit. While nothing at all has come from it, the next address is dialled after three round trips and at least 250 ms, up to three times. The first that is established takes its place. |
+
+Only the first dial after a loss has scouts, so a tunnel costs three more dials in all. Where no round trip by UDP is known, they wait 1 s. A plain failover has none, since its clients must meet on one server.
+`so_do_they_if_the_next_gateway_on_their_lists_dies_too` holds every phone to 1.5 s. It was not timed on real processes.
 
 ## Brief messages
 
@@ -79,3 +88,9 @@ The mode was first in the simulator's library. That made the core's tests link t
 ## Not built
 
 Saving a room across a restart of the app, tickets that spare the account service in a storm, and a Rust session by WebTransport. Seeds play neither a take-over in which a process dies after the commit nor a denied resume.
+
+## What a tester found
+
+- A late joiner whose replay allowance was used up heard no history and no gap. A phone inferred a gap from WELCOME's position, and a join from the oldest entry names none. Such a WELCOME now has its own kind, SKIP.
+- `position()` was past a gap before that event had been taken, so a snapshot could hide the gap from a successor.
+- A game server on a gateway that was cut off asked to join ten times a second. Each was refused, and yet queued for the log. At the heal all their replays were charged, and the real join got a gap. A refused join is no longer submitted.

@@ -782,7 +782,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [ledges-7: a turn's post had another thread's finish pass its closure](ledges-7-finish-passes-a-closure.md)
 - [ledges-8: a wish to move in a freeze ended its connection](ledges-8-move-in-a-freeze.md)
 - [ledges-9: one thread's late posts changed places](ledges-9-posts-out-of-order.md)
-- [ledges-10 (open): a backlog of late posts resets a reader that keeps up](ledges-10-late-backlog-resets.md)
+- [ledges-10: a backlog of late posts resets a reader that keeps up](ledges-10-late-backlog-resets.md)
 - [ledges-11: a writer's join passed late posts](ledges-11-join-passes-late-posts.md)
 - [A gateway that loses half of its packets stalls its rooms on every gateway](lossy-home-stalls-its-rooms.md)
 - [New addresses for every gateway could no longer be applied by restarts alone](ops-13-new-addresses-by-restarts.md)

@@ -1,6 +1,6 @@
 # wakers-1: a short suspend in a dial by TCP, with a new address on waking, skips a healthy first gateway
 
-**Open.** It is what is left of [pockets-2](pockets-2-suspend-in-a-dial-by-tcp.md), and no fix caused it: 846982ac has it too, in 18 of 23 dials.
+It is what is left of [pockets-2](pockets-2-suspend-in-a-dial-by-tcp.md), and no fix caused it: 846982ac has it too, in 18 of 23 dials.
 
 **Found by** a model that tested clients' suspends, routes and sessions on real processes.
 
@@ -17,6 +17,6 @@ With suspends of 2 to 12 s and no new address, none of 91 went astray.
 **Cause,** from reading. The tunnel is lost to the new address, so the dial needs TCP's turn and four round trips again, in what is left of its limit.
 A failover gives a second dial only after an absence of `SLEEP_MIN`, 5 s, which assumes that only the ferry's timeout loses a tunnel.
 
-**Fix.** None was tried, for lack of time. A second dial could follow from the loss of the tunnel in an absence, whatever its length. It must not bring back [dials-7](dials-7-long-frames-keep-a-dead-server.md).
+**Fix.** A dial that runs out of time gets its second one after an absence of half its limit, which is 1 s, in place of the fixed 5 s. There is still only one for each address in a round, so [dials-7](dials-7-long-frames-keep-a-dead-server.md)'s tests pass.
 
-**Test.** `a_failover_that_loses_its_tunnel_in_a_short_suspend_keeps_to_its_first_server` is expected to fail. Its ferry ends the tunnel, in place of a new address.
+**Test.** `a_failover_that_loses_its_tunnel_in_a_short_suspend_keeps_to_its_first_server` was expected to fail. Its ferry ends the tunnel, in place of a new address.
