@@ -12,3 +12,5 @@ So the test had passed by its one start.
 **Tests.** `and_keeps_all_of_its_members_whenever_that_begins` demands no reset in any of the 24 starts, and is expected to fail.
 The first test now demands that the room goes on in all 24, which is stricter. It allows 5 of the 192 members to be reset, as many as at 846982ac, where today has 3. That is **looser**, and only guards against a change for the worse.
 Another model read the change, and had it count members and refuse any other ending.
+
+**Fixed later**, when [members were again judged beside those on other gateways](../waiting-for-members.md#a-wrong-reset-that-came-back). The first test now allows no reset.

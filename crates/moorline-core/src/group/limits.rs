@@ -7,7 +7,7 @@ use crate::memory::budget::{FLOOR, Mark};
 /// What a group's log may hold before publishers must wait: seconds of the busiest chat.
 pub(super) const LOG_LEN_MAX: u64 = if cfg!(loom) { 0 } else { 16 << 20 };
 /// A shorter log is never full. A segment is freed whole, so the slowest member is then at least a segment behind.
-pub(super) const LOG_LEN_MIN: u64 = 2 * SEGMENT_LEN as u64;
+pub(crate) const LOG_LEN_MIN: u64 = 2 * SEGMENT_LEN as u64;
 
 /// A connection can be in hundreds of groups, and must not keep newcomers out with a little in each.
 const BOUND_WHILE_REFUSING: u64 = 1 << 10;

@@ -26,6 +26,8 @@ const PROGRESS_MIN: u64 = 1200;
 /// The part of its lag that a member must make up in half of its time, to count as catching up. While memory is short,
 /// every member must take that part of the log that it keeps in its whole time.
 const SHARE: u64 = 16;
+/// The same while publishers wait for it, when any reader gains.
+const SHARE_IN_THE_WAY: u64 = 4;
 /// A wait for us stretches the member's round trip and its probe timeouts, so it excuses this many reviews: a second.
 const REVIEWS_EXCUSED: u8 = 10;
 
@@ -173,8 +175,9 @@ impl Record {
 
     /// A burst leaves every member behind a quicker one, and a home or a link may have made the burst.
     fn spare_if_catching_up(&mut self, seen: &Sighting) {
-        let has_gained = self.behind_at_half_time.is_some_and(|then| seen.behind < then - then / SHARE);
-        if self.strikes >= STRIKES_MAX && has_gained && !(seen.keeps_log_full || self.holds_up) {
+        let share = if seen.keeps_log_full || self.holds_up { SHARE_IN_THE_WAY } else { SHARE };
+        let has_gained = self.behind_at_half_time.is_some_and(|then| seen.behind < then - then / share);
+        if self.strikes >= STRIKES_MAX && has_gained {
             (self.strikes, self.behind_at_half_time) = (STRIKES_MAX / 2, None);
         }
         self.behind_at_half_time =

@@ -93,6 +93,12 @@ impl Group {
         len >= LOG_LEN_MIN && len >= self.limits().log_max
     }
 
+    /// What a gateway may have on its way to the room's log. All of it still comes after another has said that it is full,
+    /// so it is a small part of what [`Self::deliver_bounded`] allows there.
+    pub(crate) fn window(&self) -> usize {
+        (self.0.endpoint.config().memory_budget / 64).clamp(LOG_LEN_MIN, 1 << 20) as usize
+    }
+
     /// If so, the waker is woken once it has room.
     pub(crate) fn is_full(&self, waker: impl FnOnce() -> Waker) -> bool {
         self.change(|roster, effects| {
@@ -118,6 +124,11 @@ impl Group {
         self.change(|roster, _| roster.note_others(Others { members, lead: roster.log.head().saturating_sub(lag) }));
     }
 
+    /// The furthest member on another gateway has that lag. Nobody says how many there are, so they count as many.
+    pub(crate) fn note_least_lag(&self, lag: u64) {
+        self.note_others(SMALL_GROUP_MAX as u32, lag);
+    }
+
     /// Gives the stream `owed`, and then all that is delivered from now on.
     pub(crate) fn seat(&self, connection: Key, stream: StreamId, owed: Vec<u8>, ends_later: bool) -> Member {
         let (member, subscription) = Member::join(self, connection, stream);
@@ -141,17 +152,16 @@ impl Group {
         });
     }
 
-    /// The same where nothing slows other gateways' publishers, so a member that keeps too much of the log is reset at once.
-    /// Returns [`Self::is_backed_up`].
-    pub(crate) fn deliver_bounded(&self, sender: Option<&Member>, message: &[u8]) -> bool {
+    /// Returns the log's length. Other gateways' publishers may stop too late, so a member that keeps far more than a full
+    /// log is reset at once.
+    pub(crate) fn deliver_bounded(&self, sender: Option<&Member>, message: &[u8]) -> u64 {
         self.change(|roster, effects| {
             if roster.log.len() > self.bound() && roster.is_small() {
                 super::slow_members::suspect_those_without_credit(roster, self.bound(), effects);
             }
-            let lag_max = match roster.log.len() > 2 * self.bound() && !self.limits().has_room {
-                true => 2 * self.bound(),
-                false => (3 * LOG_LEN_MAX).max(self.0.endpoint.config().memory_budget / 4),
-            };
+            let share = (self.0.endpoint.config().memory_budget / 4).max(2 * self.bound());
+            let lag_max =
+                if roster.log.len() > share && self.limits().has_room { share.max(3 * LOG_LEN_MAX) } else { share };
             if roster.log.len() > lag_max {
                 let head = roster.log.head();
                 for index in 0..roster.entries.len() as u32 {
@@ -162,7 +172,7 @@ impl Group {
             }
             roster.append(sender.map(|it| it.index), message, effects);
             self.watch_if_backed_up(roster, effects);
-            self.is_too_much(roster.log.len())
+            roster.log.len()
         })
     }
 

@@ -1,8 +1,10 @@
 //! One of a gateway's log nodes, and the seats and local groups of its shards' rooms.
 //!
-//! Seats submit commands here. `feed` applies the answers, `line` makes publishers wait, and `upkeep` has the timers.
+//! Seats submit commands here. `feed` applies the answers, `line` and `lag` make publishers wait, and `upkeep` has the timers.
 
+mod backlog;
 mod feed;
+mod lag;
 mod line;
 mod upkeep;
 
@@ -12,7 +14,8 @@ use super::seat::{Feed, Handle, Kind, OnDone, Raw, Seat, Turn};
 use crate::cluster::Link;
 use crate::endpoint::{Operation, SeatIndex};
 use crate::{Charge, Group, Instant, Micros};
-use moorline_log::ledger::{Command, HistoryLimits, Join, Ledger, Position};
+use backlog::{Backlog, Queued};
+use moorline_log::ledger::{Command, HistoryLimits, Join, Lag, Ledger, Position};
 use moorline_log::{Id, Node, RoomId};
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,6 +43,11 @@ pub(super) struct LocalRoom {
     promised: usize,
     /// Its members have yet to take a full log.
     is_backed_up: bool,
+    /// The same on another gateway.
+    is_held: bool,
+    backlog: Backlog,
+    /// What the ledger was last told.
+    reported: Lag,
 }
 
 #[derive(Default)]
@@ -106,13 +114,15 @@ pub(super) struct Rooms {
     unconfirmed: usize,
     /// Turns that have ended for this gateway amid the node's events, and whose ledgers must be told.
     to_detach: Vec<SeatIndex>,
-    /// Messages that a closed log had not taken, each with its token. They go to the next one.
-    to_resend: Vec<(RoomId, u64, Vec<u8>)>,
+    /// Commands that came up amid the node's events, such as lags, a backlog's, and what a closed log had not taken.
+    to_submit: Vec<Queued>,
+    /// Of all rooms' backlogs.
+    backlog_cost: usize,
     /// Seats that need a look at each tick: those that have finished, and the rooms' own.
     lingering: Vec<SeatIndex>,
     /// Seats whose streams are to be read again at the next tick.
     pub postponed: BTreeSet<SeatIndex>,
-    /// The rooms that have a line, or are backed up.
+    /// The rooms that have a line, a backlog or a lag, or are held.
     crowded: BTreeSet<RoomId>,
     /// Starts at random, so that no two processes are likely to use one number.
     unique: u64,
@@ -225,7 +235,8 @@ impl Stripe {
             posts: 0,
             unconfirmed: 0,
             to_detach: Vec::new(),
-            to_resend: Vec::new(),
+            to_submit: Vec::new(),
+            backlog_cost: 0,
             lingering: Vec::new(),
             postponed: BTreeSet::new(),
             crowded: BTreeSet::new(),
@@ -282,6 +293,9 @@ impl Stripe {
             line: VecDeque::new(),
             promised: 0,
             is_backed_up: false,
+            is_held: false,
+            backlog: Backlog::default(),
+            reported: Lag::default(),
         });
         room.seats.insert(index);
         rooms.figures.rooms += u64::from(room.seats.len() == 1);
@@ -307,13 +321,29 @@ impl Stripe {
         let (rooms, cost) = (&mut self.rooms, kind.cost());
         let (seat, room) = rooms.seat_and_room(index);
         (seat.pending, seat.unconfirmed) = (seat.pending + 1, seat.unconfirmed + cost);
+        let must_wait = room.format.is_none() && (!room.backlog.is_empty() || cost > 0 && !room.may_send());
         room.unconfirmed += cost;
         let (id, is_owed) = (seat.room, seat.is_last_holder(&kind));
         let token = rooms.next_token;
         (rooms.next_token, rooms.unconfirmed) = (token + 1, rooms.unconfirmed + cost);
         rooms.posts += usize::from(is_owed);
         rooms.pending.insert(token, Pending { seat: index, kind });
-        self.node.submit(id, token, write);
+        if must_wait {
+            let mut command = Vec::new();
+            write(&mut command);
+            rooms.seat_and_room(index).1.backlog.push((id, token, command), cost);
+            rooms.backlog_cost += cost;
+            rooms.crowded.insert(id);
+        } else {
+            self.submit_queued();
+            self.node.submit(id, token, write);
+        }
+    }
+
+    fn submit_queued(&mut self) {
+        for (room, token, command) in self.rooms.to_submit.drain(..) {
+            self.node.submit(room, token, |out| out.extend(command));
+        }
     }
 
     /// The member is about to move. Returns false if this gateway may be so far behind that its position has left the history.

@@ -1,5 +1,6 @@
 //! What a gateway asks of a room. Each command is the payload of one entry of the shard's log.
 
+use super::Lag;
 use crate::Source;
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +95,8 @@ pub enum Command<'a> {
     Tick,
     /// A member is moving, so the history that it will ask for is kept for a minute, as far as memory allows.
     Hold,
+    /// How far behind this gateway's members are. It must be repeated within a second.
+    Lag(Lag),
 }
 
 impl<'a> Command<'a> {

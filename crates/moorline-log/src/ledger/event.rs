@@ -82,6 +82,11 @@ pub enum Event<'a> {
     Ended(Turn, End),
     /// The room had this turn's message already, from an earlier turn.
     Repeat(Turn),
+    /// Another gateway can keep no more for its members, so this one's publishers must wait. Until that ends, it is in the
+    /// answer to each of this gateway's commands.
+    Full,
+    /// Answers a `Lag`: the furthest member on any other gateway is at most so many bytes behind.
+    LeastLag(u64),
 }
 
 /// The events of one feed item. `Post`, `Kick`, `Close`, `Detach`, `Mark` and `Hold` need no answer but the item itself.

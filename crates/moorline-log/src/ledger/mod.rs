@@ -6,13 +6,14 @@
 //! A room has one *seat* for each member, which outlives streams and gateways. A *turn* is one stay in a seat. Each join
 //! fences the turn before it, so the count of messages in its answer is final, and the member knows what to send again.
 //!
-//! Only history differs between copies, since each trims its own. That can turn a replay into a gap, and changes
-//! nothing else.
+//! Only history and lags differ between copies, since each trims its own. That can turn a replay into a gap, or let a
+//! publisher go on early, and changes nothing else.
 
 mod command;
 mod event;
 mod history;
 mod joining;
+mod lags;
 mod rules;
 mod saved;
 mod seats;
@@ -22,10 +23,12 @@ mod tests;
 pub use command::{Command, Join, Position, Start, Turn};
 pub use event::{End, Entry, Event, Events, Welcome};
 pub use history::{HistoryLimits, Replay, Replayed};
+pub use lags::Lag;
 pub use saved::Histories;
 
 use crate::{Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
+use lags::Lags;
 use rules::Context;
 use seats::{Name, Seats};
 use std::cell::Cell;
@@ -64,6 +67,7 @@ pub struct Ledger {
     /// Those that the room has heard come, and not go. A join need not search a large room's seats for them.
     present: BTreeSet<Name>,
     history: History,
+    lags: Lags,
     /// Until then no history is dropped for its age.
     held_until: Millis,
     /// A successor has been given the history up to this index.
@@ -83,6 +87,7 @@ impl Room for Ledger {
             seats: Seats::default(),
             present: BTreeSet::new(),
             history: History::default(),
+            lags: Lags::default(),
             held_until: 0,
             copied_ahead: Cell::new(0),
         }

@@ -24,6 +24,7 @@ impl Context<'_> {
 
 impl Ledger {
     pub(super) fn obey(&mut self, source: Source, command: Command<'_>, cx: &mut Context<'_>) {
+        self.lags.forget_lapsed(cx.now);
         match command {
             Command::Say { turn, number, lifetime_ms, message } => {
                 let kind = if lifetime_ms == 0 { Kind::Message } else { Kind::Brief };
@@ -40,7 +41,16 @@ impl Ledger {
             Command::Kick(member) => self.dismiss(self.seats.of_member(member), End::Kicked, cx),
             Command::Close => self.dismiss(0..self.seats.all().len(), End::Closed, cx),
             Command::Hold => self.held_until = cx.now + HOLD_TIME,
+            Command::Lag(lag) => {
+                self.lags.note(source, lag, cx.now);
+                if let Some(least) = self.lags.least_beside(source, self.seats.readers()) {
+                    cx.tell([source], &Event::LeastLag(least));
+                }
+            }
             Command::Mark | Command::Gone(_) | Command::Tick => {}
+        }
+        if self.lags.holds_up(source) {
+            cx.tell([source], &Event::Full);
         }
     }
 
@@ -66,6 +76,7 @@ impl Ledger {
     /// The source still has the message's bytes, so its item leaves them out.
     fn publish(&mut self, source: Source, author: Option<Turn>, record: Record<'_>, cx: &mut Context<'_>) {
         let index = self.history.push(cx.now, record, cx.history_len_max);
+        self.lags.add(record.bytes.len());
         let entry = |bytes| if record.kind == Kind::Refused { Entry::Refused } else { Entry::Message(bytes) };
         let others = self.seats.readers().filter(|&reader| reader != source);
         cx.tell(others, &Event::Entry { index, author: None, entry: entry(record.bytes) });

@@ -25,7 +25,8 @@ struct Saved<'a> {
 }
 
 pub(super) fn write(ledger: &Ledger, out: &mut Vec<u8>) {
-    let &Ledger { log, is_group, last_seat, ref seats, present: _, ref history, held_until, ref copied_ahead } = ledger;
+    let &Ledger { log, is_group, last_seat, ref seats, present: _, lags: _, ref history, held_until, ref copied_ahead } =
+        ledger;
     let (from, head) = (history.oldest().max(copied_ahead.get()), history.head());
     let history_start = history.copy(from, from, out);
     out.push(VERSION);
@@ -47,6 +48,7 @@ pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
         seats: super::Seats::restore(seats.into_owned(), due),
         present,
         history,
+        lags: super::Lags::default(),
         held_until,
         copied_ahead: 0.into(),
     })

@@ -3,7 +3,7 @@
 use crate::long_messages::{LEN, hear_beside_a_long_message};
 use crate::moved_members::come_back_from_a_paused_target;
 use crate::one_queue::{join_after_a_confirmation, move_from_a_gateway_that_goes_out};
-use crate::slow_members::{Speaker, TOO_SLOW, members_lost_in_24_starts, reader};
+use crate::slow_members::{Speaker, TOO_SLOW, reader};
 use crate::stage::{Player, Stage};
 use moorline_core::{Metric, ReadError};
 use moorline_sim::cluster::Site;
@@ -180,11 +180,4 @@ fn a_hall_waits_three_seconds_for_credit_wherever_its_members_are() {
         speaker.speak(&mut stage, 500_000, 500 * MS);
         assert_eq!(member.ending(), ending, "{others} on {gateway}");
     }
-}
-
-/// A known issue of local groups. On the shards these starts show it only with some timings of the planner.
-#[test]
-#[should_panic(expected = "a member that reads at once was reset")]
-fn and_keeps_all_of_its_members_whenever_that_begins() {
-    assert_eq!(members_lost_in_24_starts(), 0, "a member that reads at once was reset");
 }

@@ -78,11 +78,8 @@ fn shrink_a_log_on_a_slow_gateway(start: Micros) -> usize {
     behind.iter().filter(|it| it.ending() == TOO_SLOW).count()
 }
 
-pub fn members_lost_in_24_starts() -> usize {
-    (0..24u64).into_par_iter().map(|start| shrink_a_log_on_a_slow_gateway(start * 37 * MS)).sum()
-}
-
 #[test]
 fn a_room_goes_on_while_one_gateways_log_shrinks_to_a_bound_that_was_cut() {
-    assert!(members_lost_in_24_starts() <= 5, "the known issue has become worse");
+    let lost = (0..24u64).into_par_iter().map(|start| shrink_a_log_on_a_slow_gateway(start * 37 * MS));
+    assert_eq!(lost.sum::<usize>(), 0);
 }

@@ -1,5 +1,6 @@
 //! Rooms and groups on the shards' logs, in scripted scenes. The promises of `members` are played here too, unchanged.
 
+mod back_pressure;
 #[path = "../members/closes.rs"]
 mod closes;
 mod faults;

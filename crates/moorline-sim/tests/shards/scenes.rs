@@ -67,9 +67,7 @@ fn another_room_goes_on_beside_a_long_message() {
 fn a_member_that_is_alone_on_its_gateway_holds_no_other_up_and_is_reset_before_it_fills_the_budget() {
     let (mut stage, mut speaker) = (Stage::new(), Speaker::default());
     let (slow, quick) = (reader(&mut stage, 1, 200_000), stage.member(0));
-    speaker.speak(&mut stage, 5_000_000, 2 * SECOND);
-    assert_eq!(slow.ending(), None);
-    for _ in 0..12 {
+    for _ in 0..14 {
         speaker.speak(&mut stage, 5_000_000, SECOND);
         assert!(stage.endpoint(1).total(Metric::HeldBytes) < Stage::BUDGET as u64);
     }

@@ -4,6 +4,7 @@ use super::upkeep::PROBE;
 use super::{Pending, Rooms, Stripe};
 use crate::Instant;
 use crate::endpoint::SeatIndex;
+use crate::group::LOG_LEN_MIN;
 use crate::shards::STRIPES;
 use crate::shards::raw::split_author;
 use crate::shards::rooms::Loss;
@@ -15,12 +16,10 @@ impl Stripe {
     /// Has the node do what is due, and applies what comes of it.
     pub fn flush(&mut self, now: Instant) {
         loop {
-            for (room, token, command) in std::mem::take(&mut self.rooms.to_resend) {
-                self.node.submit(room, token, |out| out.extend(command));
-            }
+            self.submit_queued();
             self.detach_lost_turns();
             self.node.flush(now.0, &mut |event| self.rooms.on_event(event));
-            if self.rooms.to_detach.is_empty() && self.rooms.to_resend.is_empty() {
+            if self.rooms.to_detach.is_empty() && self.rooms.to_submit.is_empty() {
                 return;
             }
         }
@@ -31,6 +30,8 @@ impl Rooms {
     /// The node has been replaced, and the new one has none of their turns and commands.
     pub fn lose_all(&mut self) {
         (0..self.shards.len()).for_each(|shard| self.lose_shard(shard, Loss::Broken, |_| true));
+        self.shards.iter_mut().flat_map(|it| it.rooms.values_mut()).for_each(|room| room.backlog = Default::default());
+        (self.backlog_cost, self.to_submit) = Default::default();
         std::mem::take(&mut self.pending).into_values().for_each(|pending| self.settle(pending, false));
     }
 
@@ -41,16 +42,19 @@ impl Rooms {
                 let pending = own.as_ref().and_then(|own| self.take_pending(room, own.token));
                 #[cfg(feature = "test-hooks")]
                 own.into_iter().for_each(|own| self.show_logged(room, own.command));
+                let mut is_full = false;
                 for event in Events::read(bytes, own.map(|own| own.command)) {
+                    is_full |= matches!(event, Event::Full);
                     self.on_room_event(room, event, pending.as_ref().map(|pending| pending.seat));
                 }
+                own.into_iter().for_each(|_| self.hold(room, is_full));
                 pending.into_iter().for_each(|pending| self.settle(pending, true));
             }
             // A player's message is not sent again, since the player may have given it to another gateway.
             LogEvent::Unanswered { room, own, is_logged: Some(false) }
                 if self.pending.get(&own.token).is_some_and(|it| matches!(it.kind, Kind::Post(..))) =>
             {
-                self.to_resend.push((room, own.token, own.command.to_vec()));
+                self.to_submit.push((room, own.token, own.command.to_vec()));
             }
             LogEvent::Unanswered { room, own, is_logged } => {
                 let is_logged = is_logged == Some(true);
@@ -103,6 +107,8 @@ impl Rooms {
             Event::Ended(turn, end) => seat_of(turn).into_iter().for_each(|it| self.on_ended(it, end)),
             // It has said something before its welcome, so it cannot count its fates.
             Event::Repeat(turn) => seat_of(turn).into_iter().for_each(|it| self.lose(it, Loss::Broken)),
+            Event::LeastLag(lag) => self.find(id).into_iter().for_each(|room| room.group.note_least_lag(lag)),
+            Event::Full => {}
         }
     }
 
@@ -110,13 +116,13 @@ impl Rooms {
         let shard = &mut self.shards[usize::from(id.shard(self.shard_count)) / STRIPES];
         let Some(room) = shard.rooms.get_mut(&id) else { return };
         room.position.index = index;
-        let was_backed_up = room.is_backed_up;
+        let (was_backed_up, mut backlog) = (room.is_backed_up, 0);
         match (room.format, entry) {
             (None, Entry::Message(message)) => {
                 #[cfg(feature = "test-hooks")]
                 crate::shards::hooks::show(self.watcher.as_ref(), Some(room.position), message);
                 let sender = sender.and_then(|sender| self.seats[sender as usize].member());
-                room.is_backed_up = room.group.deliver_bounded(sender, split_author(message).1);
+                backlog = room.group.deliver_bounded(sender, split_author(message).1);
             }
             (None, _) => {}
             (Some(format), _) => {
@@ -135,7 +141,7 @@ impl Rooms {
                 let member = author.and_then(|seat| seat.member());
                 self.frame.clear();
                 format.write(entry, &mut self.frame);
-                room.is_backed_up = room.group.deliver_bounded(member, &self.frame);
+                backlog = room.group.deliver_bounded(member, &self.frame);
                 if let Some(member) = member {
                     self.frame.clear();
                     let may_wait = format.write_own(entry, &mut self.frame);
@@ -143,7 +149,11 @@ impl Rooms {
                 }
             }
         }
+        room.is_backed_up |= room.group.is_too_much(backlog);
         if room.is_backed_up && !was_backed_up {
+            self.report_lag(id);
+        }
+        if backlog >= LOG_LEN_MIN {
             self.crowded.insert(id);
         }
     }

@@ -7,8 +7,12 @@ use moorline_log::RoomId;
 use std::task::Waker;
 
 impl LocalRoom {
+    pub(super) fn may_send(&self) -> bool {
+        !self.is_backed_up && !self.is_held && self.unconfirmed - self.backlog.cost() < self.group.window()
+    }
+
     fn is_full(&self) -> bool {
-        self.is_backed_up || self.group.is_too_much((self.unconfirmed + self.promised) as u64)
+        self.is_backed_up || self.is_held || self.group.is_too_much((self.unconfirmed + self.promised) as u64)
     }
 }
 
@@ -62,7 +66,11 @@ impl Rooms {
         }
     }
 
-    fn let_in(&mut self, id: RoomId) {
+    pub(super) fn let_in(&mut self, id: RoomId) {
+        while let Some((command, cost)) = self.find(id).and_then(|room| room.backlog.pop(room.may_send())) {
+            self.backlog_cost -= cost;
+            self.to_submit.push(command);
+        }
         while let Some(index) = self.find(id).filter(|room| !room.is_full()).and_then(|room| room.line.pop_front()) {
             let (seat, room) = self.seat_and_room(index);
             room.promised += seat.waiters.as_ref().map_or(0, |waiters| waiters.len);
@@ -88,8 +96,11 @@ impl Rooms {
         for id in std::mem::take(&mut self.crowded) {
             let Some(room) = self.find(id) else { continue };
             (room.promised, room.is_backed_up) = (0, room.group.is_backed_up());
+            self.report_lag(id);
             self.let_in(id);
-            if self.find(id).is_some_and(|room| room.is_backed_up || room.promised > 0 || !room.line.is_empty()) {
+            let is_crowded =
+                |room: &mut LocalRoom| room.promised > 0 || !room.line.is_empty() || !room.backlog.is_empty();
+            if self.find(id).is_some_and(|room| room.is_backed_up || room.needs_report() || is_crowded(room)) {
                 self.crowded.insert(id);
             }
         }

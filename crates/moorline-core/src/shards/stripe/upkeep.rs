@@ -73,7 +73,7 @@ impl Stripe {
         let pressure = Mark::Pressure.of(endpoint.config().memory_budget) as usize;
         let budget = if endpoint.is_under_pressure() { pressure / 8 } else { pressure / 2 };
         self.node.set_budget(budget.saturating_sub(others).max(budget / STRIPES));
-        self.rooms.charge.resize(held);
+        self.rooms.charge.resize(held + self.rooms.backlog_cost);
         self.rooms.figures.unconfirmed = self.rooms.unconfirmed as u64;
     }
 

@@ -1,0 +1,69 @@
+//! Publishers wait for members on other gateways, but not for one that is slower than the rest.
+
+use crate::slow_members::{Speaker, TOO_SLOW, reader};
+use crate::stage::Stage;
+use moorline_sim::world::{MS, SECOND};
+
+const MIB: usize = 1 << 20;
+
+/// Publishes on gateway 2 as fast as it may, and returns how much that was.
+fn flood(stage: &mut Stage, len_max: usize, steps: usize) -> usize {
+    let mut said = 0;
+    for _ in 0..steps {
+        while said < len_max && stage.group(2).publish(&[b'.'; 8192]).is_ok() {
+            said += 8192;
+        }
+        stage.run(MS);
+    }
+    said
+}
+
+#[test]
+fn a_publisher_waits_for_steady_readers_on_other_gateways() {
+    for gateways in [&[1][..], &[0, 1]] {
+        let mut stage = Stage::new();
+        let readers = Vec::from_iter(gateways.iter().map(|&gateway| reader(&mut stage, gateway, 8 * MIB)));
+        assert_eq!(flood(&mut stage, 80 * MIB, 12_000), 80 * MIB);
+        readers.iter().for_each(|it| assert_eq!((it.ending(), it.ends().heard.len()), (None, 80 * MIB)));
+    }
+}
+
+#[test]
+fn a_slow_member_that_is_alone_on_its_gateway_is_reset_and_holds_nobody_up() {
+    let (mut stage, mut speaker) = (Stage::new(), Speaker::default());
+    let (slow, quick) = (reader(&mut stage, 0, 400_000), stage.member(1));
+    speaker.speak(&mut stage, 1_000_000, 8 * SECOND);
+    stage.run(100 * MS);
+    assert_eq!((slow.ending(), quick.ending(), quick.ends().heard.len()), (TOO_SLOW, None, 8_000_000));
+}
+
+#[test]
+fn nor_does_it_hold_up_a_flood_for_over_two_seconds() {
+    let mut stage = Stage::new();
+    let (slow, quick) = (reader(&mut stage, 0, MIB), reader(&mut stage, 1, 32 * MIB));
+    assert_eq!(flood(&mut stage, 64 * MIB, 4000), 64 * MIB);
+    stage.run(SECOND);
+    assert_eq!((slow.ending(), quick.ending(), quick.ends().heard.len()), (TOO_SLOW, None, 64 * MIB));
+}
+
+#[test]
+fn a_full_gateway_that_is_cut_off_holds_publishers_up_for_under_two_seconds() {
+    let mut stage = Stage::new();
+    let _member = reader(&mut stage, 1, MIB);
+    assert!(flood(&mut stage, 64 * MIB, 3000) < 24 * MIB);
+    stage.isolate(1);
+    stage.run(2 * SECOND);
+    assert!(stage.group(2).publish(b"again").is_ok());
+}
+
+/// As the last calls of closing connections do.
+#[test]
+fn what_many_gateways_have_accepted_waits_there_for_a_reader_that_is_short_of_memory() {
+    let mut stage = Stage::new();
+    let member = reader(&mut stage, 1, 8 * MIB);
+    stage.occupy(1, 80);
+    let mut publishers = Vec::from_iter((0..400).map(|number| stage.group(number % 2 * 2).publisher()));
+    publishers.iter_mut().for_each(|it| it.publish(&[b'.'; 60 << 10]).unwrap());
+    stage.run(10 * SECOND);
+    assert_eq!((member.ending(), member.heard().len()), (None, 400 * (60 << 10)));
+}
