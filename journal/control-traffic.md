@@ -17,7 +17,9 @@ AF_XDP's program already leaves long headers to the kernel, so it needed no chan
 
 With both of a worker's sockets overflowing, a beat still arrives (`control_datagrams_have_a_socket_that_a_full_worker_does_not_share`). A gateway whose only worker is stuck in a handler founds a cluster, leads it and admits another.
 
-The cost is that a cluster needs Linux and a kernel that steers. Portable and supplied sockets are refused, with the reason.
+Portable and supplied sockets have no such steering, and were refused at first. Their workers now pass control datagrams on, so there a stuck worker does make its gateway look dead.
+The thread reads the socket itself before there are workers, to get a number, and after they have ended, to pass its vote on.
+Sending beats from a private port would have spared them the worker. It was not built: a stuck leader would keep its followers, and hear nobody's beat.
 
 ## Against replay
 
@@ -33,6 +35,16 @@ A socket filter drops datagrams with any other tag, so a stranger who has not se
 
 A plan with every row takes dozens of datagrams. The asker repeats the whole message, and the receiver keeps the pieces of every attempt, so no piece needs an acknowledgment of its own.
 With a fifth of all datagrams lost, 100 kB pass each way, and a cluster of five forms and repairs.
+
+## Late answers
+
+A hundred gateways on a busy machine had no leader for 40 s. A leader that answered late got more to read: each beat was repeated three times, every other voter relayed it, and each gateway greeted every voter ten times a second.
+In `late_answers_do_not_multiply_the_datagrams_to_a_voter`, that was 4,871 datagrams for 661 at rest. The test now demands less than three times as many, by these rules:
+
+- A peer that has let a question run out of time gets a repeat only every 450 ms, until it answers.
+- Each beat has one relay, and they take turns.
+- Nobody is greeted again before the last greeting has ended.
+- A report that goes ahead of its beat goes to the leader alone, and the gap between such reports grows with the cluster. New voters are still told at once. Without that, a leader that died just after a change of voters was out after 0.91 s, for 0.55.
 
 ## Dead neighbours
 

@@ -20,7 +20,7 @@ world-readable, and `QLOGDIR` turned tracing on in any program that linked the l
 | Accept only tmpfs | Breaks `--state-dir` on a mounted volume, which the manual recommends for containers. |
 | **Give the thread a descriptor table of its own** | One call, `close_range(3, ~0, CLOSE_RANGE_UNSHARE)`. The sockets go with the other threads, whatever this one does. Chosen. |
 
-`disk.rs` is now the only place where a server touches a disk after reading its settings. A start waits 1 s for the old hints, a
+`disk.rs` is now the only place where a server touches a disk after reading its settings, but for a cluster's `cluster.redb`, which has such a thread too. A start waits 1 s for the old hints, a
 stop waits 1 s for the file's deletion, and both then go on. A failed write keeps its changes, one for each slot, and is tried
 twice a second, so hints return when there is room.
 

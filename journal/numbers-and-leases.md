@@ -17,7 +17,7 @@ The first two were weighed by reading, and not built.
 | **A lease to adopt, which outlasts the IDs** | Built. It ends no connection. |
 
 The price: a gateway that restarts while another is silent sends no reset until that one is back, restarted, removed or lapsed.
-So after two crashes, of which one is for good, the other's stock phones end by their idle timeout. With the 5 s lease they would have been reset after about 10 s.
+[No reset could be safe sooner.](limits-of-control.md) So after two crashes, of which one is for good, the other's stock phones end by their idle timeout. With the 5 s lease they would have been reset after about 10 s.
 A gateway that stops cleanly leaves the plan, and holds nobody up.
 
 ## What is assumed
@@ -48,7 +48,7 @@ That lasts 2 s with a leader, until the newcomer is refused, and without limit i
 - **R4.** A record must bear the target's present *pass*. That changes with each answer to an inquiry, and when a lease follows one that had run out.
 - **R5.** A gateway remembers each name that it has had, with where that went, until well after it is due.
 - **R6.** A process that starts sends no reset before all the *holders* of one plan have told it what they remember of its number's names. Holders are the members that are not `Lapsed`.
-  The plan must be one that was current after the inquiry began. If a holder leaves that set without an answer, the inquiry begins again with the plan that shows it. It also ends when every earlier name must have been forgotten.
+  The plan must be one that was current after the inquiry began. If a holder leaves that set without an answer, the inquiry begins again with the plan that shows it. It also ends when every earlier name must have been forgotten, and the longest `lease_s` of its first plan has passed, since an earlier process may have had a longer idle timeout.
 - **R7.** A source uses a record's keys again only after the target's refusal. It gives the record back to its application only once the target has left the plan, or as it exits itself.
 
 `lease_s` is 9/8 of a name's lifetime and 30 s, which is 113 s by default. A gateway renews every 5 s. So moves go on for 25 to 30 s without a majority, and then connections stay where they are.

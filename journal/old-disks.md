@@ -15,14 +15,23 @@ It can then help to elect a voter that lacks committed entries. In a test with t
 A disk counts its votes, appends and snapshots as *promises*. Its starts are counted too, but only decide between equal promises: with one sum, a backup passed once it had been started often enough. Every message carries the count, and every gateway remembers the highest that it has seen of each disk, on its own disk too.
 A process that began at or below that count is told so. It drops its log and takes a new ID, and keeps its number. Half of the ID stays, or a backup that was restored a second time would be taken for a stranger to that number. Beats go to all voters, so each knows within 100 ms.
 
-A process takes no part in Raft until most voters have answered it. A disk on which it is the only voter first asks its seeds and every member that it remembers. Without that, a founder's early backup elected itself and gave its workers an old plan.
+A process takes no part in Raft until most voters have answered it. Unless a leader is among them, it then greets its seeds, every member that it remembers, and all that beat to it within 220 ms.
+Without that, a founder's early backup elected itself, and so did two voters that were restored together and vouched for each other. It adds 0.2 s to the return from a power cut, or 0.5 s if a member stays away.
 
-That rule takes a fresh copy of a running disk for its successor. So a process that starts at a new address first asks the address at which its disk was last admitted, for 250 ms, before anybody else hears of it.
-If its disk's ID answers there, with no fewer promises, it is the copy. It takes a new ID, and is refused the number while the original runs. Two processes with one ID that meet later compare their present counts, and the lower takes a new ID.
+## Copies
+
+The counts take a fresh copy of a running disk for its successor.
+
+| option | outcome |
+|---|---|
+| The copy asks its disk's former address, for 250 ms, before it speaks | Built first. A copy that was cut off from its original alone, or whose network came up late, made the original drop its log, and could replace it. |
+| Refuse the newcomer if the old process is heard after the new one began | Not built. Datagrams that waited in a paused gateway's socket would condemn disks that had really moved, perhaps most voters' at once. |
+| Bind the ID to the file's inode | Not built. A machine's image keeps inodes, and `rsync` to a new machine does not. |
+| **Whoever hears a disk at a new address asks the old one** | Built. An answer to a later question proves that both run. It delays a moved disk's first contact with each gateway by 250 ms. |
+
+Of two processes with one ID, the one that has promised less takes a new ID, and with equal promises the one that began later. It is refused the number while the other runs.
+A holder at another address is replaced only after 2 s of silence, since 0.4 s let a copy replace an original that had merely paused. A gateway that takes a new ID does not wait for its disk, so that cannot make it silent.
 
 ## Limits
 
-Only another gateway can tell that a disk is old. If all that knew are away, and the rest make a majority with it, nobody can. A sole voter waits 500 ms for their answers.
-Other voters wait only for most voters, so those that are restored together can vouch for each other before a watcher that knows has been asked.
-
-A fresh copy that cannot reach its original in those 250 ms is still taken for the successor. The original then drops its log, and may be replaced.
+Only another gateway can tell that a disk is old or a copy. If all that could are away, [nobody can](limits-of-control.md).

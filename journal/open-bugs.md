@@ -24,10 +24,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | A start of all listed gateways while others run … | `a_fresh_start_that_unlisted_gateways_cannot_hear_founds_no_second_cluster` |
-| raft-reading-1 | In a cluster that runs itself, a copy of … | `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number`. Found [by reading](reading-of-the-raft-group.md): 1 and 5. |
-| raft-reading-2 | Most voters that are restored from backups together can … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |
-| raft-reading-3 | Someone on the path can have one `moorline cluster` … | **None.** Found [by reading](reading-of-the-raft-group.md): 8. |
-| raft-reading-4 | A gateway that restarts with a shorter idle timeout … | **None.** Found [by reading](reading-of-the-raft-group.md): 9. |
+| raft-reading-1 | A copy of a gateway's disk takes its place … | `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number`. [A limit](limits-of-control.md): it looks like a disk that has moved. |
+| raft-reading-2 | Most voters that are restored from backups together elect … | `nor_do_they_while_all_that_know_better_are_away`. [A limit](limits-of-control.md): it looks like a power cut. |
 | asides-4 | A message that has waited for both of its … | `a_message_that_has_waited_for_both_keepers_is_passed_by_no_later_one`, `a_message_that_is_accepted_after_a_members_greeting_does_not_wait_for_an_earlier_logs_keepers` |
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
@@ -94,9 +92,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-7 | After all gateways have stopped, as in a power … | `two_of_three_come_back_from_a_power_cut_that_the_third_does_not_survive`, `nor_do_they_if_the_others_restart_at_once_and_come_back` |
-|  | In a cluster that runs itself, a machine that … | `testbed/resume/faults.py`'s `power-cut`, which CI does not play. It follows from [never replacing a log that may be alive](in-sync-copies.md). |
-|  | In a cluster that runs itself, three voters with … | **None.** [The record](first-record-of-shards.md#after-the-fixes) has the run. |
-|  | In a cluster that runs itself, a gateway that … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait. |
+|  | In a cluster that runs itself, a machine that … | `testbed/resume/faults.py`'s `power-cut`, which CI does not play. It [follows](limits-of-control.md) from never replacing a log that may be alive. |
+|  | In a cluster that runs itself, a gateway that … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait, which is [a limit of moves that two gateways commit alone](limits-of-control.md). |
 |  | A successor without `Rooms` closes a connection that has … | **None.** [Why it closes](rooms-layer.md#a-stream-with-no-first-byte-in-a-roll-back). |
 |  | In a lone gateway's take-over every session joins its … | **None.** [The runs](rooms-layer.md). |
 | seeds-18 | Reloads that remove most judges after they have stopped … | `reloads_that_remove_a_dead_majority_one_by_one_bring_the_rest_back`, `removing_one_of_four_dead_judges_brings_the_rest_back`, `replacing_one_of_two_dead_judges_at_another_address_brings_the_rest_back`, `any_number_of_stopped_gateways_can_be_removed_at_once_under_faults` |

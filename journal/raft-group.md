@@ -71,7 +71,7 @@ The prototype took one, three or five of those that it heard. That went wrong in
   So does one that has just left, for a minute, and a rolling restart then changes no voter.
 - **All are stopped together.** They are heard to leave one by one, and the vote ran to the last alone. A smaller set must now be wanted for 200 ms.
 - **A voter leaves just after another has died.** The dead one still looked heard, and one voter of three was left. A voter's exit is now recorded only once a majority has beaten *since* it asked.
-- **A gateway is cut off from the leader alone.** Other voters pass its beats on, and send it plans.
+- **A gateway is cut off from the leader alone.** Other voters take turns to pass its beats on, and to send it plans.
 - **A gateway can send but not receive.** It stayed up for 3.4 s. Its beats now say that it hears nobody.
 - **A gateway reaches the leader and no other voter.** It was chosen to vote, could never [vet its disk](old-disks.md), and held up a voter's exit. Only one whose Raft runs is chosen now.
 
@@ -81,6 +81,15 @@ A gateway that advertised a wrong address was admitted, and logged nothing. A pr
 
 `recover` empties every row, so all rooms begin again. Keeping the rows looked kinder. But the lost voters may have dropped a copy and gone on confirming, and that copy would then continue the log with messages missing.
 Members and numbers are kept, since any gateway may still have connections. Survivors that hear of a recovery drop their logs even if they are a sound majority, so it asks all that it can reach first, and the operator must name each silent voter.
+
+## Against the manuals
+
+openraft 0.10.2's pages on reused IDs, the order of writes, parallel changes of voters, borrowed metrics and restoring a snapshot were read against the code, and so were redb 5's on repair. Nothing had to change.
+
+- An ID is never used with an erased log in one group's history. A survivor of a recovery keeps its ID, but the recovered group's log has never named it.
+- The manual founds from a backup by `install_full_snapshot`. We write the snapshot, a vote and the purge ourselves, since they must be synced together with the cluster's ID.
+- It advises against `allow_log_reversion`, which checks nothing. Our own check of old disks comes first, and this only keeps a leader from panicking at one that nobody could have noticed.
+- redb walks the whole file after a crash, unless quick repair is on. The log is cut at 200 entries, so that stays off.
 
 ## Left open
 

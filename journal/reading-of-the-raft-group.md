@@ -9,15 +9,15 @@ Each test that is named here was seen to fail before its cure.
 
 | find | outcome |
 |---|---|
-| 1 | Cured, in [another way](old-disks.md) than the reader's: a watcher would still have taken the copy for the successor, and both would have erased their logs. `a_fresh_copy_of_a_sole_voters_disk_is_refused`. It is open for a copy that cannot reach its original at its start. |
+| 1 | Cured, in [another way](old-disks.md) than the reader's: a watcher would still have taken the copy for the successor, and both would have erased their logs. `a_fresh_copy_of_a_sole_voters_disk_is_refused`. A copy that cannot reach its original is now refused by any gateway that can (`a_copy_that_cannot_reach_its_original_is_refused_by_those_that_can`). The rest is [a limit](limits-of-control.md). |
 | 2 | Cured. `a_stale_copy_does_not_make_the_original_erase_its_log` |
 | 3 | Cured. The count is now 128 bits, with promises above starts, so the stored sample still opens. `nor_does_it_after_many_starts_that_nobody_heard` |
-| 4 | Cured. A member waits 2 s for a turn's write, and then goes on as a watcher. Any other failure of the thread expels the gateway, with the reason `Removed` for want of its own. `a_gateway_whose_disk_has_failed_follows_a_recovery`, `a_gateway_whose_disk_is_frozen_follows_a_recovery`, `the_workers_are_told_when_control_cannot_go_on`. No test has the thread panic. |
-| 5 | C2 and the manual now state it. A copy that reaches its original no longer causes the silence. The longer wait is not built. |
+| 4 | Cured. A member goes on as a watcher until a turn's write is synced. Any other failure of the thread expels the gateway, with the reason `ControlFailed`. `a_gateway_whose_disk_has_failed_follows_a_recovery`, `a_gateway_whose_disk_is_frozen_follows_a_recovery`, `the_workers_are_told_when_control_cannot_go_on`. No test has the thread panic. |
+| 5 | C2 and the manual now state it. A copy that reaches its original no longer causes the silence. A holder at another address must be silent for 2 s (`a_copy_does_not_replace_an_original_that_pauses_for_a_moment`). |
 | 6 | Stated as a limit, in the proof and the manual. |
 | 7 | Stated in the manual. |
-| 8 | Open, and not reproduced. The reader's cure is not enough for an asker that already has the first gateway's token, since the second's challenge is then its first. |
-| 9 | All four are open, and none was reproduced. The manual and the journal state the first. |
+| 8 | Cured. The reader's cure was not enough for an asker that already has the first gateway's token, so a question is bound to the process of the first token that it is sent with. `one_order_is_served_by_one_gateway` |
+| 9 | All four are cured. `voters_that_are_restored_together_lead_nobody`; `a_restart_with_a_shorter_idle_timeout_waits_out_the_longest_lease`; `of_two_recoveries_at_once_the_winner_has_the_later_plans`, for which a recovery's versions follow from its gateway's number. Shutting down would not have done, since rows pass between gateways. redb has a thread with its own descriptors (`no_thread_has_both_the_file_and_a_socket`). |
 
 ## 1. A copy of a sole voter's disk takes the number of the running original
 
