@@ -1,4 +1,4 @@
-# A cluster with one gateway on each node that has the label moorline=gateway. docs/containers.md has the steps.
+# A cluster with one gateway on each node that has the label moorline=gateway. docs/cluster.md has the steps.
 apiVersion: v1
 kind: ConfigMap
 metadata:

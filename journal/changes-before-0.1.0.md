@@ -170,7 +170,7 @@ rolling upgrade.
 | A client ignores a `preferred_address` that is loopback, link-local or private, unless its server's address is too. | Offer an address of the same scope as the fleet's. |
 | Envelopes leave from a port of their own, so that dead siblings cannot fill the phones' socket. | Let the gateways reach each other's listening port from any source port. |
 | A dial that the system refuses to send fails at once with `ConnectionError::Unreachable`. `rebind` refuses a socket that cannot reach an open connection's IP version. | Dial again as after a timeout. Rebind to `[::]:0`, or close that connection first. |
-| The default congestion controller is [Keel](../docs/congestion.md). Messages no longer wait behind a download, and a download on a clean path takes about 5% longer. | Set `congestion_control` to `Cubic`, or pass `--congestion-control cubic`, where only bulk travels. |
+| The default congestion controller is [Keel](../crates/moorline-core/CONGESTION.md). Messages no longer wait behind a download, and a download on a clean path takes about 5% longer. | Set `congestion_control` to `Cubic`, or pass `--congestion-control cubic`, where only bulk travels. |
 | Messages on a lossy path are no longer sent twice. That saves a third of their bytes, and their p99 delay rises from about 14 to 54 ms at 2% loss. | For the old behaviour set `early_repeat` to `Eager`, call `set_early_repeat` on the streams that need it, or pass `--early-repeat eager`. |
 | `moorline-core` exports `Partition`, `Outbox` and `EndpointSetup` only from its `driver` module, and they have changed. | Run a `moorline::Driver` on your own thread, in place of driving a partition. |
 
@@ -181,7 +181,7 @@ rolling upgrade.
 - Sending by AF_XDP (`--datapath xdp`, `ServerBuilder::datapath`), and a profile-guided build (`scripts/build-release`).
 - A scheduler that keeps ordinary phones ahead of heavy ones, with `set_allowance`.
 - Broadcast groups (`Group`, `Member`), which the gateway's rooms use, and `Turn::reserve_window` for long messages.
-- [A C interface and a C# package](../docs/c.md).
+- [A C interface and a C# package](../crates/moorline-ffi/GUIDE.md).
 - For a dead server: `Handler::on_silent`, `Connection::silent`, `set_keep_alive`, `Client::connect_any` and `dial_any`.
   `ConnectionError::refused` tells a drain from an overload.
 - Datagrams that expire, replace each other or report their outcome (`DatagramOptions`). The gateway sends datagrams back.

@@ -89,7 +89,7 @@ Two old tests had a scripted peer that moved, or let the client move, without is
 
 ## Finer choices
 
-The code was read against the MUSTs of the four RFCs and QUIC-LB. [Conformance](../docs/conformance.md) has what a user or a peer needs to
+The code was read against the MUSTs of the four RFCs and QUIC-LB. [Conformance](../crates/moorline-core/CONFORMANCE.md) has what a user or a peer needs to
 know. These choices are finer than that.
 
 | Section | Choice |

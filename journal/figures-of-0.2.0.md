@@ -130,5 +130,5 @@ On sockets, 1.4 times would take 1.7 µs less, which is half of all our code, or
 
 ## The grid
 
-[The manual's grid](../docs/congestion.md#the-grid) was played again on the same commit. Keel's medians of use and share moved by at most 0.01. **Its worst path at 5% loss fell from 0.29 of the link to 0.14**,
+[The manual's grid](../crates/moorline-core/CONGESTION.md#the-grid) was played again on the same commit. Keel's medians of use and share moved by at most 0.01. **Its worst path at 5% loss fell from 0.29 of the link to 0.14**,
 and its worst at 1% rose from 0.52 to 0.59. Each is one seed on one path, and neither was traced.

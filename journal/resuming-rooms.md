@@ -58,4 +58,4 @@ Stock phones keep the last. A held ACK also misses an unfinished stream and a FI
 
 ## What was built
 
-[The ledger](ledger.md) is the room's state, and [the gateway's side](rooms-layer.md) serves it. [The protocol](../docs/rooms-protocol.md) has the phone's rules.
+[The ledger](ledger.md) is the room's state, and [the gateway's side](rooms-layer.md) serves it. [The protocol](../crates/moorline-rooms/PROTOCOL.md) has the phone's rules.

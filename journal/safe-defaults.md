@@ -10,6 +10,9 @@ Those of [streams, closes and drains](safe-defaults-in-streams.md) and of [take-
 | An inherited `SSLKEYLOGFILE` made the gateway write every phone's secrets. | Only `--key-log` does, and the log says that the variable is ignored. Refusing to start was the other choice, but one stray variable would then keep a fleet down. `moorline connect` still heeds it, as curl does, since it has only its own traffic. |
 | An intermediate certificate in an unusual form was skipped. | [It is an error](real-hosts.md#chain-files). |
 | `from_rustls` had no bound on a ferry's chain. | [A client with a `tcp_port` refuses it](real-hosts.md#chain-files). |
+| A start with a new list founded a second cluster, and two gateways with one `--id` reset each other's phones. | [The cluster on Raft](the-only-cluster.md) is founded only by a command, and refuses the second gateway. |
+| Stopping all gateways that were in lost a cut-off one's messages. | [They close their logs](closing-the-logs.md). |
+| In a cluster, `group(name)` was local. `join` without a greeting did not say from when a member hears all. Every address on the loopback device counted as shared. | [The group spans, and the other two are errors](the-only-cluster.md#three-defaults). |
 
 ## Kept, and why
 
@@ -27,6 +30,4 @@ Those of [streams, closes and drains](safe-defaults-in-streams.md) and of [take-
 | Default | What ends it |
 |---|---|
 | `close` and `delivered` are `Ok` before a gateway has relayed anything. | An ACK cannot say more. Rooms that resume confirm from the log. |
-| A start with a new list founds a second cluster. Two gateways with one `--id` reset each other's phones. Stopping all gateways that are in loses a cut-off one's messages. `join` without a greeting does not say from when a member hears all. | The cluster on Raft, once it is the default. |
-| In a cluster, `group(name)` is local, and every address on the loopback device counts as shared. | The same switch. Changing either today would alter running programs in silence, and a cluster's program must take an upgrade step then anyway. |
 | 32,768 connections for a worker break P5's 3 s. With no receive limit, peers can fill the budget. | Admission by measured cost, and a budget that is a true bound. |

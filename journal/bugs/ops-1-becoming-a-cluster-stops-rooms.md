@@ -4,7 +4,7 @@
 
 **Cause.** The documented steps made one slow first start.
 
-**Fix.** [New steps](../../docs/cluster.md#turning-a-fleet-into-a-cluster) found the cluster with one gateway, and the others join that. [Any growth
+**Fix.** [New steps](../../docs/cluster.md) found the cluster with one gateway, and the others join that. [Any growth
 is now safe](../one-cluster.md).
 
 **Test.** `a_sibling_without_the_flag_is_no_member_and_counts_no_forged_envelopes` takes these steps. The script was adapted to them: gateway 1 starts

@@ -20,7 +20,7 @@ TCP = f"--tcp-port {PORT}"
 DEAD = replace(WIFI, drops=("up", "down"))
 OPEN = Link(rtt_ms=40)
 BLOCKED = replace(OPEN, drops=("udp",))
-# The gaps of docs/routes.md. Those that it calls "about" get a tenth more.
+# The gaps of docs/phones.md. Those that it calls "about" get a tenth more.
 WATCHED_MS = 65 + 2 * CELLULAR.rtt_ms
 TO_TCP_MS = 660
 UNWATCHED_MS = 880

@@ -1,4 +1,4 @@
-/* Moorline's client. docs/c.md is the guide.
+/* Moorline's client. crates/moorline-ffi/GUIDE.md is the guide.
  *
  * Any thread may make any call. Only `moorline_shutdown` waits for the network. None calls back, and none keeps a pointer after it returns.
  * Text is UTF-8 and ends with a zero. A handle is a number that is not used again: 0, or one that was freed, is an error. */

@@ -25,7 +25,10 @@ pub use server::{
 };
 pub use wire::{Position, Start};
 
+#[doc = include_str!("../SESSIONS.md")]
+pub mod sessions {}
+
 /// Keeps the page's program compiling.
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/sessions.md")]
-struct Sessions;
+#[cfg(all(doctest, feature = "server"))]
+#[doc = include_str!("../../../docs/cluster.md")]
+struct Cluster;

@@ -1,4 +1,4 @@
-//! The frames of `docs/rooms-protocol.md`, with parsing and writing side by side.
+//! The frames of `crates/moorline-rooms/PROTOCOL.md`, with parsing and writing side by side.
 //!
 //! Parsers take untrusted bytes, never panic, and borrow from their input. Writers panic on a field that is past its
 //! limit, so check what an application gives against the limits here.

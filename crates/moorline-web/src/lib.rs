@@ -28,7 +28,5 @@ pub use server::{SessionRequest, WebTransport};
 /// HTTP/3's name in the TLS handshake. A server adds it by itself, and a client's TLS settings must have it.
 pub const ALPN: &str = "h3";
 
-/// Keeps the guide's programs compiling.
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/browsers.md")]
-struct Guide;
+#[doc = include_str!("../GUIDE.md")]
+pub mod guide {}

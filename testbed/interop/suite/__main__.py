@@ -28,7 +28,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--subject", choices=["moorline", "quinn"], default="moorline", help="the stack under test")
     parser.add_argument("--jobs", type=int, default=CELLS_PER_CORE * len(os.sched_getaffinity(0)), help="cells at once")
     parser.add_argument("--port", type=int, default=25_000, help="the first of the servers' ports, one for each cell")
-    parser.add_argument("--write-docs", action="store_true", help="write the matrix to docs/interop.md")
+    parser.add_argument("--write-docs", action="store_true", help="write the matrix to testbed/interop/RESULTS.md")
     options = parser.parse_args()
     whole = options.cases == list(CASES) and options.peers == PEERS and options.roles == list(Side)
     if options.write_docs and not (whole and options.subject == "moorline"):
@@ -60,7 +60,7 @@ def main() -> None:
             print(f"{cell!s:<38} {outcome.seconds:4.1f} s  {verdict}", flush=True)
     print(f"{tally(outcomes)} It took {time.monotonic() - started:.0f} s.")
     if options.write_docs:
-        (Path(__file__).parents[3] / "docs/interop.md").write_text(page(outcomes))
+        (Path(__file__).parents[3] / "testbed/interop/RESULTS.md").write_text(page(outcomes))
     if failed := [str(cell) for cell, outcome in outcomes.items() if outcome.failure]:
         sys.exit(f"Failed: {' '.join(failed)}\nTheir logs and decrypted packets are in {logs}")
 

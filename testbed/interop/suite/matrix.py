@@ -1,4 +1,4 @@
-"""Writes docs/interop.md."""
+"""Writes testbed/interop/RESULTS.md."""
 
 import subprocess
 import tomllib
@@ -20,7 +20,7 @@ Moorline against six other QUIC stacks, as client and as server, over UDP on loo
 
 A relay between the two ends impairs the path and records it. The record is then decrypted, and a cell passes only if
 it shows that the case really happened, every byte came back intact, neither end sent a transport error, and Moorline
-counted no panic and no audit repair. [interop/README.md](../testbed/interop/README.md) says how to run a part or add a stack.
+counted no panic and no audit repair. [interop/README.md](README.md) says how to run a part or add a stack.
 """
 
 CASES_INTRODUCTION = """## The cases

@@ -1,4 +1,4 @@
-//! The phone's rules of `docs/rooms-protocol.md`, with no I/O, threads or clock. A driver passes bytes and times in, and polls.
+//! The phone's rules of `PROTOCOL.md`, with no I/O, threads or clock. A driver passes bytes and times in, and polls.
 
 mod assembler;
 mod event;

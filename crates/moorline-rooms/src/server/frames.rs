@@ -1,4 +1,4 @@
-//! A ledger's entries and answers as the frames of `docs/rooms-protocol.md`.
+//! A ledger's entries and answers as the frames of `crates/moorline-rooms/PROTOCOL.md`.
 
 use crate::wire::{self, Cause, DOWN_BODY_MAX, Down, Players, Position};
 use moorline_core::rooms::{Format, Listener, Loss};

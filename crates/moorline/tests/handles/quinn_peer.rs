@@ -340,7 +340,7 @@ async fn stopped_as_a_slow_task_hears_it(theirs: &quinn::Connection, mut send: q
     patiently(asked).await.unwrap().map(u64::from)
 }
 
-/// docs/interop.md says so. When quinn keeps the stop, this fails, and that note can go.
+/// testbed/interop/RESULTS.md says so. When quinn keeps the stop, this fails, and that note can go.
 #[tokio::test]
 async fn quinn_forgets_a_stop_for_a_slow_task_whether_we_or_quinn_sent_it() {
     let peers = PLAIN.with_our_server();

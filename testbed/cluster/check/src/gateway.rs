@@ -1,4 +1,4 @@
-//! Harbor's rooms, echoes and ticks, and requests, on the async handles, by the rules of docs/guide.md and docs/take-over.md.
+//! Harbor's rooms, echoes and ticks, and requests, on the async handles, by the rules of `moorline::manual::moves`.
 //! Every message is stored before it is answered or relayed.
 
 use crate::judge::CODE_ROOM_LOST;

@@ -7,7 +7,7 @@ use moorline::{ConnectionError, Direction, Handler, ReadError, SendError, Stream
 use std::net::IpAddr;
 use std::time::Duration;
 
-/// As docs/routes.md has it for a match.
+/// As docs/phones.md has it for a match.
 const WATCH: Watch = Watch { silence: Duration::from_millis(65), keeps_radio_awake: true };
 
 impl Link for Turn<'_> {
