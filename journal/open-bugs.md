@@ -80,6 +80,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |  | On a link between gateways with a round trip … | `a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips` |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
 | tallies-5 | A member whose move has no answer gets code … | `a_member_whose_move_has_no_answer_keeps_its_place_in_a_loud_room` |
+|  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`. **None** is expected to fail for the pause: a copy drops a silent gateway's feed after 10 s while memory is short, and after 2 s once no history is left. |
+|  | While a shard to which a gateway has published … | **None** is expected to fail. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
 | known-22 | Chromium ends a session after 6 s without an … | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. |
 | known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
