@@ -468,7 +468,7 @@ Where the promises that a record cannot show were tested then. A name is the sta
 | promise | where it is tested |
 |---|---|
 | P1's deadline on paths with delay and loss; P3 for single packets; forged resets; needless resends; leaks | [The simulator](../crates/moorline-sim/README.md) |
-| P5 under floods and surges | [Load testing](../workloads/README.md), `three_times_too_many_handshakes` |
+| P5 under floods and surges | [Load testing](../crates/moorline-cli/LOAD-TESTING.md), `three_times_too_many_handshakes` |
 | Shedding spares quiet and moving phones, and ends with the overload | `a_worker_that_sheds_all_it_may`, `shedding_grows_while`, `a_client_whose_acks_keep_coming` |
 | Posts wait 40 ms at most, and hold up no send | `posts_on_a_worker_that_is_behind`, `accepted_bytes_do_not_wait_with_a_post` |
 | Workers send for each other, once and in order, and connections move for load | `every_datagram_leaves_once_and_in_order`, `busy_connections_leave_a_partition` |

@@ -39,7 +39,7 @@ peer's tick delays, and 4 KB a phone at 50,000, before churn. [The cost of a mes
   here mixes machines. Traffic is on loopback, so a gateway's CPU includes delivering its packets.
 - **Gateways.** Release builds with default settings and plain UDP sockets, with 4 workers pinned to 4 cores. The
   peers are those in [`testbed/bench/`](../testbed/bench/README.md). Runs that are compared took turns, except in `cellular`.
-- **Load.** The *referee*, an independent load generator built on quinn, plays the [workloads](../workloads/README.md#workloads)
+- **Load.** The *referee*, an independent load generator built on quinn, plays the [workloads](../crates/moorline-cli/LOAD-TESTING.md#workloads)
   and checks every byte. It had 16 threads, or 24 for `restart` and for 8 workers, and 26 for the flood.
   A run is *invalid* if the referee fell behind its schedule.
 - **Capacity.** Loads are 3.5% apart near the limit, or 7% for quinn and MsQuic, with 20 s measured. A load holds if two of up to three valid runs are within

@@ -70,7 +70,7 @@ With 4 workers, in three to five runs:
 
 - **Machine.** One virtual machine with 32 vCPUs of an AMD EPYC (family 25), whose host has other tenants. Its speed drifted
   by up to a fifth, so compared gateways ran at the same time on separate cores.
-- **Load.** The *referee*, an independent load generator built on quinn, plays [`harbor`](../workloads/README.md#workloads) and checks every byte.
+- **Load.** The *referee*, an independent load generator built on quinn, plays [`harbor`](../crates/moorline-cli/LOAD-TESTING.md#workloads) and checks every byte.
   Each gateway has 2 pinned workers. A run measures 6 s, and longer runs may hold fewer phones.
 - **Phones held.** The load rises 6% after a run within budget, and falls 6% after any other, for 9 to 13 runs.
   The figure is the highest load that was run twice or more and mostly held, so it is good to about one step.
