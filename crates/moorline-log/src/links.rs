@@ -11,6 +11,9 @@ const FULL: usize = 64 << 10;
 /// A peer that takes this long to answer is reported to the planner.
 pub(crate) const LATE_AFTER: Micros = 250_000;
 
+/// What a snapshot has put in a link holds answers up for a while after its last piece.
+const SNAPSHOT_LINGERS: Micros = 1_000_000;
+
 /// While a peer is late, so many others are pinged to compare it with. Those that are late too make room for more.
 const COMPARED: usize = 3;
 
@@ -47,6 +50,8 @@ pub(crate) struct Link {
     /// It has carried something since the last ping. Idle links have none.
     is_used: bool,
     pinged_at: Option<Micros>,
+    /// When the first and the last pieces came, of the latest snapshots.
+    snapshots: Option<(Micros, Micros)>,
 }
 
 impl Link {
@@ -114,6 +119,18 @@ impl Links {
 
     pub fn on_pong(&mut self, from: Id) {
         self.all.entry(from).or_default().pinged_at = None;
+    }
+
+    pub fn on_snapshot(&mut self, from: Id, now: Micros) {
+        let snapshots = &mut self.all.entry(from).or_default().snapshots;
+        let first = snapshots.filter(|&(_, last)| now < last + SNAPSHOT_LINGERS).map_or(now, |(first, _)| first);
+        *snapshots = Some((first, now));
+    }
+
+    /// The peers whose snapshots are still coming, and have taken long enough to make answers late.
+    pub fn copying_from(&self, now: Micros) -> impl Iterator<Item = Id> {
+        let is_long = move |(first, last)| last - first >= LATE_AFTER / 2 && now < last + SNAPSHOT_LINGERS;
+        self.all.iter().filter(move |(_, link)| link.snapshots.is_some_and(is_long)).map(|it| *it.0)
     }
 
     /// Forgets both directions. A peer that was being waited for is still late until it answers.

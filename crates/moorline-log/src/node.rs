@@ -294,6 +294,9 @@ impl<R: Room> Node<R> {
                 Frame::Ping => self.common.links.send(peer, shard, &Frame::Pong),
                 Frame::Pong => self.common.links.on_pong(peer),
                 frame => {
+                    if matches!(frame, Frame::Snapshot { .. }) {
+                        self.common.links.on_snapshot(peer, now);
+                    }
                     let place = self.common.part.place_of(shard).ok_or(LinkError::Shard(shard))?;
                     self.ready.push(place);
                     let cx = &mut self.common.context(place, now, tell);
@@ -360,7 +363,9 @@ impl<R: Room> Node<R> {
         let ends = shards().filter_map(|(shard, it)| Some((shard, it.end()?))).collect();
         let ready =
             shards().filter(|(_, it)| it.has_ready_recruit()).map(|(shard, it)| (shard, it.row.epoch)).collect();
-        Report { late: self.common.links.late(now).collect(), ready, ends, ..Report::default() }
+        let (late, copying_from) =
+            (self.common.links.late(now).collect(), self.common.links.copying_from(now).collect());
+        Report { late, copying_from, ready, ends, ..Report::default() }
     }
 
     /// How many submitted commands have not come back.

@@ -147,6 +147,8 @@ impl Plan {
 pub struct Report {
     /// Peers that are slow to answer it.
     pub late: Vec<Id>,
+    /// Peers whose snapshots fill their links to it. That makes each of the two late for the other, and is no fault.
+    pub copying_from: Vec<Id>,
     /// Shards that it leads and whose recruit has caught up, each with its row's epoch. Any may be left for later.
     pub ready: Vec<(u16, u64)>,
     /// It wants to hold no copies.
@@ -162,9 +164,11 @@ pub struct Report {
 impl Report {
     /// Adds the report of another node of the same gateway.
     pub fn merge(&mut self, other: &Report) {
-        self.late.extend(&other.late);
-        self.late.sort_unstable();
-        self.late.dedup();
+        for (ours, theirs) in [(&mut self.late, &other.late), (&mut self.copying_from, &other.copying_from)] {
+            ours.extend(theirs);
+            ours.sort_unstable();
+            ours.dedup();
+        }
         self.ready.extend(&other.ready);
         self.ends.extend_from_slice(&other.ends);
         self.is_leaving |= other.is_leaving;

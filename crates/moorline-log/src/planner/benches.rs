@@ -65,7 +65,10 @@ impl Benches {
         // One that is slow itself, or finds most others late, is no witness.
         let is_witness = |&id: &Id| !heard[&id].is_slow && 2 * late(id).count() < heard.len();
         let (witnesses, others): (Vec<Id>, Vec<Id>) = heard.keys().copied().partition(is_witness);
+        // A bench of either end would begin the snapshot again, on another link that it would fill.
+        let copies_from = |recruit: Id, leader: Id| heard[&recruit].copying_from.contains(&leader);
         let links = witnesses.iter().flat_map(|&id| late(id).map(move |&peer| (id, peer)));
+        let links = links.filter(|&(id, peer)| !copies_from(id, peer) && !copies_from(peer, id));
         self.accusations = links.map(|link| (link, *self.accusations.get(&link).unwrap_or(&now))).collect();
         self.benches.retain(|_, bench| now < bench.blamed_at + bench.lasts + BENCH_MAX);
 
