@@ -1,11 +1,61 @@
 # Retiring the cluster with a list
 
-Before it is deleted, its tests are sorted into promises, which must pass on the new cluster, and mechanisms, which go with their code.
-The sorting is by those who wrote the new layer, and nobody else has checked it yet.
+Before the judges, homes and keepers were deleted, their tests were sorted into promises, which must pass on control and shards, and mechanisms,
+which go with their code. The last commit that has the old layer is the parent of "Delete the cluster with a list".
+
+## The sorting, and its check
+
+The first sorting was by those who wrote the new layer. It called all of `room_logs.rs`, and every test that named a home, a mechanism, and said that
+their promises were restated. A second reading disagreed. Most of those tests state a promise and only *stage* it with a home, and a leader does as well.
+So about 70 more were ported, with the same limits, to `tests/shards/{leaders,slow_links,starts,stops,unread}.rs` and `tests/cluster/{members,strangers}.rs`.
+On their first run 22 failed. Most needed other staging, but these were real:
+
+| find | cause | fate |
+|---|---|---|
+| A phone timed out in an evacuation on slow links | Its record waited behind the barrier for three round trips, which can be longer than the idle timeout | The wait ends at a quarter of that timeout |
+| With all links 2 s behind, rooms never caught up, and members got code 3 | [Benches](#benches-that-fed-themselves) | Fixed |
+| Three copies that were stopped behind a cut lost 356 accepted messages | They left at their deadline | Fixed |
+| A flood took a gateway to 11.4 MB of a 4 MiB budget | Only each room's own bound slowed it | See `a_flood_beside_a_gateway_that_takes_nothing_stays_within_the_others_budgets` |
+
+Two failures were the simulated control's. It lacked two rules of the real one: a gateway that hears no voter counts as silent, and a silent voter is replaced after 5 s.
+
+**Two promises are weaker than before.**
+
+- The judges bore three deaths among seven gateways, 2 s apart. Three of five voters within 5 s are a lost majority, so that test now waits 6 s between them.
+- The old layer moved a talking phone on links that were over half its idle timeout behind, since its unconfirmed messages went with it. Now they must be confirmed first, which takes four hops,
+  and the phone is not served meanwhile. It stays where it is, and an evacuation drains it. `and_its_connection_moves_all_the_same` is expected to fail.
+
+**What went without a successor:** lists, judges and vouching; terms; the lanes of beats; two links for a pair; logs with one copy, and every test with 0.2.0;
+and the seeds that had once failed in the cluster's modes, since those numbers now play other runs.
+
+These expected failures of the old layer pass on the new: a first start that takes 10 s (known-26), a deploy of two (ops-3), exits beside a gateway that was stopped or died
+unseen (sextons-3, stewards-1), a greeting behind a slow link, and a slow gateway's dials (59 seeds, where one in ten failed).
+sextons-1 and reckoners-1 had no test. Each now has one, which passes.
+
+## Benches that fed themselves
+
+A bench moves a gateway's copies, which begins a new epoch for each of its shards. Queues are then sent again, and snapshots begin again. Twice that work was the cause of the next bench.
+
+**All links slow.** The planner believes no gateway that finds most others late. But only links in use were pinged. A gateway whose phones are in one room uses one link, found one peer late, and was believed.
+With four gateways and 2 s each way, the plan changed 48 times in two minutes, and one gateway had nothing confirmed for 70 s. The first guess was that the 3 s after which a link counts as dead were too few.
+That would only have moved the cliff. Now a node that finds a peer late pings three more, and so on while those are late too. The plan then does not change at all, at 2 s or at 6 s.
+Waits in the log's own simulation are the same: in 400 seeds of overload the median was 2,424 ms before and 2,458 after, and two seeds broke the bound each time.
+
+**Thin links.** Four gateways on links of 8 Mbit/s, with loud rooms that used about half of one, were restarted in turn. A room's snapshot filled its link for seconds, so leader and recruit called each other late.
+Nearly all leads changed gateway every 5 to 10 s. A stop took its whole deadline, and 56 and 21 members got code 3 in two runs.
+
+| option | why not |
+|---|---|
+| Pace snapshots by the answers to pings | It needs a window that adapts, and one that shrinks with delay starves a snapshot on links that are slow for another reason |
+| Ignore lateness between any leader and its recruit | In a repair that is every pair, so a second fault would go unnoticed |
+| **Ignore it while the recruit says that a long snapshot is still coming** | Chosen. A dead link brings no snapshot, and a short one excuses nothing |
+
+The same two runs then had seven stops of 2 to 9 s, no code 3, and all copies back within the recorder's 20 s. The machine was busier, so the phones said about a fifth less.
+A link that is shared by all of a gateway's peers is not covered: they would all find it late.
 
 ## The groups' known issues, on the shards
 
-The rows stay until the old layer goes.
+This is as the first sorting found them. The limits have [proofs](limits-of-raw-groups.md), and vigils-2 was fixed later.
 
 | ID | on the shards | test |
 |---|---|---|
@@ -20,26 +70,15 @@ The rows stay until the old layer goes.
 | long message holds its link | only its own shard now | `another_room_goes_on_beside_a_long_message` |
 | loud room, move with no answer | gone up to 4 MiB of history | `a_member_whose_move_has_no_answer_keeps_its_place_in_a_loud_room` |
 
-## The groups' tests
+## What was cut
 
-- **Promises, played on both layers:** all of `tests/members/` but `keepers.rs`, and the seeds of `--groups` in every mode but `--unkept`.
-  Five of them asserted in passing that a move happens while its source is cut off. On the shards they assert that it waits (`Stage::check_move_behind_unconfirmed`); what is heard is checked alike.
-  Three others differ by layer in their staging only: `confirm_without` waits 1 s for the cut copy to be dropped, `come_back_from_a_paused_target` ends adopted and not refused, and `its_home_counts_the_part_that_has_arrived` asks the shard's present leader.
-- **Mechanisms, which go with the old code:** `tests/members/keepers.rs`; `room_logs.rs` and `room_logs/exits.rs` (keepers, heirs, judges, lists, 0.2.0; their promises are restated in `shards/faults.rs`); in `cluster/groups.rs` all that name a home, a hand-over, a replica or two links.
-- **Promises not yet played on the shards** (they build their scenes on `View::home`): `cluster/unread.rs`, and in `cluster/groups.rs` the slow-link joins and `a_killed_gateway_publishes_nothing_that_was_unread`. Of `unread.rs` only the full member's unanswered move is restated. Game servers' `GroupLost`, the stop of a phone and one copy for a gateway are restated in `tests/shards/`.
-- **Dropped by design:** `a_gateway_that_takes_nothing_slows_publishers_on_the_others_within_their_budgets`; a slow member's reset by comparison with members on other gateways.
-- `and_keeps_all_of_its_members_whenever_that_begins` (a local group's known issue) is expected to fail only on the old layer. On the shards its 24 starts reset 2 members, and 0 since the planner benches less. The bug is in `group/slow_members.rs`, so it is probably still there.
+| lines, without test files | before | after |
+|---|---|---|
+| The core's `cluster/` | 12,901 | 3,548 |
+| The core's `shards/`, `moorline-log` and `moorline-control` | 11,688 | 11,707 |
+| The whole core | 74,259 | 64,793 |
 
-## The tests of membership and moves
+The aim was 8,000 lines for the whole cluster. It has 15,255, where the old one had 12,000 and neither Raft nor rooms that resume.
 
-- **Promises, run on both layers** (`tests/cluster/control.rs` includes the files again): `moves`, `unanswered`, `evacuation`, `places`, `tries`, `verifiers`, `links`, `detours`.
-  They differ by layer in five places, each marked with `Layer::Judges`: who holds a connection after its target's pause; shards' bytes in the budget; how many links a lost secret ends; a restart that cannot ask has a majority; which rare event the fixed seeds must reach.
-- **Promises not yet on the control:** `paused_target`, `unread`, `ferry`, `size`, `starts` (its kill and its slow gateway), `judged::one_cut_link_costs_no_member…`, and in `strangers` the other keyring, the recorded dial and the retired secret. So too the library's `moves.rs` (one test is), `moves_handles.rs` and `links.rs`.
-- **Mechanisms, which go:** `membership` (keep `forwards`), `membership/*`, `lists`, `look_alikes`, the rest of `judged`, `starts` and `strangers`; `src/cluster/lists.rs`; the list faults in `faults.rs`; the planted bugs in `planted/cluster/` that touch deleted files, and the one in `planted/moves/` about unsettled arrivals.
-
-## What to cut
-
-Delete `beat`, `bench`, `census`, `clerk`, `judge`, `sightings`, `standing`, `wait` and `groups/`. What then remains to cut (not tried):
-- `mod.rs`: `LEASE`, `HOLD`, `vouched`, `vouch_for_list`, the view's expiry. `part.rs`: the clerk, the old desk, `JUDGED_ALPN`. `view.rs`: `sightings`, `home`. `Lease::ENDLESS`. `Lane::Long`.
-- Every `has_plan` and `has_control` branch in `link.rs`, `link_handler.rs` and `Ledger::recall` (with `may_return`), and `are_judges_in_time`.
-- A term's count is then always 0, so terms can go from passes, arrivals and departures.
+A process now has one identity, so terms and `Peer` went, with the events for entering and leaving, and the view's expiry. Moves lost the places that a home kept for a member on its way,
+and the searches that a 0.2.0 sibling could not answer. The simulator's checker lost its excuses for both: the order of a gateway's calls is now judged strictly in every mode.

@@ -1,9 +1,7 @@
 #!/usr/bin/env bash
 # Plants each bug in turn in a scratch copy of the source, and prints after how many seeds the simulator catches it.
-# Those in crowd/ are looked for with crowds, those in room/ with rooms, those in cluster/ with clusters, those in
-# moves/ with moves, those in ferry/ with 2000 seeds of ferries, and those in groups/, succession/ and unkept/ with a cluster's groups.
-# Those in leases/, pairs/ and shards/ are looked for with moves, clusters and groups that have a control.
-# Those in resume/ are looked for with RESUMES seeds (default 500) of rooms that resume.
+# Those in a folder are looked for with the mode of that name: ferry/ with 2000 seeds, and resume/ with RESUMES seeds
+# (default 500) on a cluster.
 #
 # Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives SEEDS seeds (default
 # 20000), CROWDS crowds (default 48), ROOMS rooms, CLUSTERS clusters, MOVES seeds of moves or SPANS of groups (default
@@ -40,14 +38,9 @@ first_failure() {
     if [[ $1 == *room/* ]]; then options=(--room --seeds "0..${ROOMS:-2000}"); fi
     if [[ $1 == *cluster/* ]]; then options=(--cluster --seeds "0..${CLUSTERS:-2000}"); fi
     if [[ $1 == moves/* || $1 == */planted/moves/* ]]; then options=(--moves --seeds "0..${MOVES:-2000}"); fi
-    if [[ $1 == *leases/* ]]; then options=(--moves --control --seeds "0..${MOVES:-2000}"); fi
-    if [[ $1 == *pairs/* ]]; then options=(--cluster --control --seeds "0..${CLUSTERS:-2000}"); fi
     if [[ $1 == ferry/* || $1 == */planted/ferry/* ]]; then options=(--ferry --seeds 0..2000); fi
     if [[ $1 == groups/* || $1 == */planted/groups/* ]]; then options=(--groups --seeds "0..${SPANS:-2000}"); fi
-    if [[ $1 == *succession/* ]]; then options=(--groups --succession --seeds "0..${SPANS:-2000}"); fi
-    if [[ $1 == *unkept/* ]]; then options=(--groups --unkept --seeds "0..${SPANS:-2000}"); fi
-    if [[ $1 == shards/* || $1 == */planted/shards/* ]]; then options=(--groups --control --seeds "0..${SPANS:-2000}"); fi
-    if [[ $1 == *resume/* ]]; then options=(--resume --control --seeds "0..${RESUMES:-500}"); fi
+    if [[ $1 == *resume/* ]]; then options=(--resume --cluster --seeds "0..${RESUMES:-500}"); fi
     ("$CARGO_TARGET_DIR/quick/moorline-sim" "${options[@]}" --failures-max 1 2>/dev/null || true) |
         sed -nE 's/^seed ([0-9]+) failed: ([^:]+):.*/\1 \2/p' | sed -n 1p
 }
@@ -55,8 +48,7 @@ first_failure() {
 # A seed that fails anyway would be taken for a catch.
 build
 failure=$(first_failure seeds/)$(first_failure crowd/)$(first_failure room/)$(first_failure cluster/)$(first_failure moves/)
-failure+=$(first_failure groups/)$(first_failure succession/)$(first_failure unkept/)$(first_failure ferry/)$(first_failure resume/)
-failure+=$(first_failure leases/)$(first_failure pairs/)$(first_failure shards/)
+failure+=$(first_failure groups/)$(first_failure ferry/)$(first_failure resume/)
 if [[ $failure ]]; then echo "seed $failure fails with nothing planted" && exit 1; fi
 
 echo "| Planted bug | Seeds to catch it | Caught by |"

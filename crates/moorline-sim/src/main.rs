@@ -4,11 +4,7 @@
 mod resume;
 
 use clap::{ArgGroup, Parser};
-use moorline_sim::cluster::groups::{
-    Mode, run_groups_on, run_one_fault, run_orphans, run_split, run_succession, run_unkept,
-};
-use moorline_sim::cluster::moves::run_moves_on;
-use moorline_sim::cluster::{Layer, run_cluster_on};
+use moorline_sim::cluster::groups::Mode;
 use moorline_sim::{
     Report, SENDS_ACCEPTED, SENDS_JUDGED, run_cluster, run_crowd, run_ferry, run_groups, run_knot, run_moves, run_room,
     run_seed,
@@ -25,7 +21,7 @@ use std::time::{Duration, Instant};
 
 /// Moorline's deterministic simulator. It exits with 1 if a promise is broken.
 #[derive(Parser)]
-#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("clustered").args(["cluster", "moves", "groups", "resume"])))]
+#[command(group(ArgGroup::new("what").required(true)), group(ArgGroup::new("faults").requires("groups")))]
 struct Arguments {
     /// Replays one seed and prints its trace
     #[arg(long, group = "what", value_name = "N")]
@@ -49,39 +45,32 @@ struct Arguments {
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     groups: bool,
     /// Gives those groups exactly one kill, pause or cut, which may cost only its victim's members
-    #[arg(long, requires = "groups")]
+    #[arg(long, group = "faults")]
     one_fault: bool,
     /// The same, while a gateway takes its rooms back or hands them over
-    #[arg(long, requires = "groups", conflicts_with = "one_fault")]
+    #[arg(long, group = "faults")]
     succession: bool,
     /// Gives those groups one pause or cut of several gateways, which may cost no phone a message
-    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession"])]
+    #[arg(long, group = "faults")]
     split: bool,
-    /// Takes one keeper of a room away and kills the other, amid faults of whoever takes their places
-    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split"])]
+    /// Takes one copy of a room away and kills another, amid faults of whoever takes their places
+    #[arg(long, group = "faults")]
     orphans: bool,
     /// Has two of a room's copies fail at once, which may cost only their own members
-    #[arg(long, requires_all = ["groups", "control"], conflicts_with_all = ["one_fault", "succession", "split", "orphans"])]
+    #[arg(long, group = "faults")]
     two_faults: bool,
     /// The same for one zone of three
-    #[arg(long, requires_all = ["groups", "control"])]
-    #[arg(conflicts_with_all = ["one_fault", "succession", "split", "orphans", "two_faults"])]
+    #[arg(long, group = "faults")]
     zone: bool,
-    /// Has every gateway pose as 0.2.0, so that each log has one copy
-    #[arg(long, requires = "groups", conflicts_with_all = ["one_fault", "succession", "split", "orphans", "control"])]
-    unkept: bool,
     /// Plays ferries: phones whose UDP is blocked, on ordered links to a cluster
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves"])]
     ferry: bool,
     /// Plays knots: last calls in any order, to a peer that reads only once it can write or has an outcome
     #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves", "groups", "ferry"])]
     knots: bool,
-    /// Plays sessions and rooms that resume, on a lone gateway, or with --control on a cluster
-    #[arg(long, conflicts_with_all = ["crowd", "room", "cluster", "moves", "groups", "ferry", "knots"])]
+    /// Plays sessions and rooms that resume, on a lone gateway, or with --cluster on a cluster
+    #[arg(long, conflicts_with_all = ["crowd", "room", "moves", "groups", "ferry", "knots"])]
     resume: bool,
-    /// Has a simulated Raft group say who is in the cluster, in place of judges
-    #[arg(long, requires = "clustered")]
-    control: bool,
     /// Starts no more seeds once this many have failed
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     failures_max: u32,
@@ -101,31 +90,17 @@ fn main() -> ExitCode {
     let run: Run = match arguments {
         Arguments { crowd: true, .. } => |seed, _| run_crowd(seed),
         Arguments { room: true, .. } => |seed, _| run_room(seed),
-        Arguments { resume: true, control: true, .. } => run_resume_in_cluster,
+        Arguments { resume: true, cluster: true, .. } => run_resume_in_cluster,
         Arguments { resume: true, .. } => run_resume,
-        Arguments { cluster: true, control: true, .. } => |seed, _| run_cluster_on(Layer::Control, seed),
-        Arguments { moves: true, control: true, .. } => |seed, _| run_moves_on(Layer::Control, seed),
-        Arguments { one_fault: true, control: true, .. } => {
-            |seed, _| run_groups_on(Layer::Control, Mode::OneFault, seed)
-        }
-        Arguments { succession: true, control: true, .. } => {
-            |seed, _| run_groups_on(Layer::Control, Mode::Succession, seed)
-        }
-        Arguments { split: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Split, seed),
-        Arguments { orphans: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Orphans, seed),
-        Arguments { two_faults: true, control: true, .. } => {
-            |seed, _| run_groups_on(Layer::Control, Mode::TwoFaults, seed)
-        }
-        Arguments { zone: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Zone, seed),
-        Arguments { groups: true, control: true, .. } => |seed, _| run_groups_on(Layer::Control, Mode::Mixed, seed),
         Arguments { cluster: true, .. } => |seed, _| run_cluster(seed),
         Arguments { moves: true, .. } => |seed, _| run_moves(seed),
-        Arguments { one_fault: true, .. } => |seed, _| run_one_fault(seed),
-        Arguments { succession: true, .. } => |seed, _| run_succession(seed),
-        Arguments { split: true, .. } => |seed, _| run_split(seed),
-        Arguments { orphans: true, .. } => |seed, _| run_orphans(seed),
-        Arguments { unkept: true, .. } => |seed, _| run_unkept(seed),
-        Arguments { groups: true, .. } => |seed, _| run_groups(seed),
+        Arguments { one_fault: true, .. } => |seed, _| run_groups(Mode::OneFault, seed),
+        Arguments { succession: true, .. } => |seed, _| run_groups(Mode::Succession, seed),
+        Arguments { split: true, .. } => |seed, _| run_groups(Mode::Split, seed),
+        Arguments { orphans: true, .. } => |seed, _| run_groups(Mode::Orphans, seed),
+        Arguments { two_faults: true, .. } => |seed, _| run_groups(Mode::TwoFaults, seed),
+        Arguments { zone: true, .. } => |seed, _| run_groups(Mode::Zone, seed),
+        Arguments { groups: true, .. } => |seed, _| run_groups(Mode::Mixed, seed),
         Arguments { ferry: true, .. } => |seed, _| run_ferry(seed),
         Arguments { knots: true, .. } => |seed, _| run_knot(seed),
         _ => run_seed,

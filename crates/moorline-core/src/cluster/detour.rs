@@ -35,18 +35,18 @@ struct Doubt {
     via: Option<u16>,
     /// The relay that the sibling's own detour takes, which is probed next. To follow it unasked would keep both on a detour for good.
     hint: Option<u16>,
-    /// Where a link sends to. A sibling that has dialled may have done so from another address than its roll's.
+    /// Where a link sends to. A sibling that has dialled may have done so from another address than the plan's.
     link_address: Option<SocketAddr>,
 }
 
 #[derive(Default)]
 pub(super) struct Detours {
     doubts: BTreeMap<u16, Doubt>,
-    /// Nothing answers an envelope, so these are probed at each beat.
+    /// Nothing answers an envelope, so these are probed at each tick.
     forwarded_to: BTreeSet<u16>,
     /// For how many rounds each dial has been under way.
     dials: BTreeMap<u16, u64>,
-    /// Those that this gateway hears. One that is out is on no roll.
+    /// Those that this gateway hears.
     pub relays: BTreeMap<u16, SocketAddr>,
     cursor: u16,
     next_round: Instant,
@@ -75,11 +75,6 @@ impl Detours {
         {
             (doubt.via, doubt.silent_turns) = (echo.via, 0);
         }
-    }
-
-    /// Whether a sibling has echoed no probe for some time.
-    pub fn is_stuck(&self) -> bool {
-        self.doubts.values().any(|doubt| doubt.silent_turns > SILENT_TURNS)
     }
 
     pub fn len(&self) -> usize {
@@ -124,21 +119,21 @@ impl Cluster {
         &self,
         now: Instant,
         may_answer: impl Fn(u16) -> bool,
-        is_beat: bool,
+        is_tick: bool,
         relays: impl FnOnce() -> BTreeMap<u16, SocketAddr>,
     ) -> Vec<Probe> {
         let links = &mut *lock(&self.0.links);
-        let (detours, own) = (&mut links.detours, self.0.gateway);
-        if is_beat && detours.doubts.len() < PROBED_IN_A_ROUND {
+        let (listed, detours, own) = (links.listed(), &mut links.detours, self.gateway());
+        if is_tick && detours.doubts.len() < PROBED_IN_A_ROUND {
             // From another place each time, so that all have their turns.
             let all = std::mem::take(&mut detours.forwarded_to);
-            let some = all.iter().cycle().skip(super::view::mix(now.0) as usize % all.len().max(1));
+            let some = all.iter().cycle().skip(mix(now.0) as usize % all.len().max(1));
             some.take(PROBED_IN_A_ROUND).for_each(|&gateway| detours.doubt(gateway, None));
         }
         if now < detours.next_round {
             return Vec::new();
         }
-        detours.next_round = now + ROUND * links.listed.div_ceil(16).clamp(1, 4) as Micros;
+        detours.next_round = now + ROUND * listed.div_ceil(16).clamp(1, 4) as Micros;
         let last = std::mem::take(&mut detours.dials);
         for &gateway in links.dialling.keys() {
             let rounds = *detours.dials.entry(gateway).or_insert(last.get(&gateway).map_or(0, |rounds| rounds + 1));
@@ -147,13 +142,13 @@ impl Cluster {
             }
         }
         detours.doubts.retain(|&gateway, doubt| doubt.idle_turns < IDLE_TURNS && may_answer(gateway));
-        let incarnation = self.0.incarnation;
-        let probe = |(target, via)| Probe { asker: own, target, via, is_echo: false, incarnation, at: now };
+        let process = self.id().process;
+        let probe = |(target, via)| Probe { asker: own, target, via, is_echo: false, process, at: now };
         detours.relays = relays();
-        detours.round(now, own, links.listed).into_iter().map(probe).collect()
+        detours.round(now, own, listed).into_iter().map(probe).collect()
     }
 
-    /// Where a sibling's envelopes go by the rolls, and whether that is a relay that must pass them on.
+    /// Where a sibling's envelopes go by the plan, and whether that is a relay that must pass them on.
     pub(crate) fn way_for_envelopes(&self, gateway: u16) -> Option<(SocketAddr, bool)> {
         let mut links = lock(&self.0.links);
         let address = links.address_of(gateway)?;
@@ -191,6 +186,13 @@ pub(crate) enum Detoured<'a> {
     Onward(SocketAddr, &'a mut [u8]),
     /// As if it had come directly from there.
     Arrived(SocketAddr, &'a mut [u8]),
-    /// Its sibling is on no roll.
+    /// The plan lacks its sibling.
     Lost,
+}
+
+/// SplitMix64's finalizer.
+fn mix(value: u64) -> u64 {
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
 }

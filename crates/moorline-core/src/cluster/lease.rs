@@ -20,9 +20,6 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    /// Among judges, a term does a lease's work.
-    pub const ENDLESS: Self = Self { asked: Instant::NEVER, until: Instant::NEVER };
-
     /// The ninth that is added here is taken off again in [`Self::renew`], for clocks whose rates differ.
     pub fn seconds_for(idle_timeout: Duration) -> u32 {
         u32::try_from(((name_lifetime(idle_timeout) + SLACK) / 8 * 9).div_ceil(SECOND)).unwrap_or(u32::MAX)

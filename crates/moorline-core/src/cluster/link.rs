@@ -2,11 +2,11 @@
 
 use super::detour::Detours;
 use super::link_handler::LinkHandler;
-use super::{Cluster, Peer, Term, lock};
+use super::{Cluster, lock};
 use crate::keys::FleetKeys;
 use crate::{ConnectionRef, Dial, MILLISECOND, Micros};
 use bytes::{BufMut, BytesMut};
-use moorline_log::Id;
+use moorline_log::{Id, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
@@ -17,10 +17,10 @@ use std::sync::{Arc, Mutex};
 pub(super) const QUEUED_MAX: usize = 256 << 10;
 /// Gateways are near each other, so a lost Initial need not cost a second.
 const INITIAL_RTT: RangeInclusive<Micros> = 20 * MILLISECOND..=130 * MILLISECOND;
-/// But the whole list may be dialling that sibling, and early repeats would bury it (journal/bugs/dials-bury-a-slow-gateway.md).
+/// But the whole cluster may be dialling that sibling, and early repeats would bury it (journal/bugs/dials-bury-a-slow-gateway.md).
 const INITIAL_RTT_PER_GATEWAY: Micros = 3 * MILLISECOND;
 /// About so many dials are under way in the whole cluster, which may be on one machine. If all of a large one dialled
-/// everybody at once, its beats would wait behind the handshakes, and each pair would get two links.
+/// everybody at once, its other work would wait behind the handshakes, and each pair would make two of them.
 const DIALS_AT_ONCE: usize = 800;
 
 /// Names a channel of every link. Channels do not wait for each other. A purpose whose messages change beyond what its
@@ -41,7 +41,7 @@ pub enum LinkError {
     /// new plan drops that gateway, or names a process that has dialled already.
     #[error("the link is being dialled")]
     Dialling,
-    /// The plan does not list that sibling, or no judge that this gateway hears has it on its roll.
+    /// The plan does not list that sibling.
     #[error("that gateway is not in the cluster")]
     NoSuchGateway,
     /// [`Event::Writable`](super::Event::Writable) or [`Event::LinkDown`](super::Event::LinkDown) follows.
@@ -64,8 +64,7 @@ pub struct Link(pub(super) Arc<LinkState>);
 
 pub(super) struct LinkState {
     pub connection: ConnectionRef,
-    pub gateway: u16,
-    pub incarnation: u64,
+    pub peer: Id,
     /// Of two links between the same processes, the later has the higher.
     pub serial: u64,
     pub served: Vec<Purpose>,
@@ -124,17 +123,12 @@ impl Link {
 
     /// The sibling's number.
     pub fn gateway(&self) -> u16 {
-        self.0.gateway
+        self.0.peer.number
     }
 
     /// The process at the other end.
     pub fn peer(&self) -> Id {
-        Id { number: self.0.gateway, process: self.0.incarnation }
-    }
-
-    /// Whether that is a term of the process at the other end. A link outlasts its sibling's terms, but not its process.
-    pub fn reaches(&self, term: Term) -> bool {
-        self.0.incarnation == term.incarnation
+        self.0.peer
     }
 
     /// Queues a whole message. Those of one channel arrive once and in order, until the link goes down.
@@ -195,62 +189,53 @@ impl Eq for Link {}
 
 impl fmt::Debug for Link {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Link").field(&self.0.gateway).finish()
+        formatter.debug_tuple("Link").field(&self.gateway()).finish()
     }
 }
 
 /// All of a gateway's links.
 #[derive(Default)]
 pub(super) struct Links {
-    /// Oldest first, and one for each process. Among judges, two gateways that dial each other at once have two.
+    /// Oldest first, and one for each process.
     pub up: BTreeMap<u16, Vec<Link>>,
-    pub dialling: BTreeMap<u16, (SocketAddr, ConnectionRef)>,
-    has_plan: bool,
+    pub dialling: BTreeMap<u16, ConnectionRef>,
     last_serial: u64,
     /// By number: the process and the serial of the last link that has ended here.
     ended: BTreeMap<u16, (u64, u64)>,
-    /// Those of them that had no time, and are queued again at the next beat.
+    /// Those of them that had no time, and are queued again at the next tick.
     busy: Vec<u16>,
     /// Those whose last dial has reached a process and got no link, and whether another is wanted. That waits for the
-    /// next beat, since it would fare no better at once.
+    /// next tick, since it would fare no better at once.
     resting: BTreeMap<u16, bool>,
-    /// Those whose last dial has failed. Until the next succeeds, groups all over the cluster take them for cut off.
+    /// Those whose last dial has failed.
     failed: BTreeSet<u16>,
     /// The dials that count towards [`DIALS_AT_ONCE`].
     recent: BTreeSet<u16>,
-    /// Whether enough judges have answered the last beat. Until then a dial that ends makes no room.
-    are_judges_in_time: bool,
-    /// How many gateways the list has. The rolls would not do: they are empty while no judge is heard.
-    pub listed: usize,
     /// The dials that wait, by how far each number is above this gateway's. They are begun in a circle from `cursor`.
-    queued: BTreeMap<u16, SocketAddr>,
+    queued: BTreeSet<u16>,
     cursor: u16,
-    enrolled: BTreeMap<Peer, SocketAddr>,
+    /// The plan's members, by number.
+    planned: BTreeMap<u16, (Id, SocketAddr)>,
     pub detours: Detours,
 }
 
 impl Links {
-    pub fn new(has_plan: bool) -> Self {
-        Self { has_plan, ..Self::default() }
-    }
-
-    fn entry_of(&self, gateway: u16) -> Option<(&Peer, &SocketAddr)> {
-        let first = Peer { gateway, term: Term { incarnation: 0, count: 0 } };
-        self.enrolled.range(first..).next().filter(|(peer, _)| peer.gateway == gateway)
-    }
-
-    /// By the plan, or the judges' rolls. A gateway has phones before this one's list has it, and after.
     pub fn address_of(&self, gateway: u16) -> Option<SocketAddr> {
-        self.entry_of(gateway).map(|(_, &address)| address)
+        self.planned.get(&gateway).map(|&(_, address)| address)
+    }
+
+    /// How many gateways the plan has.
+    pub fn listed(&self) -> usize {
+        self.planned.len()
     }
 
     pub fn lists(&self, id: Id) -> bool {
-        self.enrolled.contains_key(&id.into())
+        self.planned.get(&id.number).is_some_and(|&(planned, _)| planned == id)
     }
 
     /// The link that users get for a number.
     fn current(&self, gateway: u16) -> Option<&Link> {
-        self.up.get(&gateway)?.iter().find(|link| !self.has_plan || self.lists(link.peer()))
+        self.to(self.planned.get(&gateway)?.0)
     }
 
     pub fn to(&self, id: Id) -> Option<&Link> {
@@ -271,8 +256,8 @@ impl Links {
         self.up.entry(link.gateway()).or_default().retain(|other| other != link);
         self.up.retain(|_, up| !up.is_empty());
         let (process, serial) = self.last_ended(link.gateway());
-        if process != link.0.incarnation || serial < link.0.serial {
-            self.ended.insert(link.gateway(), (link.0.incarnation, link.0.serial));
+        if process != link.peer().process || serial < link.0.serial {
+            self.ended.insert(link.gateway(), (link.peer().process, link.0.serial));
         }
     }
 }
@@ -293,28 +278,27 @@ impl Cluster {
         if let Some(link) = links.current(gateway) {
             return Ok(link.clone());
         }
-        let address =
-            links.address_of(gateway).filter(|_| gateway != self.0.gateway).ok_or(LinkError::NoSuchGateway)?;
+        if gateway == self.gateway() || links.address_of(gateway).is_none() {
+            return Err(LinkError::NoSuchGateway);
+        }
         if self.0.link_endpoint.is_shut_down() {
             return Err(LinkError::Down);
         }
         if let Some(is_wanted) = links.resting.get_mut(&gateway) {
             *is_wanted = true;
         } else if !links.dialling.contains_key(&gateway) {
-            links.queued.insert(gateway.wrapping_sub(self.0.gateway), address);
+            links.queued.insert(gateway.wrapping_sub(self.gateway()));
             self.begin_dials(links);
         }
         Err(LinkError::Dialling)
     }
 
     fn begin_dials(&self, links: &mut Links) {
-        if links.are_judges_in_time {
-            links.recent.retain(|gateway| links.dialling.contains_key(gateway));
-        }
-        while links.recent.len() * links.listed < DIALS_AT_ONCE
-            && let Some((&distance, _)) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
+        links.recent.retain(|gateway| links.dialling.contains_key(gateway));
+        while links.recent.len() * links.listed() < DIALS_AT_ONCE
+            && let Some(&distance) = links.queued.range(links.cursor..).chain(links.queued.range(..)).next()
         {
-            let gateway = self.0.gateway.wrapping_add(distance);
+            let gateway = self.gateway().wrapping_add(distance);
             let Ok(has_begun) = self.begin_dial(links, gateway) else { return };
             links.recent.extend(has_begun.then_some(gateway));
             links.cursor = distance.wrapping_add(1);
@@ -323,16 +307,16 @@ impl Cluster {
 
     /// Returns whether one was queued, and still needed.
     fn begin_dial(&self, links: &mut Links, gateway: u16) -> Result<bool, LinkError> {
-        let distance = gateway.wrapping_sub(self.0.gateway);
-        let address = links.queued.get(&distance).copied().filter(|_| links.current(gateway).is_none());
-        let address = address.map(|queued| links.address_of(gateway).filter(|_| links.has_plan).unwrap_or(queued));
+        let distance = gateway.wrapping_sub(self.gateway());
+        let is_needed = links.queued.contains(&distance) && links.current(gateway).is_none();
+        let address = links.address_of(gateway).filter(|_| is_needed);
         if let Some(address) = address {
             let mut dial = Dial::new(self.0.link_tls.clone(), address, "link.invalid");
-            let rtt = links.listed as Micros * INITIAL_RTT_PER_GATEWAY;
+            let rtt = links.listed() as Micros * INITIAL_RTT_PER_GATEWAY;
             dial.initial_rtt = Some(rtt.clamp(*INITIAL_RTT.start(), *INITIAL_RTT.end()));
             let handler = Box::new(LinkHandler::new(self.clone(), Some(gateway)));
             let connection = self.0.link_endpoint.dial(dial, handler).map_err(|_| LinkError::Down)?;
-            links.dialling.insert(gateway, (address, connection));
+            links.dialling.insert(gateway, connection);
         }
         links.queued.remove(&distance);
         Ok(address.is_some())
@@ -346,7 +330,7 @@ impl Cluster {
     /// That sibling has just started or returned, and a dial from before would have backed off.
     pub(super) fn hasten_dial(&self, gateway: u16) {
         let mut links = lock(&self.0.links);
-        if let Some((_, connection)) = links.dialling.get(&gateway) {
+        if let Some(connection) = links.dialling.get(&gateway) {
             _ = connection.abort(0, "the dial was given up");
         }
         if links.resting.remove(&gateway) == Some(true) {
@@ -370,24 +354,21 @@ impl Cluster {
             self.wake_membership();
         }
         self.begin_dials(&mut links);
-        links.has_plan && links.current(gateway).is_some()
+        links.current(gateway).is_some()
     }
 
-    /// Judges that are late get the time that handshakes would take. Each beat makes room again, so that neither they
-    /// nor gateways that are out of reach stop all dials. It also repeats one failed dial ahead of its turn.
-    pub(super) fn pace_dials(&self, listed: usize, is_beat: bool, are_judges_in_time: bool) {
+    /// Each tick makes room again, so that gateways that are out of reach do not stop all dials. It also repeats one failed
+    /// dial ahead of its turn.
+    pub(super) fn pace_dials(&self, is_tick: bool) {
         let mut links = lock(&self.0.links);
-        (links.listed, links.are_judges_in_time) = (listed, are_judges_in_time);
-        if is_beat {
+        if is_tick {
             for (gateway, _) in std::mem::take(&mut links.resting).into_iter().filter(|&(_, is_wanted)| is_wanted) {
                 _ = self.find_or_dial(&mut links, gateway);
             }
             let Links { recent, failed, up, busy, dialling, queued, .. } = &mut *links;
             recent.clear();
             for gateway in busy.drain(..) {
-                queued.extend(
-                    dialling.remove(&gateway).map(|(address, _)| (gateway.wrapping_sub(self.0.gateway), address)),
-                );
+                queued.extend(dialling.remove(&gateway).map(|_| gateway.wrapping_sub(self.gateway())));
                 failed.insert(gateway);
             }
             failed.retain(|gateway| !up.contains_key(gateway));
@@ -400,28 +381,17 @@ impl Cluster {
         lock(&self.0.links).up.len()
     }
 
-    /// A link to a process that has been replaced, or has left the plan, ends now. One to a gateway that is only out may
-    /// yet deliver, so it is probed: if it is idle, nothing else would show that its other end has gone.
-    pub(super) fn follow_rolls(&self, enrolled: BTreeMap<Peer, SocketAddr>) {
+    /// A link ends now if its process has left the plan, or the plan has newly given its number to another.
+    pub(super) fn follow_plan(&self, plan: &Plan) {
         let mut links = lock(&self.0.links);
-        for peer in enrolled.keys().filter(|peer| !links.enrolled.contains_key(peer)) {
-            links
-                .up
-                .get(&peer.gateway)
-                .into_iter()
-                .flatten()
-                .filter(|link| !link.reaches(peer.term))
-                .for_each(Link::abort);
-        }
-        for peer in links.enrolled.keys().filter(|peer| !enrolled.contains_key(peer)) {
-            let up = links.up.get(&peer.gateway).into_iter().flatten();
-            if links.has_plan {
-                up.filter(|link| link.reaches(peer.term)).for_each(Link::abort);
-            } else {
-                up.for_each(|link| link.ask(Request::Probe));
+        let planned = BTreeMap::from_iter(plan.members.iter().map(|(&number, it)| (number, (it.id, it.address))));
+        for link in links.up.values().flatten() {
+            let [last, next] = [&links.planned, &planned].map(|it| it.get(&link.gateway()).map(|&(id, _)| id));
+            if last != next && next != Some(link.peer()) {
+                link.abort();
             }
         }
-        links.enrolled = enrolled;
+        links.planned = planned;
     }
 
     pub(crate) fn follow_keys(&self, keys: &Arc<FleetKeys>) {

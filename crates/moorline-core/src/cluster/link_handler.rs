@@ -30,21 +30,14 @@ const LENGTH_LEN: usize = size_of::<u32>();
 /// What each end sends first, and again under each new minting secret. A later release may append to the claim.
 ///
 /// ```text
-/// signature of the sender's exporter value and the claim | claim: gateway, incarnation, count and purposes, ended
+/// signature of the sender's exporter value and the claim | claim: number, process, count and purposes, ended
 /// ```
 struct Proof {
     config_id: u8,
-    gateway: u16,
-    incarnation: u64,
+    id: Id,
     served: Vec<Purpose>,
     /// From a dialler: the process and the serial of its last link to that number.
     ended: (u64, u64),
-}
-
-impl Proof {
-    fn id(&self) -> Id {
-        Id { number: self.gateway, process: self.incarnation }
-    }
 }
 
 pub(super) struct LinkHandler {
@@ -118,11 +111,11 @@ impl LinkHandler {
             return;
         }
         let (mut claim, purposes) = (Vec::new(), Vec::from_iter(self.cluster.users().map(|user| user.purpose().0)));
-        claim.put_u16(self.cluster.0.gateway);
-        claim.put_u64(self.cluster.0.incarnation);
+        claim.put_u16(self.cluster.gateway());
+        claim.put_u64(self.cluster.id().process);
         claim.put_u8(purposes.len() as u8);
         claim.put_slice(&purposes);
-        if let Some(gateway) = self.dialled.filter(|_| self.cluster.has_control()) {
+        if let Some(gateway) = self.dialled {
             let (process, serial) = lock(&self.cluster.0.links).last_ended(gateway);
             claim.put_u64(process);
             claim.put_u64(serial);
@@ -137,10 +130,10 @@ impl LinkHandler {
         let signed = binding(connection, connection.side().peer(), claim);
         let from =
             &mut Reader::new(self.cluster.keys().verify(Signed::LinkProof, &signed, signature).then_some(claim)?);
-        let (gateway, incarnation) = (from.u16()?, from.u64()?);
+        let id = Id { number: from.u16()?, process: from.u64()? };
         let served = from.u8_prefixed()?.iter().copied().map(Purpose).collect();
         let ended = from.u64().zip(from.u64()).unwrap_or_default();
-        Some(Proof { config_id: signature[0], gateway, incarnation, served, ended })
+        Some(Proof { config_id: signature[0], id, served, ended })
     }
 
     fn on_proof(&mut self, connection: &mut Turn<'_>, message: &[u8]) {
@@ -149,19 +142,18 @@ impl LinkHandler {
         {
             return self.begin(connection, proof, Some(serial));
         }
-        let (own, has_plan) = (self.cluster.gateway(), self.cluster.has_control());
-        self.is_declined = has_plan;
+        let own = self.cluster.gateway();
+        self.is_declined = true;
         let is_expected = |proof: &Proof| match self.dialled {
-            Some(_) if has_plan && !lock(&self.cluster.0.links).lists(proof.id()) => false,
-            Some(dialled) => dialled == proof.gateway,
-            None => !has_plan || proof.gateway != own,
+            Some(dialled) => dialled == proof.id.number && lock(&self.cluster.0.links).lists(proof.id),
+            None => proof.id.number != own,
         };
         let Some(proof) = self.check_proof(connection, message).filter(is_expected) else {
             return connection.abort(0, "the peer has not proved that it is the sibling");
         };
         match &mut self.link {
             Some((_, proved_under)) => *proved_under = proof.config_id,
-            None if has_plan && proof.gateway < own => self.offered = Some(proof),
+            None if proof.id.number < own => self.offered = Some(proof),
             None => self.begin(connection, proof, None),
         }
     }
@@ -169,10 +161,10 @@ impl LinkHandler {
     /// The sibling has `given` the link its serial, or else this end decides.
     fn begin(&mut self, connection: &mut Turn<'_>, proof: Proof, given: Option<u64>) {
         let cluster = self.cluster.clone();
-        let _in_order = cluster.0.controlled.as_ref().map(|it| lock(&it.announcing));
-        let (has_plan, mut links) = (cluster.has_control(), lock(&cluster.0.links));
-        if let Some(last) = links.to(proof.id()).filter(|_| has_plan).cloned() {
-            let has_ended = proof.ended.0 == self.cluster.0.incarnation && last.0.serial <= proof.ended.1;
+        let _in_order = lock(&cluster.0.controlled.announcing);
+        let mut links = lock(&cluster.0.links);
+        if let Some(last) = links.to(proof.id).cloned() {
+            let has_ended = proof.ended.0 == self.cluster.id().process && last.0.serial <= proof.ended.1;
             if !given.map_or(has_ended, |serial| last.0.serial < serial) {
                 last.ask(Request::Probe);
                 return connection.abort(0, "the two already have a link");
@@ -180,23 +172,21 @@ impl LinkHandler {
             links.remove(&last);
             last.abort();
         }
-        let Proof { config_id, gateway, incarnation, served, .. } = proof;
+        let Proof { config_id, id: peer, served, .. } = proof;
         let (serial, outgoing) = (given.unwrap_or_else(|| links.next_serial()), std::mem::take(&mut self.early));
-        if has_plan && given.is_none() {
+        if given.is_none() {
             _ = lock(&outgoing).push(Purpose::PROOFS, &serial.to_be_bytes());
         }
-        let state = LinkState { connection: connection.handle(), gateway, incarnation, serial, served, outgoing };
+        let state = LinkState { connection: connection.handle(), peer, serial, served, outgoing };
         let link = Link(Arc::new(state));
-        links.up.entry(gateway).or_default().push(link.clone());
+        links.up.entry(peer.number).or_default().push(link.clone());
         drop(links);
         self.dialled.take().into_iter().for_each(|dialled| _ = self.cluster.end_dial(dialled));
         self.link = Some((link.clone(), config_id));
         self.probe_later(connection);
         // The keys may have changed while the link was on no list.
         self.follow_keys(connection);
-        if has_plan {
-            self.flush(connection);
-        }
+        self.flush(connection);
         self.receiving.values().for_each(|&stream| connection.offer_again(stream));
         self.cluster.tell(&Event::LinkUp(link));
     }

@@ -5,12 +5,12 @@
 use super::lease::Lease;
 use super::link::Request;
 use super::probe::Probe;
-use super::{Cluster, Control, ControlEvent, Event, Expulsion, Peer, View, lock};
+use super::{Cluster, Control, ControlEvent, Event, Expulsion, View, lock};
 use crate::connection::Context;
 use crate::driver::Clock;
 use crate::endpoint::Mail;
 use crate::{Endpoint, Instant, MILLISECOND, Metric, Micros, Outbox, SECOND};
-use moorline_log::{Id, Member, Plan, Report, State};
+use moorline_log::{Member, Plan, Report, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::AcqRel, Ordering::Release};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -79,53 +79,45 @@ impl Controlled {
 }
 
 impl Cluster {
-    /// Whether a [`Control`] says who is in.
-    pub fn has_control(&self) -> bool {
-        self.0.controlled.is_some()
-    }
-
-    /// This process.
-    pub fn id(&self) -> Id {
-        Id { number: self.0.gateway, process: self.0.incarnation }
-    }
-
     /// The latest plan that lists this process. `None` until it is admitted.
     pub fn plan(&self) -> Option<Arc<Plan>> {
-        lock(&self.0.controlled.as_ref()?.plan).clone()
+        lock(&self.0.controlled.plan).clone()
     }
 
     /// Replaces what this gateway tells the planner. It cannot take back that the gateway is leaving.
     pub fn report(&self, report: Report) {
         let replace = |last: &mut Report| *last = Report { is_leaving: last.is_leaving || report.is_leaving, ..report };
-        self.0.controlled.as_ref().map(|it| it.change_report(replace)).unwrap_or_default()
+        self.0.controlled.change_report(replace);
     }
 
     /// Why the cluster has shut this gateway down, if it has.
     pub fn expulsion(&self) -> Option<Expulsion> {
-        self.0.controlled.as_ref()?.expulsion.get().copied()
+        self.0.controlled.expulsion.get().copied()
     }
 
-    pub(super) fn report_leaving(&self) {
-        self.0.controlled.iter().for_each(|it| it.change_report(|report| report.is_leaving = true));
+    /// Has the planner move this gateway's copies to the others, and give it none from now on. Its members go on.
+    pub fn hand_over_logs(&self) {
+        self.0.controlled.change_report(|report| report.is_leaving = true);
+        self.0.shards.begin_leaving();
     }
 
     /// Whether a plan has given that gateway's address.
     pub(crate) fn has_planned(&self, gateway: u16) -> bool {
-        self.has_control() && lock(&self.0.links).address_of(gateway).is_some()
+        lock(&self.0.links).address_of(gateway).is_some()
     }
 
     /// Until it is admitted, another live process may have this one's number.
     pub(crate) fn awaits_admission(&self) -> bool {
-        self.0.controlled.as_ref().is_some_and(|it| lock(&it.plan).is_none())
+        lock(&self.0.controlled.plan).is_none()
     }
 
     pub(super) fn wake_membership(&self) {
-        self.0.controlled.iter().for_each(|it| it.bell.wake_by_ref());
+        self.0.controlled.bell.wake_by_ref();
     }
 
     /// Has the lease renewed until the view is no older than `since`.
     pub(super) fn want_view_since(&self, since: Instant) {
-        let Some(controlled) = &self.0.controlled else { return };
+        let controlled = &self.0.controlled;
         let mut wanted = lock(&controlled.wanted);
         if *wanted < since {
             *wanted = since;
@@ -140,7 +132,6 @@ pub(super) struct Membership {
     waker: Waker,
     /// The latest, which may be from before this process was admitted.
     plan: Option<Arc<Plan>>,
-    view: Option<Arc<View>>,
     lease: Lease,
     /// When it last asked for a renewal.
     asked: Instant,
@@ -154,12 +145,11 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub fn new(cluster: Cluster) -> Option<Self> {
-        Some(Self {
-            waker: cluster.0.controlled.as_ref()?.bell.clone().into(),
+    pub fn new(cluster: Cluster) -> Self {
+        Self {
+            waker: cluster.0.controlled.bell.clone().into(),
             cluster,
             plan: None,
-            view: None,
             lease: Lease::default(),
             asked: Instant::default(),
             sought: BTreeSet::new(),
@@ -167,7 +157,7 @@ impl Membership {
             next_tick: Instant::default(),
             next_reminder: Instant::default(),
             deadline: Instant::default(),
-        })
+        }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -180,7 +170,7 @@ impl Membership {
     }
 
     pub fn step(&mut self, cx: &Context, clock: &mut dyn Clock, out: &mut Outbox) {
-        let Some(controlled) = &self.cluster.0.controlled else { return };
+        let controlled = &self.cluster.0.controlled;
         let messages = std::mem::take(&mut *lock(&self.cluster.0.inbox));
         let has_rung = controlled.bell.has_rung.swap(false, AcqRel);
         if self.is_retired || messages.is_empty() && !has_rung && cx.now < self.deadline {
@@ -190,7 +180,7 @@ impl Membership {
         // Read after the events have come, since this thread may have been paused in between.
         let now = clock.now();
         self.follow(cx, events, now);
-        for (message, _) in messages {
+        for message in messages {
             match Probe::decode(&message) {
                 Some(probe) => self.cluster.on_probe(cx, now, probe, out),
                 None => self.refuse_earlier_cluster(now),
@@ -227,19 +217,14 @@ impl Membership {
             return;
         }
         if is_new {
-            self.cluster.0.controlled.iter().for_each(|it| *lock(&it.plan) = Some(plan.clone()));
+            *lock(&self.cluster.0.controlled.plan) = Some(plan.clone());
         }
         if lease.until <= now && lease.until < self.lease.until {
             // An inquiry may have passed this process over, so no record from before may be adopted.
             self.cluster.moves().into_iter().for_each(|moves| moves.ledger().change_pass());
         }
         if is_new || lease != self.lease {
-            let peers = |has: &dyn Fn(State) -> bool| {
-                plan.members.values().filter(|it| it.id == id || has(it.state)).map(|it| Peer::from(it.id)).collect()
-            };
-            let (members, holders) = (peers(&|it| it == State::Up), peers(&|it| it != State::Lapsed));
-            let view = View { own: id.into(), members, holders, lease: self.lease, sightings: Arc::default() };
-            self.publish(cx, Some(Arc::new(view)));
+            self.publish(cx, Some(View::new(&plan, id, self.lease)));
         }
         if is_new {
             self.cluster.tell(&Event::Plan);
@@ -252,7 +237,7 @@ impl Membership {
 
     fn expel(&mut self, cx: &Context, reason: Expulsion) {
         tracing::error!(gateway = self.cluster.gateway(), "shutting down: {reason}");
-        self.cluster.0.controlled.iter().for_each(|it| _ = it.expulsion.set(reason));
+        _ = self.cluster.0.controlled.expulsion.set(reason);
         cx.endpoint().shut_down();
     }
 
@@ -262,27 +247,34 @@ impl Membership {
         let fresh = Vec::from_iter(fresh.filter(|it| it.id.number != self.cluster.gateway()));
         let is_sought = |member: &Member| was(member).is_some() || last.is_none() && self.cluster.moves().is_some();
         self.sought.extend(fresh.iter().filter(|it| is_sought(it)).map(|it| it.id.number));
-        self.cluster.follow_rolls(plan.members.values().map(|it| (it.id.into(), it.address)).collect());
+        self.cluster.follow_plan(plan);
         fresh.iter().for_each(|it| self.cluster.hasten_dial(it.id.number));
         // If a link is idle, nothing else would show that its other end has gone or has given it up.
         let changed = plan.members.values().filter(|it| was(it).is_some_and(|state| state != it.state));
         changed.filter_map(|it| lock(&self.cluster.0.links).to(it.id).cloned()).for_each(|it| it.ask(Request::Probe));
     }
 
-    fn publish(&mut self, cx: &Context, view: Option<Arc<View>>) {
-        *lock(&self.cluster.0.view) = view.clone().map(|view| (view, Instant::NEVER));
-        let last = std::mem::replace(&mut self.view, view);
-        self.cluster.announce(cx, last.as_deref(), self.view.as_deref());
+    fn publish(&self, cx: &Context, view: Option<View>) {
+        let (view, last) = (view.map(Arc::new), self.cluster.view());
+        lock(&self.cluster.0.view).clone_from(&view);
+        cx.metrics.set(Metric::ClusterMembers, view.as_ref().map_or(0, |view| view.members().len() as u64));
+        match (last, view) {
+            (None, Some(view)) => tracing::info!(members = view.members().len(), "this gateway is in the cluster"),
+            (Some(last), Some(view)) => {
+                let gone = last.gateways().filter(|&gateway| !view.has(gateway));
+                gone.for_each(|gateway| tracing::info!(gateway, "a gateway is out of the cluster"));
+            }
+            (_, None) => {}
+        }
     }
 
     /// A gateway that takes no part in moves needs no lease.
     fn renew(&mut self, now: Instant) {
-        let Some(controlled) = self.cluster.0.controlled.as_ref().filter(|_| self.cluster.moves().is_some()) else {
-            return;
-        };
+        let controlled = &self.cluster.0.controlled;
         let wanted = *lock(&controlled.wanted);
         let is_due = self.lease.asked < wanted || self.lease.asked + RENEW_EVERY <= now || self.lease.until <= now;
-        if self.view.is_some() && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
+        let needs_lease = self.cluster.moves().is_some() && self.own().is_some();
+        if needs_lease && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
             self.asked = now;
             lock(&controlled.control).0.renew(now);
         }
@@ -290,7 +282,7 @@ impl Membership {
 
     fn tend_links(&mut self, cx: &Context, now: Instant, is_tick: bool, out: &mut Outbox) {
         let state_of = |gateway| Some(self.plan.as_ref()?.members.get(&gateway)?.state);
-        self.cluster.pace_dials(self.plan.as_ref().map_or(0, |plan| plan.members.len()), is_tick, true);
+        self.cluster.pace_dials(is_tick);
         self.sought.retain(|&gateway| state_of(gateway) == Some(State::Up) && self.cluster.link(gateway).is_err());
         // One that is silent may be cut off only from the voters.
         let may_answer = |gateway| state_of(gateway).is_some_and(|state| state != State::Lapsed);

@@ -1,9 +1,6 @@
 //! One partition's share of the cluster: some of the links, and perhaps the membership.
 
-use super::clerk::Clerk;
-use super::groups::{self, Desk, Groups};
 use super::lease::Lease;
-use super::link::Links;
 use super::link_handler::{DIAL_TIMEOUT, LinkHandler};
 use super::membership::{Controlled, Membership};
 use super::moves::{Courier, Moves};
@@ -12,7 +9,7 @@ use crate::config::require;
 use crate::connection::Context;
 use crate::driver::{Clock, EndpointSetup};
 use crate::endpoint::Mail;
-use crate::keys::{BEAT_PREFIX, DETOUR_OVERHEAD, Identity, Keyring, LINK_OVERHEAD, Lane};
+use crate::keys::{DETOUR_OVERHEAD, Identity, Keyring, LINK_OVERHEAD, PROBE_PREFIX};
 use crate::partition::MoveSteps;
 use crate::shards::{self, Shards};
 use crate::wire::{DATAGRAM_SIZE_MIN, Writer};
@@ -30,8 +27,7 @@ use std::time::Duration;
 
 /// It names the version of all that a link carries.
 const ALPN: &str = "moorline-link/2";
-const JUDGED_ALPN: &str = "moorline-link/1";
-/// Several seconds of a large cluster's beats. Older ones are of no use.
+/// Several seconds of a large cluster's probes. Older ones are of no use.
 const INBOX_MAX: usize = 4096;
 /// All siblings dial a newcomer at once, and take a refusal for a cut. So a step leaves none waiting, up to 10 ms of work.
 const HANDSHAKES_PER_STEP: usize = 64;
@@ -46,7 +42,7 @@ const PASSED_ON: [(Metric, Metric); 5] = [
 
 /// What puts a numbered server in a cluster.
 pub struct ClusterSetup {
-    /// It says who is in. Without one, the gateways of [`Endpoint::set_siblings`] judge that.
+    /// It says who is in. No endpoint starts without one.
     pub control: Option<Box<dyn Control>>,
     /// What builds on it.
     pub users: Vec<Arc<dyn ClusterUser>>,
@@ -99,15 +95,15 @@ impl ClusterSetup {
 
 /// What a partition of the players' does for the cluster.
 pub(crate) trait Part: Send {
-    /// Returns whether it has the form of a beat or an answer.
-    fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool;
+    /// Returns whether it has the form of a probe.
+    fn take_probe(&mut self, cx: &Context, datagram: &[u8]) -> bool;
 
     /// `wait` is how long it can have been in its socket.
     fn receive_for_link(&mut self, cx: &Context, wait: Micros, wrapped: &mut Incoming<'_>);
 
-    /// Does a bounded share of the links' work, ahead of the players', and all of the clerk's. `beats` is for datagrams
+    /// Does a bounded share of the links' work, ahead of the players', and all of the membership's. `probes` is for datagrams
     /// to machines that may be off. The links have turns only if they `may_send`.
-    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, beats: &mut Outbox);
+    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, probes: &mut Outbox);
 
     fn move_steps(&self) -> &'static MoveSteps;
 
@@ -125,10 +121,8 @@ struct Share {
     /// Its datagrams, before they are wrapped.
     unwrapped: Outbox,
     passed_on: [u64; PASSED_ON.len()],
-    groups: Desk,
     membership: Option<Membership>,
-    clerk: Option<Clerk>,
-    clerks_partition: usize,
+    membership_partition: usize,
     cluster: Cluster,
     has_retired: bool,
     _users: Vec<Arc<dyn ClusterUser>>,
@@ -174,57 +168,46 @@ impl Share {
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
         let has_moves = !shared_addresses.is_empty();
         users.extend(has_moves.then(|| Arc::new(Courier(endpoint.clone())) as _));
-        let start = |id| endpoint.shards_or(|seed| Shards::new(endpoint, Some(id), shards, seed)).clone();
-        let shards = control.as_ref().map(|control| start(control.id()));
-        shards.clone().into_iter().for_each(|shards| endpoint.set_spanning(shards));
-        users.push(match shards.clone() {
-            Some(shards) => Arc::new(shards::Courier(shards)),
-            None => Arc::new(groups::Courier),
-        });
+        let control = control.ok_or_else(|| ConfigError("a cluster needs a control".into()))?;
+        let id = control.id();
+        let shards = endpoint.shards_or(|seed| Shards::new(endpoint, Some(id), shards, seed)).clone();
+        endpoint.set_spanning(shards.clone());
+        users.push(Arc::new(shards::Courier(shards.clone())));
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));
         let is_numbered = matches!(settings.keys.identity(), Identity::Numbered(_));
         require(is_numbered && settings.tls.is_some(), "only a server with a gateway number can be in a cluster")?;
         let are_distinct = purposes.len() == users.len() && !purposes.contains(&Purpose::PROOFS);
         require(are_distinct, "each user of a cluster needs a purpose of its own, from 1 to 255")?;
-        let id = control.as_ref().map(|control| control.id());
-        let has_one_number = id.is_none_or(|id| id.number == settings.keys.gateway());
-        require(has_one_number, "a gateway and its control must have the same number")?;
-        let alpn = if control.is_some() { ALPN } else { JUDGED_ALPN };
-        let ((server_tls, link_tls), service) = (crate::tls::anonymous(alpn)?, Arc::new(LinkService::default()));
+        require(id.number == settings.keys.gateway(), "a gateway and its control must have the same number")?;
+        let ((server_tls, link_tls), service) = (crate::tls::anonymous(ALPN)?, Arc::new(LinkService::default()));
         let mut setup = EndpointSetup::new(endpoint.partitions());
         // Only this process reads its links' IDs, so they have a secret of their own, which never changes.
         (setup.keyring, setup.seed, setup.wakers) = (Keyring::single(rng.random()), rng.random(), wakers);
         (setup.config, setup.steering) = (link_config(endpoint.config()), Some(endpoint.steering()));
         setup.server = Some((server_tls, service.clone()));
         let (link_endpoint, partitions) = Endpoint::new(setup)?;
-        let gateway = settings.keys.gateway();
-        let clerks_partition = endpoint.steering().partition_of_datagram(BEAT_PREFIX);
+        let membership_partition = endpoint.steering().partition_of_datagram(PROBE_PREFIX);
         let cluster = Cluster(Arc::new(Shared {
-            gateway: settings.keys.gateway(),
-            incarnation: id.map_or_else(|| rng.random_range(1..=u64::MAX), |id| id.process),
-            controlled: control.map(|control| Controlled::new(control, &link_endpoint, clerks_partition)),
+            id,
+            controlled: Controlled::new(control, &link_endpoint, membership_partition),
             users: users.iter().map(Arc::downgrade).collect(),
             view: Mutex::default(),
-            vouched: Default::default(),
             inbox: Mutex::default(),
             moves: has_moves.then(|| Moves::new(settings.keys.gateway(), shared_addresses, shared_port, is_local)),
             evacuation: OnceLock::new(),
             keys: Mutex::new(settings.keys),
-            links: Mutex::new(Links::new(id.is_some())),
-            groups: Groups::new(gateway, &link_endpoint, rng.random()),
+            links: Mutex::default(),
             link_endpoint,
             link_tls,
             shards,
         }));
         _ = service.0.set(cluster.clone());
         let part = |links: Partition| Self {
-            membership: (links.index() == clerks_partition).then(|| Membership::new(cluster.clone())).flatten(),
-            clerk: (links.index() == clerks_partition && !cluster.has_control()).then(|| Clerk::new(cluster.clone())),
-            groups: Desk::new(cluster.clone(), endpoint, links.index()),
+            membership: (links.index() == membership_partition).then(|| Membership::new(cluster.clone())),
             links,
             unwrapped: Outbox::default(),
             passed_on: Default::default(),
-            clerks_partition,
+            membership_partition,
             cluster: cluster.clone(),
             has_retired: false,
             _users: users.clone(),
@@ -254,19 +237,21 @@ impl Part for Share {
         &MoveSteps::ALL
     }
 
-    fn take_beat(&mut self, cx: &Context, datagram: &[u8]) -> bool {
-        let Some(lane) = Lane::of(datagram) else { return false };
-        let Some(message) = cx.keys.open_beat(datagram) else {
+    fn take_probe(&mut self, cx: &Context, datagram: &[u8]) -> bool {
+        if !datagram.starts_with(PROBE_PREFIX) {
+            return false;
+        }
+        let Some(message) = cx.keys.open_probe(datagram) else {
             cx.metrics.count(Metric::ClusterForged);
             return true;
         };
         let mut inbox = lock(&self.cluster.0.inbox);
         if inbox.len() < INBOX_MAX {
-            inbox.push((message.to_vec(), lane));
+            inbox.push(message.to_vec());
         }
         drop(inbox);
-        if self.links.index() != self.clerks_partition {
-            _ = self.links.endpoint().directory().send(self.clerks_partition, Mail::Reconfigured);
+        if self.links.index() != self.membership_partition {
+            _ = self.links.endpoint().directory().send(self.membership_partition, Mail::Reconfigured);
         }
         true
     }
@@ -281,17 +266,13 @@ impl Part for Share {
         self.links.receive(cx.now, &mut [datagram], &mut self.unwrapped);
     }
 
-    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, beats: &mut Outbox) {
+    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, probes: &mut Outbox) {
         if cx.endpoint().is_shut_down() && !std::mem::replace(&mut self.has_retired, true) {
-            self.clerk.iter_mut().for_each(Clerk::retire);
             self.membership.iter_mut().for_each(|it| it.retire(cx));
             self.links.endpoint().shut_down();
-            self.cluster.0.controlled.iter().for_each(Controlled::retire_partition);
+            self.cluster.0.controlled.retire_partition();
         }
-        if !self.cluster.has_control() {
-            self.groups.step(cx, clock);
-        }
-        // Before the clerk's look at its inbox, since this takes the mail that woke it.
+        // Before the membership's look at its inbox, since this takes the mail that woke it.
         self.links.set_socket_wait(0);
         _ = (0..HANDSHAKES_PER_STEP).all(|_| self.links.start_handshake(cx.now, &mut self.unwrapped));
         if may_send {
@@ -301,10 +282,7 @@ impl Part for Share {
         }
         self.wrap(cx, out);
         if let Some(membership) = &mut self.membership {
-            membership.step(cx, clock, beats);
-        }
-        if let Some(clerk) = &mut self.clerk {
-            clerk.step(cx, clock, beats);
+            membership.step(cx, clock, probes);
         }
         for ((theirs, ours), passed_on) in PASSED_ON.into_iter().zip(&mut self.passed_on) {
             let count = self.links.metrics().get(theirs);
@@ -316,11 +294,7 @@ impl Part for Share {
         if self.links.handshakes_waiting() > 0 || !self.unwrapped.is_empty() {
             return Instant::default();
         }
-        self.links
-            .next_deadline()
-            .min(if self.cluster.has_control() { Instant::NEVER } else { self.groups.deadline() })
-            .min(self.membership.as_ref().map_or(Instant::NEVER, Membership::deadline))
-            .min(self.clerk.as_ref().map_or(Instant::NEVER, Clerk::deadline))
+        self.links.next_deadline().min(self.membership.as_ref().map_or(Instant::NEVER, Membership::deadline))
     }
 
     fn prepare_to_sleep(&mut self) -> bool {

@@ -15,9 +15,9 @@ pub struct Owed {
     pub tasks: usize,
     /// Posts and publications since a hand-over that the successor has yet to take.
     pub late: usize,
-    /// A cluster's group has yet to confirm something that was published here, or the place of a member that has moved.
+    /// A cluster's group has yet to confirm something that was published here.
     pub messages: bool,
-    /// It is leaving its cluster, and has yet to hand some group's log over. If it is out, a sibling's messages may wait for one.
+    /// It is leaving its cluster, and still holds a copy of a shard that a sibling may need.
     pub logs: bool,
 }
 
@@ -59,8 +59,7 @@ impl Endpoint {
     }
 
     /// Whether a [drain](Self::drain) or an [evacuation](Self::evacuate) is over: no connection is left, no packet needs
-    /// forwarding, nothing is [owed](Self::owed), and no sibling that also leaves needs this one's vote.
-    /// No deadline ends the wait for what is owed.
+    /// forwarding, and nothing is [owed](Self::owed). No deadline ends the wait for what is owed.
     pub fn may_exit(&self) -> bool {
         // Only once it drains can no connection come after the look.
         self.drain_code().is_some()
@@ -68,6 +67,5 @@ impl Endpoint {
             && self.evacuation().is_none_or(|it| it.has_served_out())
             && self.is_idle()
             && self.owed().is_nothing()
-            && !self.spanning().is_some_and(|it| it.is_needed())
     }
 }

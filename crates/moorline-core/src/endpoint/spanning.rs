@@ -47,9 +47,6 @@ pub(crate) trait Spanning: Send + Sync {
 
     /// Whether no log depends on this gateway any more, once it has begun to leave.
     fn has_handed_over_logs(&self) -> bool;
-
-    /// Whether all gateways are leaving, and one that may yet publish needs this one.
-    fn is_needed(&self) -> bool;
 }
 
 impl Turn<'_> {

@@ -19,7 +19,7 @@ pub(super) const NOBODY: Key = Key { slot: u32::MAX, tag: 0 };
 pub struct Member {
     group: Group,
     pub(super) index: Index,
-    /// The index is that of a seat in the cluster's replica, and not in the roster.
+    /// The index is that of a seat in the cluster, and not in the roster.
     has_seat: bool,
     has_left: bool,
     has_companion: bool,

@@ -211,7 +211,6 @@ impl Group {
         if roster.log.len() < len && len >= LOG_LEN_MIN {
             let (freed, log_max) = (len - roster.log.len(), self.limits().log_max);
             roster.earn(freed, log_max);
-            roster.wake_replica(log_max, &mut effects);
             self.wake_publishers(&mut roster, &mut effects);
         }
         debug_assert!(roster.is_watched() || !roster.has_waiting_publishers(), "nothing would wake them");
@@ -280,7 +279,6 @@ impl Group {
             let is_blamed = slow_members.review(roster, limits, self.0.scope != Scope::Local, effects);
             roster.lapse_promises(effects);
             roster.review_earnings(limits, is_blamed);
-            roster.wake_replica(limits.log_max, effects);
             self.wake_publishers(roster, effects);
             let is_backed_up =
                 roster.log.len() > limits.bound_if_stopped || roster.has_waiting_publishers() || roster.expects_tasks();
@@ -321,7 +319,6 @@ impl Endpoint {
     /// The same for its seats in rooms, and in groups that span the cluster.
     fn holds_up(&self, connection: Key) -> bool {
         self.shards().is_some_and(|shards| shards.holds_up(connection))
-            || self.cluster().is_some_and(|cluster| cluster.holds_up(connection))
     }
 }
 

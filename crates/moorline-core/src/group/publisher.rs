@@ -38,11 +38,11 @@ impl Publisher {
         self.group.poll_append(self.seat, context, message)
     }
 
-    /// Waits until the home has ordered all of this publisher's messages, and a second gateway has them too. Every
+    /// Waits until every copy of the group's log has all of this publisher's messages. Every
     /// member then gets them, or an error. A local group never waits. Cancel-safe.
     ///
     /// It gives [`SendError::GroupLost`] if any was given up since the last answer: it was sent to a log that was lost.
-    /// Some members may have had it, and the publisher can go on. While no home can be reached it waits, however long.
+    /// Some members may have had it, and the publisher can go on. While the log cannot be reached it waits, however long.
     ///
     /// It gives the same error after a shutdown. Nothing is published then.
     pub async fn confirmed(&mut self) -> Result<(), SendError> {

@@ -50,7 +50,7 @@ struct Rare {
     inserts: Inserts,
     /// Where the stream ends, and whether with a FIN.
     end: Option<(u64, bool)>,
-    /// It has left, and the home of its cluster's group has yet to say where.
+    /// It has left, and its cluster's log has yet to say where.
     awaits_end: bool,
     /// It may turn out that no message comes before that end.
     may_be_owed_nothing: bool,
@@ -159,8 +159,6 @@ struct Crowd {
     charge: Option<Charge>,
     is_watched: bool,
     others: Others,
-    /// For a cluster's replica that waits for room.
-    replica: Option<Waker>,
 }
 
 #[derive(Default)]
@@ -246,16 +244,6 @@ impl Roster {
 
     pub fn note_others(&mut self, others: Others) {
         self.crowd.iter_mut().for_each(|crowd| crowd.others = others);
-    }
-
-    pub fn await_room_for_replica(&mut self, waker: Waker) {
-        self.crowd.get_or_insert_default().replica = Some(waker);
-    }
-
-    pub fn wake_replica(&mut self, log_max: u64, effects: &mut Effects) {
-        let has_room = self.log.len() < log_max || self.is_due_one();
-        let waker = self.crowd.as_mut().and_then(|crowd| crowd.replica.take_if(|_| has_room));
-        waker.into_iter().for_each(|waker| effects.rare().wakers.push(waker));
     }
 
     /// The furthest cursor of any member, on any gateway.

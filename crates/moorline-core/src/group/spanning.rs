@@ -9,7 +9,6 @@ use crate::endpoint::{Operation, Spanning};
 use crate::source::Source;
 use crate::sync::lock;
 use crate::{Endpoint, ReadError, SendError, StreamId};
-use std::task::Waker;
 
 /// What the cluster tells a member's stream.
 pub(crate) enum Seating {
@@ -17,8 +16,6 @@ pub(crate) enum Seating {
     Joined {
         by_writer: bool,
     },
-    /// It gets these bytes, and has yet to reach the head.
-    Behind(Vec<u8>),
     /// It gets these bytes, and then what the roster has.
     Seated(Vec<u8>, Subscription),
     Ended {
@@ -28,8 +25,6 @@ pub(crate) enum Seating {
     Lost,
     /// A message of its own was lost, which its peer learns from a stop.
     Muted,
-    /// The same for one that may yet arrive, unless the stop would discard anything.
-    InDoubt,
 }
 
 impl Seating {
@@ -38,7 +33,7 @@ impl Seating {
     }
 
     pub(crate) fn apply(self, connection: &mut Connection, cx: &mut Context, stream: StreamId) {
-        if let Self::Behind(owed) | Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
+        if let Self::Seated(owed, _) | Self::Ended { owed, .. } = &self
             && !owed.is_empty()
             && connection.streams.post_from_group(stream, &Source::Borrowed(owed), connection.room()).is_err()
         {
@@ -46,11 +41,9 @@ impl Seating {
         }
         match self {
             Self::Joined { by_writer } => _ = connection.streams.join_group(stream, by_writer),
-            Self::Behind(_) => {}
             Self::Seated(_, subscription) => _ = subscription.supply(connection, cx),
             Self::Ended { fin, .. } => connection.streams.leave_group(stream, fin),
-            Self::InDoubt if !connection.streams.unread(stream).0.is_empty() => {}
-            Self::Muted | Self::InDoubt => {
+            Self::Muted => {
                 if connection.streams.stop_reader(stream, connection.config.group_lost_code) {
                     connection.notify(cx, Event::ReadFailed(stream, ReadError::GroupLost));
                 }
@@ -58,15 +51,6 @@ impl Seating {
             Self::Lost => _ = connection.streams.reset(stream, connection.config.group_lost_code, SendError::GroupLost),
         }
     }
-}
-
-/// How a group's members at this gateway are doing.
-pub(crate) struct Standing {
-    /// Counted only until the group is a large one.
-    pub members: u32,
-    /// That of the furthest, unless it keeps up.
-    pub least_lag: Option<u64>,
-    pub is_watched: bool,
 }
 
 impl Group {
@@ -99,24 +83,12 @@ impl Group {
         (self.0.endpoint.config().memory_budget / 64).clamp(LOG_LEN_MIN, 1 << 20) as usize
     }
 
-    /// If so, the waker is woken once it has room.
-    pub(crate) fn is_full(&self, waker: impl FnOnce() -> Waker) -> bool {
-        self.change(|roster, effects| {
-            let is_full = self.is_too_much(roster.log.len()) && !roster.takes_unearned();
-            if is_full {
-                roster.watch(effects);
-                roster.await_room_for_replica(waker());
-            }
-            is_full
-        })
-    }
-
-    pub(crate) fn standing(&self) -> Standing {
+    /// That of the furthest member here, unless it keeps up.
+    pub(crate) fn least_lag(&self) -> Option<u64> {
         let roster = lock(&self.0.roster);
         let mut lags = roster.entries.iter().filter_map(|entry| Some(roster.log.head() - entry.cursor?));
-        let least_lag = lags.try_fold(u64::MAX, |least, lag| (lag > LOG_LEN_MIN).then_some(least.min(lag)));
-        let members = roster.members().min(SMALL_GROUP_MAX + 1) as u32;
-        Standing { members, least_lag: least_lag.filter(|_| members > 0), is_watched: roster.is_watched() }
+        let least = lags.try_fold(u64::MAX, |least, lag| (lag > LOG_LEN_MIN).then_some(least.min(lag)));
+        least.filter(|_| roster.members() > 0)
     }
 
     /// The other gateways have so many members, of which the furthest has that lag.
@@ -137,19 +109,6 @@ impl Group {
         }
         self.tell(connection, Operation::Seating(stream, Box::new(Seating::Seated(owed, subscription))));
         member
-    }
-
-    /// The home has ordered the message, so there is room for it. At most one of its `senders` still has a stream.
-    pub(crate) fn deliver<'a>(&self, senders: impl Iterator<Item = &'a Member>, message: &[u8]) {
-        self.change(|roster, effects| {
-            let is_open = |index| self.0.endpoint.directory().is_open(roster.entries[index as usize].connection);
-            let sender = senders.map(|it| it.index).reduce(|one, other| if is_open(one) { one } else { other });
-            if roster.log.len() > self.bound() && roster.is_small() {
-                super::slow_members::suspect_those_without_credit(roster, self.bound(), effects);
-            }
-            roster.append(sender, message, effects);
-            self.watch_if_backed_up(roster, effects);
-        });
     }
 
     /// Returns the log's length. Other gateways' publishers may stop too late, so a member that keeps far more than a full
@@ -232,12 +191,6 @@ impl Member {
         self.abandon(|_, _| None);
     }
 
-    /// What a review on another thread has done by the time that it releases the lock.
-    #[cfg(test)]
-    pub(crate) fn cut_off_untold(&self) {
-        lock(&self.group().0.roster).cut_off(self.index, &mut Default::default());
-    }
-
     pub(crate) fn has_ended(&self) -> bool {
         lock(&self.group().0.roster).entry(self.index).place == Place::Ended
     }
@@ -245,5 +198,28 @@ impl Member {
     /// What its stream has yet to take. `None` if that gets no more.
     pub(crate) fn owed(&self) -> Option<Vec<u8>> {
         lock(&self.group().0.roster).bytes_owed(self.index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::driver::EndpointSetup;
+    use crate::shards::Shards;
+    use crate::{Instant, Outbox};
+
+    #[test]
+    fn a_member_that_is_cut_off_does_not_move_before_its_stream_is_reset() {
+        let (endpoint, mut partitions) = Endpoint::new(EndpointSetup::new(2)).unwrap();
+        let shards = endpoint.shards_or(|seed| Shards::new(&endpoint, None, moorline_log::SHARDS, seed));
+        endpoint.set_spanning(shards.clone());
+        // Its partition never runs, so its stream hears of nothing.
+        let (key, group) = (endpoint.directory().register(1, 1).unwrap(), endpoint.cluster_group(7));
+        shards.join(&group, key, StreamId(0), Some(&[]));
+        (0..3).for_each(|step| _ = partitions[0].run(Instant(step), &mut Outbox::default()));
+        assert!(shards.save_places(key).is_some());
+        // What a review on another thread has done by the time that it releases the lock.
+        lock(&group.0.roster).cut_off(0, &mut Default::default());
+        assert!(shards.save_places(key).is_none());
     }
 }

@@ -203,7 +203,6 @@ fn part(index: usize, shards: u16) -> Part {
 impl Endpoint {
     /// A cluster starts them with its endpoint, and a lone gateway at its first room.
     fn start_shards(&self) -> &Shards {
-        assert!(self.has_rooms(), "rooms need a cluster that has a control");
         let shards = self.shards_or(|seed| Shards::new(self, None, SHARDS, seed));
         if !shards.0.has_players.load(Relaxed) && !shards.0.has_players.swap(true, Relaxed) {
             // Workers that ended or handed over before this found no shards to stop.

@@ -178,8 +178,4 @@ impl Spanning for Shards {
     fn has_handed_over_logs(&self) -> bool {
         self.has_handed_over_logs()
     }
-
-    fn is_needed(&self) -> bool {
-        false
-    }
 }

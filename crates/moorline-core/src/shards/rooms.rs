@@ -79,9 +79,6 @@ pub struct Seat {
 
 impl Endpoint {
     /// The room of players with this name, in the whole cluster if there is one. All calls must give the same `format`.
-    ///
-    /// # Panics
-    /// Unless it [has rooms](Self::has_rooms).
     pub fn room(&self, name: u64, format: &'static dyn Format) -> Room {
         self.start_shards();
         Room { group: self.group_in(Scope::Players, name), format }
@@ -100,22 +97,12 @@ impl Endpoint {
             stripe.node.set_settings(limits);
         });
     }
-
-    /// Whether it can serve rooms, which it cannot in a cluster that has no control.
-    pub fn has_rooms(&self) -> bool {
-        self.cluster().is_none_or(|cluster| cluster.has_control())
-    }
 }
 
 impl Turn<'_> {
     /// See [`Endpoint::room`].
     pub fn room(&self, name: u64, format: &'static dyn Format) -> Room {
         self.cx.endpoint().room(name, format)
-    }
-
-    /// See [`Endpoint::has_rooms`].
-    pub fn has_rooms(&self) -> bool {
-        self.cx.endpoint().has_rooms()
     }
 
     /// Hands the stream's sending half to a new seat, and submits `join` with that seat's turn.

@@ -32,10 +32,7 @@ pub enum ServerError {
 impl RoomControl {
     /// The room with this number, by a server's [endpoint](moorline::Server::endpoint).
     pub fn new(endpoint: &Endpoint, room: u64) -> Result<Self, ConfigError> {
-        match endpoint.has_rooms() {
-            true => Ok(Self(endpoint.room(room, &Frames))),
-            false => Err(ConfigError(super::NO_ROOMS.into())),
-        }
+        Ok(Self(endpoint.room(room, &Frames)))
     }
 
     /// The room's number.

@@ -26,8 +26,6 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-const NO_ROOMS: &str = "rooms need a lone gateway, or a cluster that was founded with `moorline cluster init`";
-
 /// What one connection may ask for. Start from `default()` and change fields.
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]

@@ -1,7 +1,7 @@
 //! A user of the cluster that sends numbered messages, and checks all that it is told.
 
 use crate::check::{Verdict, demand};
-use moorline_core::cluster::{Cluster, ClusterUser, Event, Link, LinkError, Peer, Purpose, Term};
+use moorline_core::cluster::{Cluster, ClusterUser, Event, Link, LinkError, Purpose};
 use moorline_log::Id;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -18,10 +18,6 @@ pub struct Courier {
 /// What a [`Courier`] has seen.
 #[derive(Default)]
 pub struct Diary {
-    /// Its term, by the events.
-    pub term: Option<Term>,
-    /// The other members, by the events.
-    pub others: BTreeSet<Peer>,
     /// By sibling: the messages that channels have taken.
     pub sent: BTreeMap<u16, u64>,
     /// By sibling: the messages that it has taken.
@@ -95,13 +91,6 @@ impl Diary {
     fn on_event(&mut self, event: &Event) -> Verdict {
         let position = |link: &Link| self.channels.iter().position(|channel| channel.link == *link);
         let (name, is_in_order) = match event {
-            Event::In(term) => ("in", self.term.replace(*term).is_none()),
-            Event::Out(term) => {
-                self.others.clear();
-                ("out", self.term.take() == Some(*term))
-            }
-            Event::Joined(peer) => ("a sibling joined", self.term.is_some() && self.others.insert(*peer)),
-            Event::Left(peer) => ("a sibling left", self.others.remove(peer)),
             Event::LinkUp(link) => {
                 let is_new = position(link).is_none();
                 self.marks += 1;

@@ -1,10 +1,9 @@
 //! What happens to a cluster in a seed.
 
-use super::{IN_WITHIN, JUDGES, Layer, OUT_WITHIN, Run};
+use super::{OUT_WITHIN, Run};
 use crate::check::{Verdict, demand};
 use crate::choice::pick;
 use crate::world::{Costs, Datagram, HostId, MS, SECOND};
-use moorline_core::Metric;
 use moorline_core::keys::{Keyring, Secret, Stage};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -16,7 +15,7 @@ pub(super) enum Fault {
     Loss,
     /// With time to notice it, and then a new process.
     LostMachine,
-    ListStep,
+    Scale,
     KeyringStep,
     Overload,
     Drain,
@@ -45,7 +44,7 @@ pub(super) const MILD: [(Fault, usize); 9] = [
     (Fault::ShortPause, 4),
     (Fault::Loss, 2),
     (Fault::LostMachine, 1),
-    (Fault::ListStep, 5),
+    (Fault::Scale, 5),
     (Fault::KeyringStep, 5),
     (Fault::Overload, 1),
     (Fault::Drain, 1),
@@ -84,7 +83,7 @@ fn keyring_at(step: u8) -> Keyring {
 
 impl Run {
     pub(super) fn cause(&mut self, fault: Fault) -> Verdict {
-        let mut hosts = self.hosts();
+        let mut hosts = self.hosts.clone();
         hosts.shuffle(&mut self.rng);
         let (host, (one, other)) = (hosts[0], hosts.split_at(self.rng.random_range(1..=hosts.len())));
         self.note((fault, one, other));
@@ -106,11 +105,10 @@ impl Run {
                 (wires.loss, wires.jitter) =
                     (pick(&mut self.rng, &[0.0, 0.01, 0.02]), pick(&mut self.rng, &[0, 10 * MS]));
             }
-            Fault::LostMachine if self.is_mild && self.listed.len() >= 3 => self.lose(host)?,
+            Fault::LostMachine if self.is_mild && self.hosts.len() >= 3 => self.lose(host)?,
             Fault::LostMachine | Fault::Kill if !self.is_mild => self.site.kill(host),
             Fault::LostMachine | Fault::Kill => {}
-            Fault::ListStep if self.site.layer() == Layer::Control => self.scale()?,
-            Fault::ListStep => self.step_lists()?,
+            Fault::Scale => self.scale()?,
             Fault::KeyringStep => self.step_keyrings(one),
             Fault::Overload => self.overload(host),
             Fault::Drain => self.site.world[host].endpoint.drain(1000, Duration::from_millis(300), 0),
@@ -159,7 +157,7 @@ impl Run {
 
     /// A stranger goes on sending what the machine has sent.
     fn lose(&mut self, host: HostId) -> Verdict {
-        let (number, hosts) = (self.site.machine(host).number, self.hosts());
+        let (number, hosts) = (self.site.machine(host).number, self.hosts.clone());
         self.site.wires.borrow_mut().loss = 0.0;
         self.chat_for(500 * MS)?;
         self.excused[usize::from(host.0)] += 1;
@@ -178,120 +176,29 @@ impl Run {
     fn scale(&mut self) -> Verdict {
         let host = HostId(self.rng.random_range(0..self.site.machines.len() as u8));
         self.note(("is to be added or removed", host));
-        if self.listed.contains(&host) {
+        if self.hosts.contains(&host) {
             self.excused[usize::from(host.0)] += 1;
             self.site.world[host].endpoint.evacuate(1000, Duration::from_secs(1), 0);
             self.chat_for(SECOND)?;
             self.site.world[host].endpoint.shut_down();
             self.site.run_for(50 * MS)?;
             self.site.kill(host);
-            self.listed.retain(|&it| it != host);
+            self.hosts.retain(|&it| it != host);
         } else {
-            self.listed.push(host);
+            self.hosts.push(host);
         }
-        let is_needed = self.listed.is_empty() || self.site.raft().voters().contains(&host);
-        self.listed.extend((is_needed && !self.listed.contains(&host)).then_some(host));
-        if self.listed.contains(&host) {
+        let is_needed = self.hosts.is_empty() || self.site.raft().voters().contains(&host);
+        self.hosts.extend((is_needed && !self.hosts.contains(&host)).then_some(host));
+        if self.hosts.contains(&host) {
             self.site.restart(host, |_| {});
         }
         *self.reached.entry("a gateway came or went").or_default() += 1;
         if self.is_mild { self.settle() } else { Ok(()) }
     }
 
-    /// Lists are never more than one gateway apart, nor within three seconds of that.
-    fn step_lists(&mut self) -> Verdict {
-        let (edited, mut having) = match self.edit.take() {
-            Some(edit) => edit,
-            None => return self.begin_edit(),
-        };
-        let with = [&self.listed[..], &[edited]].concat();
-        for host in self.listed.clone() {
-            if self.rng.random() {
-                having.retain(|&it| it != host);
-                having.extend(self.rng.random_bool(0.5).then_some(host));
-                self.site.set_list(host, if having.contains(&host) { &with } else { &self.listed });
-            }
-        }
-        self.note(("lists that have", edited, &having));
-        self.edit = Some((edited, having));
-        if self.rng.random_ratio(1, 3) { self.finish_edit(edited, with) } else { Ok(()) }
-    }
-
-    fn begin_edit(&mut self) -> Verdict {
-        let host = HostId(self.rng.random_range(0..self.site.machines.len() as u8));
-        if !self.listed.contains(&host) {
-            self.site.set_list(host, &[&self.listed[..], &[host]].concat());
-            self.site.restart(host, |_| {});
-            self.edit = Some((host, Vec::new()));
-        } else if self.listed.len() > 1 {
-            self.listed.retain(|&it| it != host);
-            self.edit = Some((host, self.listed.clone()));
-        }
-        self.note(("is to be added or removed", host));
-        self.recent_lists.extend([self.listed.clone(), self.hosts()]);
-        if self.is_mild { self.settle() } else { Ok(()) }
-    }
-
-    fn finish_edit(&mut self, edited: HostId, with: Vec<HostId>) -> Verdict {
-        let stays = self.rng.random();
-        self.note(("stays", edited, stays));
-        for &host in &self.listed {
-            self.site.set_list(host, if stays { &with } else { &self.listed });
-        }
-        let is_calm = self.is_mild || self.is_calm();
-        self.chat_for(3 * SECOND)?;
-        self.edit = None;
-        let has_it =
-            |&host| self.site.view(host).is_some() && self.site.world[host].count(Metric::ClusterListPending) == 0;
-        let is_in_force = self.listed.iter().all(has_it);
-        demand!(is_in_force || !is_calm, "list in force", "not within 3 s of the last reload");
-        if stays {
-            self.listed = with;
-        } else {
-            self.excused[usize::from(edited.0)] += 1;
-            self.site.kill(edited);
-        }
-        if is_in_force {
-            self.recent_lists = vec![self.listed.clone()];
-        }
-        *self.reached.entry("a change of the list").or_default() += 1;
-        Ok(())
-    }
-
-    /// Whether no harsh fault lasts.
-    fn is_calm(&self) -> bool {
-        let (wires, hosts) = (self.site.wires.borrow(), self.hosts());
-        let are_wires_sound = wires.faults.is_empty() && wires.loss < 0.1;
-        are_wires_sound && self.site.are_the_cluster(&hosts) && hosts.iter().all(|&it| !self.site.world[it].paused)
-    }
-
-    fn judges_of(&self, list: &[HostId]) -> Vec<HostId> {
-        let mut judges = list.to_vec();
-        judges.sort_by_key(|&host| self.site.machine(host).number);
-        judges.truncate(JUDGES);
-        judges
-    }
-
-    /// Whether most judges of a list that may be in force have been stopped for good. The others cannot tell that from a
-    /// split, so they must refuse their list: `look_alikes` in the tests plays both.
-    pub(super) fn has_dropped_a_majority(&self) -> bool {
-        let (hosts, mut benches) = (self.hosts(), self.recent_lists.iter().map(|list| self.judges_of(list)));
-        benches.any(|judges| 2 * judges.iter().filter(|judge| !hosts.contains(judge)).count() > judges.len())
-    }
-
-    /// What docs/cluster.md says to do about a list that is refused.
-    pub(super) fn vouch_for_the_list(&mut self) -> Verdict {
-        self.note("the judges get one list, and the word that the rest are stopped");
-        let hosts = self.hosts();
-        hosts.iter().for_each(|&host| self.site.set_list(host, &hosts));
-        self.judges_of(&hosts).into_iter().for_each(|host| self.site.world[host].endpoint.vouch_for_list());
-        *self.reached.entry("excused: a list that drops a silent majority").or_default() += 1;
-        self.site.run_for(IN_WITHIN)
-    }
-
     /// Those of `hosts` that are not ahead take a step, with the machines that have no process.
     fn step_keyrings(&mut self, hosts: &[HostId]) {
-        let (least, running) = (self.keyring_steps.iter().copied().min().unwrap_or(0), self.hosts());
+        let (least, running) = (self.keyring_steps.iter().copied().min().unwrap_or(0), self.hosts.clone());
         for host in (0..self.site.machines.len() as u8).map(HostId) {
             let step = &mut self.keyring_steps[usize::from(host.0)];
             if *step == least
@@ -320,7 +227,7 @@ impl Run {
 
     /// Recorded datagrams come again for three seconds, some of them damaged, or to another machine.
     fn replay(&mut self) {
-        let (wires, hosts) = (self.site.wires.clone(), self.hosts());
+        let (wires, hosts) = (self.site.wires.clone(), self.hosts.clone());
         for mut datagram in wires.borrow().recorded.choose_multiple(&mut self.rng, 300).cloned() {
             let index = self.rng.random_range(0..datagram.bytes.len());
             let (change, delay) = (self.rng.random_range(0..6), self.rng.random_range(0..3 * SECOND));

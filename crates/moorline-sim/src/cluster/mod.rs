@@ -1,14 +1,12 @@
 //! Gateways in a cluster: a [`Site`] for scripted tests, and seeds that put one through faults.
 //!
-//! Every seed is judged on the invariant after each event, on its links' order, and on healing in time. A mild one has
-//! only what must put no healthy gateway out. Then `lists` puts a second cluster through any changes of its list,
-//! and grows a third.
+//! Every seed is judged on its events, on its links' order, and on healing in time. A mild one has only what must cost no
+//! message and no living gateway its place.
 
 mod control;
 mod courier;
 mod faults;
 pub mod groups;
-mod lists;
 pub mod moves;
 mod network;
 mod raft;
@@ -17,7 +15,7 @@ mod site;
 pub use courier::{Courier, Diary};
 pub use network::Wires;
 pub use raft::Raft;
-pub use site::{Layer, Machine, Site};
+pub use site::{Machine, Site};
 
 use crate::Report;
 use crate::check::{Verdict, demand};
@@ -37,7 +35,6 @@ const STORM: Micros = 20 * SECOND;
 /// docs/cluster.md promises these.
 const IN_WITHIN: Micros = 5 * SECOND;
 const OUT_WITHIN: Micros = 1700 * MS;
-const JUDGES: usize = 8;
 /// Two links that the sibling has forgotten may have to go unanswered first.
 const LINKED_WITHIN: Micros = 5 * SECOND;
 /// The thousandths by which clocks' rates may differ.
@@ -45,20 +42,8 @@ const HASTE_MAX: u64 = 80;
 
 /// Runs one seed of a cluster. The same seed always gives the same report.
 pub fn run_cluster(seed: u64) -> Report {
-    run_cluster_on(Layer::Judges, seed)
-}
-
-/// The same, on either layer.
-pub fn run_cluster_on(layer: Layer, seed: u64) -> Report {
-    let mut run = Run::new(layer, seed);
-    let (verdict, panic) = panics::watch(|| {
-        run.play()?;
-        if layer == Layer::Control {
-            return Ok(());
-        }
-        lists::Operator::new(seed, &mut run.trace).play()?;
-        lists::Operator::new(seed, &mut run.trace).grow_in_haste()
-    });
+    let mut run = Run::new(seed);
+    let (verdict, panic) = panics::watch(|| run.play());
     for diary in run.site.machines.iter().map(|machine| machine.couriers[0].diary()) {
         diary.events.iter().for_each(|(event, count)| *run.reached.entry(event).or_default() += count);
     }
@@ -69,23 +54,19 @@ struct Run {
     rng: StdRng,
     site: Site,
     is_mild: bool,
-    /// The machines that every list has. The others have no process.
-    listed: Vec<HostId>,
-    /// A machine that is being added or removed, and the machines whose lists have it.
-    edit: Option<(HostId, Vec<HostId>)>,
-    /// The last list that came into force, and each that faults have held up since.
-    recent_lists: Vec<Vec<HostId>>,
+    /// The machines that should have a process.
+    hosts: Vec<HostId>,
     /// Each machine's step of the keyring's rolls.
     keyring_steps: Vec<u8>,
-    /// In a mild seed: how many terms each machine has had reason to end.
+    /// In a mild seed: how many processes each machine has had reason to end.
     excused: Vec<u64>,
     reached: BTreeMap<&'static str, u64>,
     trace: String,
 }
 
 impl Run {
-    fn new(layer: Layer, seed: u64) -> Self {
-        let (mut rng, mut site) = (StdRng::seed_from_u64(seed), Site::on(layer, seed));
+    fn new(seed: u64) -> Self {
+        let (mut rng, mut site) = (StdRng::seed_from_u64(seed), Site::new(seed));
         let (count, is_mild) = (pick(&mut rng, &[1, 2, 3, 3, 3, 4, 5, 5, 8, 9, 12]), rng.random_ratio(1, 3));
         site.workers = pick(&mut rng, &[1, 1, 2, 4]);
         site.world.scheduling.misrouted = pick(&mut rng, &[0.0, 0.0, 0.3]);
@@ -96,32 +77,16 @@ impl Run {
         let listed = hosts[..count].to_vec();
         for &host in &hosts {
             site.machines[usize::from(host.0)].haste = pick(&mut rng, &[0, 0, HASTE_MAX]);
-            if listed.contains(&host) { site.set_list(host, &listed) } else { site.kill(host) }
+            (!listed.contains(&host)).then(|| site.kill(host));
         }
         let trace =
             format!("seed {seed}: mild {is_mild}, {} workers, numbers {:?}\n", site.workers, &numbers[..count + 2]);
         let (keyring_steps, excused) = (vec![0; hosts.len()], vec![0; hosts.len()]);
-        Self {
-            rng,
-            site,
-            is_mild,
-            recent_lists: vec![listed.clone()],
-            listed,
-            edit: None,
-            keyring_steps,
-            excused,
-            reached: BTreeMap::new(),
-            trace,
-        }
+        Self { rng, site, is_mild, hosts: listed, keyring_steps, excused, reached: BTreeMap::new(), trace }
     }
 
     fn note(&mut self, what: impl std::fmt::Debug) {
         _ = writeln!(self.trace, "{:?} {what:?}", self.site.world.now());
-    }
-
-    /// The machines that should have a process.
-    fn hosts(&self) -> Vec<HostId> {
-        self.listed.iter().copied().chain(self.edit.as_ref().map(|edit| edit.0)).collect()
     }
 
     fn play(&mut self) -> Verdict {
@@ -129,7 +94,7 @@ impl Run {
             self.settle()?;
         }
         let mut all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
-        all.extend(OF_RAFT.into_iter().filter(|_| self.site.layer() == Layer::Control && !self.is_mild));
+        all.extend(OF_RAFT.into_iter().filter(|_| !self.is_mild));
         let (faults, end) = (Weighted::<Fault>::subset(&mut self.rng, 0.6, &all), self.site.world.now() + STORM);
         while self.site.world.now() < end {
             if let Some(fault) = faults.draw(&mut self.rng) {
@@ -141,12 +106,6 @@ impl Run {
         }
         self.heal();
         self.site.run_for(IN_WITHIN)?;
-        if self.site.layer() == Layer::Judges
-            && self.has_dropped_a_majority()
-            && self.hosts().iter().all(|&host| self.site.view(host).is_none())
-        {
-            self.vouch_for_the_list()?;
-        }
         self.check_views()?;
         self.check_links()?;
         self.check_diaries()
@@ -154,7 +113,7 @@ impl Run {
 
     /// Lets time pass, while couriers send.
     fn chat_for(&mut self, span: Micros) -> Verdict {
-        let (end, hosts) = (self.site.world.now() + span, self.hosts());
+        let (end, hosts) = (self.site.world.now() + span, self.hosts.clone());
         while self.site.world.now() < end {
             let (from, to) = (pick(&mut self.rng, &hosts), pick(&mut self.rng, &hosts));
             let (courier, is_bulk) = (self.rng.random_range(0..2), self.rng.random_ratio(1, 60));
@@ -165,7 +124,7 @@ impl Run {
             self.site.run_for((50 * MS).min(end - self.site.world.now()))?;
         }
         if self.is_mild {
-            let out = hosts.iter().find(|&&host| self.site.terms_ended(host) > self.excused[usize::from(host.0)]);
+            let out = hosts.iter().find(|&&host| self.site.departures(host) > self.excused[usize::from(host.0)]);
             demand!(out.is_none(), "needless out", "{out:?} went out");
         }
         Ok(())
@@ -177,7 +136,7 @@ impl Run {
         (wires.faults, wires.loss, wires.jitter) = Default::default();
         drop(wires);
         self.site.mend_raft();
-        for host in self.hosts() {
+        for host in self.hosts.clone() {
             if !self.site.machine(host).is_alive {
                 self.site.restart(host, |_| {});
             }
@@ -193,14 +152,14 @@ impl Run {
     }
 
     fn check_views(&self) -> Verdict {
-        let hosts = self.hosts();
+        let hosts = self.hosts.clone();
         let views = Vec::from_iter(hosts.iter().map(|&host| self.site.view(host)));
         demand!(self.site.are_the_cluster(&hosts), "cluster heals", "the views are {views:?}");
         Ok(())
     }
 
     fn check_links(&mut self) -> Verdict {
-        let hosts = self.hosts();
+        let hosts = self.hosts.clone();
         let pairs = Vec::from_iter(
             hosts.iter().flat_map(|&from| hosts.iter().map(move |&to| (from, to))).filter(|it| it.0 != it.1),
         );
@@ -228,16 +187,12 @@ impl Run {
     }
 
     fn check_diaries(&mut self) -> Verdict {
-        for host in self.hosts() {
-            let view = self.site.view(host);
+        for host in self.hosts.clone() {
             for diary in self.site.machine(host).couriers.iter().map(|courier| courier.diary()) {
-                let others = view.iter().flat_map(|view| view.members().iter().filter(|&&peer| peer != view.own()));
-                let agrees = diary.term == view.as_ref().map(|view| view.own().term) && others.eq(&diary.others);
-                demand!(agrees, "cluster events", "{host:?} was told of {:?}, and has {view:?}", diary.others);
                 demand!(!diary.is_waiting(), "cluster events", "{host:?} still waits for a dial or for room");
             }
             let ends = self.site.machine(host).couriers[0].diary().link_ends();
-            let has_one_each = self.site.layer() == Layer::Judges || ends.is_sorted_by(|one, next| one < next);
+            let has_one_each = ends.is_sorted_by(|one, next| one < next);
             demand!(has_one_each, "one link", "{host:?} has links to {ends:?}");
             let players = self.site.world[host].count(Metric::Connections);
             demand!(players == 0, "links are no players", "{host:?} counts {players} connections");

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 const RECORDED_MAX: usize = 4096;
 /// The first byte of a link's datagram, after its handshake.
 const LINK_SHORT: u8 = 0x38;
-/// That of a datagram for a judge to pass on.
+/// That of a datagram for a relay to pass on.
 const DETOUR: u8 = 0x3c;
 
 /// Its fields may be changed at any time.
@@ -19,12 +19,10 @@ pub struct Wires {
     pub faults: BTreeMap<(HostId, HostId), Option<Micros>>,
     /// By sender and receiver: the longest datagram that arrives.
     pub narrow: BTreeMap<(HostId, HostId), usize>,
-    /// Whether probes pass through judges. If not, a cut parts two gateways altogether, as when one of them runs 0.2.0.
+    /// Whether probes pass through relays. If not, a cut parts two gateways altogether.
     pub has_detours: bool,
     /// How much later still the links' data arrives, as in a deep overload.
     pub backlog: Micros,
-    /// A machine whose socket for long headers, or else for all others, is so full that it takes nothing.
-    pub flooded: Option<(HostId, bool)>,
     /// The share of datagrams that are lost. As many arrive twice.
     pub loss: f64,
     /// By sender and receiver: a further share that is lost.
@@ -43,7 +41,6 @@ impl Wires {
             narrow: BTreeMap::new(),
             has_detours: false,
             backlog: 0,
-            flooded: None,
             loss: 0.0,
             lossy: BTreeMap::new(),
             jitter: 0,
@@ -73,12 +70,6 @@ impl Network for Wires {
     fn carry(&mut self, _now: Instant, datagram: Datagram, deliver: &mut dyn FnMut(Micros, Datagram)) {
         let ends = HostId::owning(datagram.from.ip()).zip(datagram.receiver());
         let Some(extra) = ends.and_then(|ends| self.faults.get(&ends).copied()).unwrap_or(Some(0)) else { return };
-        if self
-            .flooded
-            .is_some_and(|(host, is_long)| datagram.receiver() == Some(host) && datagram.is_long() == is_long)
-        {
-            return;
-        }
         let is_too_long = ends.and_then(|ends| self.narrow.get(&ends)).is_some_and(|&max| datagram.bytes.len() > max);
         if is_too_long || !self.has_detours && is_probe_for_detour(&datagram.bytes) {
             return;

@@ -4,7 +4,7 @@
 //! off as datagrams are. The real group has its own trials, on real processes.
 
 use super::control::Handle;
-use super::{Layer, Machine, Site, Wires};
+use super::{Machine, Site, Wires};
 use crate::world::{HostId, MS, SECOND, World};
 use moorline_core::cluster::{Control, ControlEvent, Expulsion};
 use moorline_core::keys::Keyring;
@@ -428,13 +428,9 @@ impl Raft {
 }
 
 impl Site {
-    /// An operator's word that a machine is gone for good. A control takes it once that machine is silent.
+    /// An operator's word that a machine is gone for good. The control takes it once that machine is silent.
     pub fn remove(&mut self, host: HostId) {
-        if self.layer() == Layer::Control {
-            let number = self.machine(host).number;
-            return self.raft_mut().removals.push(number);
-        }
-        let others = Vec::from_iter((0..self.machines.len() as u8).map(HostId).filter(|&it| it != host));
-        others.iter().for_each(|&it| self.set_list(it, &others));
+        let number = self.machine(host).number;
+        self.raft_mut().removals.push(number);
     }
 }

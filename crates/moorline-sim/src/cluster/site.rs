@@ -1,16 +1,15 @@
-//! Gateways in a cluster, whose invariant is checked after every event.
+//! Gateways in a cluster, beside a simulated control.
 
 use super::{Courier, Raft, Wires};
 use crate::check::{Verdict, demand};
 use crate::world::{Credentials, HostId, MS, SECOND, World};
-use moorline_core::cluster::{Cluster, ClusterSetup, LinkError, Peer, Purpose, View};
+use moorline_core::cluster::{Cluster, ClusterSetup, LinkError, Purpose, View};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::keys::{Identity, Keyring};
-use moorline_core::{Handler, Instant, Metric, Micros, StreamId, Turn};
+use moorline_core::{Handler, Metric, Micros, StreamId, Turn};
 use moorline_log::{RoomId, Row};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::net::SocketAddr;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
@@ -20,15 +19,6 @@ const AGE: Micros = 1000 * SECOND;
 const TICK: Micros = 5 * MS;
 
 static CREDENTIALS: LazyLock<Credentials> = LazyLock::new(|| Credentials::generate(0));
-
-/// What says who is in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Layer {
-    /// The lowest numbers of a list.
-    Judges,
-    /// A simulated [`Raft`] group. Machines join it when they start, and lists mean nothing.
-    Control,
-}
 
 /// A machine that runs one gateway. Its settings last through restarts.
 pub struct Machine {
@@ -42,7 +32,8 @@ pub struct Machine {
     pub couriers: [Arc<Courier>; 2],
     /// Whether that process lives.
     pub is_alive: bool,
-    list: HashMap<u16, SocketAddr>,
+    /// Whether its gateway was in at the last look, and how often it has ceased to be.
+    departures: (bool, u64),
     keyring: Keyring,
 }
 
@@ -56,18 +47,8 @@ pub struct Site {
     pub wires: Rc<RefCell<Wires>>,
     /// How many workers each new process has.
     pub workers: usize,
-    raft: Option<Raft>,
-    watch: Watch,
+    raft: Raft,
     processes: u64,
-}
-
-/// What the invariant's check remembers.
-#[derive(Default)]
-struct Watch {
-    views: Vec<Option<Arc<View>>>,
-    ended: BTreeSet<Peer>,
-    /// By machine.
-    terms_ended: BTreeMap<HostId, u64>,
 }
 
 struct Echo;
@@ -78,77 +59,34 @@ impl Handler for Echo {
     }
 }
 
-fn view_of(world: &World, host: HostId) -> Option<Arc<View>> {
-    world[host].endpoint.cluster()?.view(Instant(world.now().0 - world[host].clock_lag))
-}
-
-impl Watch {
-    fn check(&mut self, world: &World, layer: Layer) -> Verdict {
-        let mut has_changed = false;
-        for (last, host) in self.views.iter_mut().zip((0..).map(HostId)) {
-            let view = view_of(world, host);
-            if view.as_ref().map(Arc::as_ptr) == last.as_ref().map(Arc::as_ptr) {
-                continue;
-            }
-            let (before, own) = (last.as_ref().map(|it| it.own()), view.as_ref().map(|it| it.own()));
-            if let Some(before) = before.filter(|_| before != own) {
-                self.ended.insert(before);
-                *self.terms_ended.entry(host).or_default() += 1;
-            }
-            demand!(own.is_none_or(|own| !self.ended.contains(&own)), "cluster term", "{own:?} has come back");
-            (*last, has_changed) = (view, true);
-        }
-        let views = || self.views.iter().flatten().filter(|_| has_changed && layer == Layer::Judges);
-        for (one, other) in views().flat_map(|one| views().map(move |other| (one, other))) {
-            let (own, theirs, now) = (one.own(), other.own(), world.now());
-            let are_distinct = own.gateway != theirs.gateway || Arc::ptr_eq(one, other);
-            demand!(are_distinct, "two homes", "at {now:?} two gateways are in as number {}", own.gateway);
-            let is_known = one.members().contains(&theirs);
-            demand!(is_known, "two homes", "at {now:?} {theirs:?} is in, and not in the view of {own:?}");
-        }
-        Ok(())
-    }
-}
-
 impl Site {
-    /// A site with no machines, whose gateways have judges.
-    pub fn new(seed: u64) -> Self {
-        Self::on(Layer::Judges, seed)
-    }
-
     /// A site with no machines.
-    pub fn on(layer: Layer, seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let (mut world, wires) = (World::new(seed), Rc::new(RefCell::new(Wires::new(seed))));
         world.set_network(wires.clone());
         world.run_for(AGE);
-        let raft = (layer == Layer::Control).then(|| Raft::new(seed));
-        Self { world, machines: Vec::new(), wires, workers: 1, raft, watch: Watch::default(), processes: 0 }
+        Self { world, machines: Vec::new(), wires, workers: 1, raft: Raft::new(seed), processes: 0 }
     }
 
-    /// What says who is in.
-    pub fn layer(&self) -> Layer {
-        if self.raft.is_some() { Layer::Control } else { Layer::Judges }
-    }
-
-    /// Its control plane, which only [`Layer::Control`] has.
+    /// Its control plane.
     pub fn raft(&self) -> &Raft {
-        self.raft.as_ref().expect("the site has a control")
+        &self.raft
     }
 
     /// The same, to give it faults and an operator's commands.
     pub fn raft_mut(&mut self) -> &mut Raft {
-        self.raft.as_mut().expect("the site has a control")
+        &mut self.raft
     }
 
-    /// With a control: the committed row of that group's shard.
+    /// The committed row of that group's shard.
     pub fn row(&self, name: u64) -> &Row {
         let rows = &self.raft().plan().rows;
         &rows[usize::from(RoomId::Group(name).shard(rows.len() as u16))]
     }
 
-    /// Ends the faults of its control plane, if it has one.
+    /// Ends the faults of its control plane.
     pub fn mend_raft(&mut self) {
-        self.raft.iter_mut().for_each(Raft::mend);
+        self.raft.mend();
     }
 
     /// What the gateways present to players.
@@ -161,7 +99,7 @@ impl Site {
         Keyring::single([7; 32])
     }
 
-    /// Adds a machine, whose gateway is on no list and has none. It has a process, since every host has.
+    /// Adds a machine. It has a process, since every host has.
     pub fn add(&mut self, number: u16) -> HostId {
         let (couriers, keyring) = (self.couriers(), Self::first_keyring());
         self.machines.push(Machine {
@@ -170,10 +108,9 @@ impl Site {
             haste: 0,
             couriers,
             is_alive: true,
-            list: HashMap::new(),
+            departures: (false, 0),
             keyring,
         });
-        self.watch.views.push(None);
         let host = self.world.add_host(EndpointSetup::new(1));
         assert_eq!(usize::from(host.0) + 1, self.machines.len(), "machines come before other hosts");
         self.world[host].clock_lag = u64::from(number % 97) * AGE / 200 + AGE / 4;
@@ -186,7 +123,7 @@ impl Site {
         [1, 2].map(|purpose| Arc::new(Courier::new(Purpose(purpose), 2 * self.processes + u64::from(purpose))))
     }
 
-    /// Kills the machine's process if it has one, and starts another, which has only the list and the keyring.
+    /// Kills the machine's process if it has one, and starts another, which has only the disk and the keyring.
     pub fn restart(&mut self, host: HostId, adjust: impl FnOnce(&mut EndpointSetup)) {
         let (couriers, mut setup) = (self.couriers(), EndpointSetup::new(self.workers));
         let machine = &mut self.machines[usize::from(host.0)];
@@ -196,30 +133,19 @@ impl Site {
         setup.cluster.insert(Default::default()).users.extend(couriers.iter().map(|courier| courier.clone() as _));
         setup.config.retired_secret_grace = std::time::Duration::from_secs(3);
         adjust(&mut setup);
-        if let Some((raft, cluster)) = self.raft.as_mut().zip(setup.cluster.as_mut()) {
+        if let Some(cluster) = &mut setup.cluster {
             let lease = ClusterSetup::lease_for(setup.config.transport.idle_timeout);
-            cluster.shards = raft.plan().rows.len() as u16;
-            cluster.control = Some(raft.start(host, machine, lease.as_secs() as u32));
+            cluster.shards = self.raft.plan().rows.len() as u16;
+            cluster.control = Some(self.raft.start(host, machine, lease.as_secs() as u32));
         }
         (machine.couriers, machine.is_alive) = (couriers, true);
         self.world.restart_with_clock_lag(host, setup, self.world[host].clock_lag);
-        self.world[host].endpoint.set_siblings(machine.list.clone());
     }
 
     /// Ends the machine's process without a packet.
     pub fn kill(&mut self, host: HostId) {
         self.world.kill(host);
         self.machines[usize::from(host.0)].is_alive = false;
-    }
-
-    /// Gives a machine a list of these machines.
-    pub fn set_list(&mut self, host: HostId, listed: &[HostId]) {
-        if self.raft.is_some() {
-            return;
-        }
-        let list = HashMap::from_iter(listed.iter().map(|&it| (self.machine(it).number, it.address())));
-        self.world[host].endpoint.set_siblings(list.clone());
-        self.machines[usize::from(host.0)].list = list;
     }
 
     /// Gives a machine a keyring.
@@ -240,18 +166,19 @@ impl Site {
 
     /// Its view now, even if it is paused.
     pub fn view(&self, host: HostId) -> Option<Arc<View>> {
-        view_of(&self.world, host)
+        self.world[host].endpoint.cluster()?.view()
     }
 
     /// Whether these machines are in, and are the only members of their views.
     pub fn are_the_cluster(&self, hosts: &[HostId]) -> bool {
-        let peers = BTreeSet::from_iter(hosts.iter().filter_map(|&host| Some(self.view(host)?.own())));
+        let peers =
+            BTreeSet::from_iter(hosts.iter().filter_map(|&host| self.view(host).map(|_| self.cluster(host).id())));
         hosts.iter().all(|&host| self.view(host).is_some_and(|view| view.members().iter().eq(&peers)))
     }
 
-    /// How many of a machine's terms have ended, in any of its processes.
-    pub fn terms_ended(&self, host: HostId) -> u64 {
-        self.watch.terms_ended.get(&host).copied().unwrap_or(0)
+    /// How often a machine's gateway has been in and then not, in any of its processes.
+    pub(super) fn departures(&self, host: HostId) -> u64 {
+        self.machine(host).departures.1
     }
 
     /// Has one of a machine's couriers send a message to another machine.
@@ -281,14 +208,12 @@ impl Site {
     }
 
     fn tick(&mut self, span: Micros) -> Verdict {
-        let (mut verdict, layer) = (Ok(()), self.layer());
-        self.world.run_until(span, |world| {
-            verdict = self.watch.check(world, layer);
-            verdict.is_err()
-        });
-        verdict?;
-        self.raft.iter_mut().for_each(|raft| raft.step(span, &self.world, &self.machines, &self.wires.borrow()));
-        for (machine, host) in self.machines.iter().zip(&mut self.world.hosts) {
+        self.world.run_for(span);
+        self.raft.step(span, &self.world, &self.machines, &self.wires.borrow());
+        for (machine, host) in self.machines.iter_mut().zip(&mut self.world.hosts) {
+            let (is_in, (was_in, count)) =
+                (host.endpoint.cluster().and_then(Cluster::view).is_some(), machine.departures);
+            machine.departures = (is_in, count + u64::from(was_in && !is_in));
             host.clock_lag -= span * machine.haste / 1000;
             machine.couriers.iter().find_map(|courier| courier.diary().violation.clone()).map_or(Ok(()), Err)?;
             let faults = host.count(Metric::Panics) + host.count(Metric::AuditRepairs);

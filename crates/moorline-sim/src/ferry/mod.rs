@@ -11,7 +11,7 @@ mod networks;
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::pick;
-use crate::cluster::{Layer, Site};
+use crate::cluster::Site;
 use crate::run::panics;
 use crate::world::{Credentials, HostId, MS, SECOND};
 use app::{Gateway, Journal, Phone, PhoneRecord};
@@ -101,7 +101,7 @@ struct Run {
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let (mut site, mut rng) = (Site::on(Layer::Control, seed), StdRng::seed_from_u64(seed));
+        let (mut site, mut rng) = (Site::new(seed), StdRng::seed_from_u64(seed));
         site.workers = pick(&mut rng, &[1, 2, 3]);
         let gateways = Vec::from_iter((0..3).map(|number| site.add(number)));
         let links = SharedLinks::new(StdRng::from_rng(&mut rng), gateways.clone());

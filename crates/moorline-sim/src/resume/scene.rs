@@ -8,7 +8,7 @@ use moorline_core::driver::EndpointSetup;
 use moorline_core::{ConnectionRef, Dial, Instant, Metric, Micros};
 use moorline_rooms::{Login, Room, Session, SessionConfig, Start};
 use moorline_rooms::{RoomControl, Rooms};
-use moorline_sim::cluster::{Layer, Site};
+use moorline_sim::cluster::Site;
 use moorline_sim::demand;
 use moorline_sim::kit::Verdict;
 use moorline_sim::world::{Credentials, HostId, SECOND, Threads};
@@ -56,7 +56,7 @@ impl Scene {
     /// Starts a cluster of so many gateways, or one with no cluster.
     pub fn new(seed: u64, gateways: usize, workers: usize, is_moody: bool) -> Self {
         let is_lone = gateways == 1;
-        let mut site = Site::on(if is_lone { Layer::Judges } else { Layer::Control }, seed);
+        let mut site = Site::new(seed);
         site.workers = workers;
         let numbers = if is_lone { vec![1, 1] } else { Vec::from_iter(1..=gateways as u16) };
         let machines = Vec::from_iter(numbers.into_iter().map(|number| site.add(number)));

@@ -34,7 +34,7 @@ fn seeds_on_a_lone_gateway_keep_the_promises() {
 #[test]
 fn seeds_on_a_cluster_keep_the_promises() {
     let events = ["two kills at once", "a gateway was emptied", "a member was kicked", "a member was replaced"];
-    pass("--resume --control", run_resume_in_cluster, 16, &events);
+    pass("--resume --cluster", run_resume_in_cluster, 16, &events);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Whoever is in can be reached.
 
 use super::*;
-use crate::membership::forwards;
+use crate::members::forwards;
 use moorline_core::Metric;
 
 pub fn cluster<const COUNT: usize>() -> (Site, [HostId; COUNT]) {
@@ -47,18 +47,18 @@ fn a_link_goes_round_a_cut_or_a_narrow_path_and_comes_back_when_that_heals() {
 }
 
 #[test]
-fn a_detour_takes_another_judge_when_its_own_is_cut_off_too() {
-    let (mut site, [from, to, judges @ ..]) = cluster::<7>();
+fn a_detour_takes_another_relay_when_its_own_is_cut_off_too() {
+    let (mut site, [from, to, relays @ ..]) = cluster::<7>();
     assert_linked(&mut site, from, to);
-    for judge in judges {
+    for relay in relays {
         site.wires.borrow_mut().faults.clear();
-        site.wires.borrow_mut().cut(&[from], &[to, judge]);
+        site.wires.borrow_mut().cut(&[from], &[to, relay]);
         assert_delivers(&mut site, from, to);
     }
 }
 
 #[test]
-fn a_paused_sibling_draws_no_traffic_to_the_judges() {
+fn a_paused_sibling_draws_no_traffic_to_the_relays() {
     let (mut site, hosts @ [from, to, _]) = cluster();
     assert_linked(&mut site, from, to);
     site.send(from, to, 0, 100_000).unwrap();

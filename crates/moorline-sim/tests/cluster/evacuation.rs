@@ -234,7 +234,7 @@ fn a_gateway_refuses_a_record_that_its_memory_budget_has_no_room_for() {
 
 #[test]
 fn a_bystander_does_not_send_a_phones_packets_to_where_its_connection_once_was() {
-    let mut scene = Scene::on(super::LAYER, 1, 5, 2);
+    let mut scene = Scene::new(1, 5, 2);
     let [issuer, first, second, bystander, _] = scene.gateways[..] else { unreachable!() };
     scene.balancer.borrow_mut().pool = vec![issuer];
     run(&mut scene, 3 * SECOND);

@@ -34,10 +34,7 @@ fn links_need_nothing_of_the_players_certificates_service_or_memory() {
     assert_linked(&mut site, one, other);
     site.send(one, other, 0, 500_000).unwrap();
     within(&mut site, SECOND, |site| received(site, one, other, 0) == 2);
-    // Copies of shards do count against the budget.
-    let held = (LAYER == Layer::Judges).then_some(Metric::HeldBytes);
-    for metric in [Metric::Connections, Metric::HandshakesCompleted, Metric::HandshakesRefused].into_iter().chain(held)
-    {
+    for metric in [Metric::Connections, Metric::HandshakesCompleted, Metric::HandshakesRefused] {
         assert_eq!(site.world[other].count(metric), 0, "{metric:?}");
     }
 }
@@ -118,7 +115,7 @@ fn an_idle_link_ends_once_its_siblings_successor_is_on_a_roll() {
     let (mut site, [from, to, _]) = cluster();
     assert_linked(&mut site, from, to);
     let link = site.cluster(from).link(1).unwrap();
-    assert!(link.reaches(site.view(to).unwrap().own().term));
+    assert!(link.peer() == site.cluster(to).id());
     run(&mut site, SECOND);
     site.restart(to, |_| {});
     within(&mut site, 2 * SECOND, |site| events(site, from, "a link went down") == 1);
@@ -170,11 +167,10 @@ fn a_link_outlasts_a_roll_of_the_keyring_but_not_with_a_sibling_that_is_left_wit
     }
     run(&mut site, 15 * SECOND);
     assert_eq!(site.world[one].endpoint.keyring().secrets().len(), 1);
-    assert!(site.are_the_cluster(&[one, other, third]) && site.terms_ended(one) == 0);
+    assert!(site.are_the_cluster(&[one, other, third]));
     assert_linked(&mut site, one, other);
     // The shards link every pair.
-    let ended = if LAYER == Layer::Judges { [1, 0, 1] } else { [1, 1, 3] };
-    assert_eq!([one, other, left].map(|host| events(&site, host, "a link went down")), ended);
+    assert_eq!([one, other, left].map(|host| events(&site, host, "a link went down")), [1, 1, 3]);
 }
 
 #[test]

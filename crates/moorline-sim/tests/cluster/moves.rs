@@ -1,15 +1,13 @@
 //! Moves between gateways. The scene checks bytes, packet numbers and resets whenever time passes.
 
-use super::LAYER;
 use moorline_core::{ConnectionError, Instant, Metric, Micros};
-use moorline_sim::cluster::Layer;
-use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Plan, Scene, run_moves_on};
+use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Plan, Scene, run_moves};
 use moorline_sim::world::{HostId, MS, SECOND, World};
 use rayon::prelude::*;
 
 /// Three gateways that are in, and a phone on the first.
 pub fn scene() -> (Scene, [HostId; 3], HostId) {
-    let mut scene = Scene::on(LAYER, 1, 3, 2);
+    let mut scene = Scene::new(1, 3, 2);
     let gateways: [HostId; 3] = scene.gateways[..].try_into().unwrap();
     scene.balancer.borrow_mut().pool = vec![gateways[0]];
     run(&mut scene, 3 * SECOND);
@@ -232,7 +230,7 @@ fn so_it_is_once_the_target_is_removed() {
 #[test]
 fn a_connection_that_keeps_asking_to_move_while_its_cluster_forms_gets_there_whole() {
     for delay in [0, 10 * MS, 30 * MS, 100 * MS] {
-        let mut scene = Scene::on(LAYER, 1, 3, 2);
+        let mut scene = Scene::new(1, 3, 2);
         let [source, target, other] = scene.gateways[..] else { unreachable!() };
         scene.balancer.borrow_mut().pool = vec![source];
         let phone = scene.dial();
@@ -268,7 +266,7 @@ fn no_move_to_a_paused_target_is_reset_whether_it_was_answered_or_not() {
 
 #[test]
 fn a_connection_that_its_target_passed_on_before_it_died_is_not_reset() {
-    let mut scene = Scene::on(LAYER, 1, 5, 2);
+    let mut scene = Scene::new(1, 5, 2);
     let [source, target, holder, ..] = scene.gateways[..] else { unreachable!() };
     scene.balancer.borrow_mut().pool = vec![source];
     run(&mut scene, 3 * SECOND);
@@ -339,7 +337,6 @@ fn a_record_that_is_on_its_way_while_its_target_answers_an_inquiry_is_refused() 
     scene.restart(restarted, |_| {});
     run(&mut scene, 3 * SECOND);
     assert!(scene.count(Metric::ClusterMovesRefused) > 0);
-    assert_eq!(scene.site.terms_ended(one) + scene.site.terms_ended(other), 0);
     ask_for(&mut scene, one);
     assert_served(&mut scene, phone, one);
 }
@@ -357,13 +354,12 @@ fn a_restarted_gateway_still_resets_the_connections_that_died_with_it() {
 #[test]
 fn old_names_are_forgotten_and_a_gateway_that_cannot_ask_resets_in_the_end() {
     for restarts_alone in [false, true] {
-        let (mut scene, [source, target, other], phone) = scene();
+        let (mut scene, [source, target, _], phone) = scene();
         enter_tunnel(&mut scene, phone);
         ask_for(&mut scene, target);
         if restarts_alone {
             // Without a majority, no control would give it its number.
-            let cut_off = [target, other];
-            scene.site.wires.borrow_mut().cut(&[source], &cut_off[..if LAYER == Layer::Judges { 2 } else { 1 }]);
+            scene.site.wires.borrow_mut().cut(&[source], &[target]);
             scene.restart(source, |_| {});
         }
         run(&mut scene, 6 * IDLE_TIMEOUT);
@@ -374,12 +370,11 @@ fn old_names_are_forgotten_and_a_gateway_that_cannot_ask_resets_in_the_end() {
 }
 
 #[test]
-fn a_member_that_is_off_its_siblings_lists_still_gets_its_phones_packets() {
-    let (mut scene, [removed, others @ ..], phone) = scene();
+fn a_member_gets_its_phones_packets_from_siblings_that_have_no_list() {
+    let (mut scene, [owner, others @ ..], phone) = scene();
     scene.record().plan.not_yet = 1.0;
-    others.iter().for_each(|&host| scene.site.set_list(host, &others));
     scene.balancer.borrow_mut().pool = others.into();
-    assert_served(&mut scene, phone, removed);
+    assert_served(&mut scene, phone, owner);
 }
 
 #[test]
@@ -396,16 +391,20 @@ fn a_retry_token_is_good_at_another_gateway() {
 #[test]
 fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     let seeds = Vec::from_iter(0..40);
-    let reports: Vec<_> = seeds.par_iter().map(|&seed| run_moves_on(LAYER, seed)).collect();
+    let reports: Vec<_> = seeds.par_iter().map(|&seed| run_moves(seed)).collect();
     for (seed, report) in seeds.iter().zip(&reports) {
-        assert_eq!(report.violation, None, "replay with `moorline-sim --moves --seed {seed}`, on {LAYER:?}");
+        assert_eq!(report.violation, None, "replay with `moorline-sim --moves --seed {seed}`");
     }
-    // Each is in about one seed of twenty.
-    let rare = if LAYER == Layer::Judges { "a move was lost" } else { "a lease lapsed" };
-    for event in
-        ["adopted", "restored after a refusal", "a reset", rare, "a gateway was replaced", "a gateway was evacuated"]
-    {
+    // A lapse is in about one seed of twenty.
+    for event in [
+        "adopted",
+        "restored after a refusal",
+        "a reset",
+        "a lease lapsed",
+        "a gateway was replaced",
+        "a gateway was evacuated",
+    ] {
         assert!(reports.iter().any(|report| report.reached.get(event) > Some(&0)), "no seed reached {event:?}");
     }
-    assert_eq!(run_moves_on(LAYER, 3), reports[3]);
+    assert_eq!(run_moves(3), reports[3]);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 /// Three gateways that are in, and so many phones on the first.
 pub fn scene_with(phones: usize, adjust: impl Fn(usize, &mut EndpointSetup)) -> (Scene, [HostId; 3], Vec<HostId>) {
-    let mut scene = Scene::on(super::LAYER, 1, 3, 2);
+    let mut scene = Scene::new(1, 3, 2);
     let gateways: [HostId; 3] = scene.gateways[..].try_into().unwrap();
     (0..3).for_each(|index| scene.restart(gateways[index], |setup| adjust(index, setup)));
     scene.balancer.borrow_mut().pool = vec![gateways[0]];
@@ -170,7 +170,7 @@ fn an_evacuation_moves_the_phones_that_come_behind_many_that_cannot_move() {
             data.len()
         }
     }
-    let mut scene = Scene::on(super::LAYER, 1, 3, 1);
+    let mut scene = Scene::new(1, 3, 1);
     let leaving = scene.gateways[0];
     scene.restart(leaving, |setup| {
         setup.taps = None;

@@ -2,13 +2,12 @@
 
 use crate::moves::run;
 use moorline_core::Metric;
-use moorline_sim::cluster::Layer;
 use moorline_sim::cluster::moves::Scene;
 use moorline_sim::world::SECOND;
 
 /// For each pair of gateways, the links that a cold start dials and the bytes that they carry.
 fn cold_start(gateways: u16) -> (f64, f64) {
-    let mut scene = Scene::on(Layer::Control, 1, gateways, 1);
+    let mut scene = Scene::new(1, gateways, 1);
     run(&mut scene, 3 * SECOND);
     let ends = u64::from(gateways) * u64::from(gateways - 1);
     assert_eq!(scene.count(Metric::ClusterLinks), ends);

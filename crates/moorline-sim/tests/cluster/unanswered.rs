@@ -2,9 +2,8 @@
 
 use super::moves::{ask_for, assert_served, enter_tunnel, run, scene, send_to};
 use moorline_core::{ConnectionError, Endpoint, Instant};
-use moorline_sim::cluster::Layer;
 use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
-use moorline_sim::world::{HostId, MS, SECOND};
+use moorline_sim::world::{MS, SECOND};
 use std::time::Duration;
 
 #[test]
@@ -23,11 +22,6 @@ fn nothing_is_given_back_that_a_target_serves_behind_a_cut() {
     }
 }
 
-/// A pause ends a term among judges, so the record is refused. It ends no lease.
-fn holder_after_a_pause(source: HostId, target: HostId) -> HostId {
-    if super::LAYER == Layer::Judges { source } else { target }
-}
-
 #[test]
 fn a_connection_outlasts_a_pause_that_puts_its_target_out() {
     let (mut scene, [source, target, _], phone) = scene();
@@ -36,24 +30,7 @@ fn a_connection_outlasts_a_pause_that_puts_its_target_out() {
     run(&mut scene, 3 * SECOND);
     scene.site.world[target].paused = false;
     run(&mut scene, 2 * SECOND);
-    assert_served(&mut scene, phone, holder_after_a_pause(source, target));
-}
-
-#[test]
-fn so_it_does_if_that_target_is_new_and_not_yet_on_its_sources_list() {
-    let mut scene = Scene::on(super::LAYER, 1, 4, 2);
-    let (old, source, target) = (scene.gateways[..3].to_vec(), scene.gateways[0], scene.gateways[3]);
-    old.iter().for_each(|&host| scene.site.set_list(host, &old));
-    scene.balancer.borrow_mut().pool = vec![source];
-    run(&mut scene, 4 * SECOND);
-    let phone = scene.dial();
-    run(&mut scene, SECOND);
-    send_to(&mut scene, source, target);
-    scene.site.world[target].paused = true;
-    run(&mut scene, 3 * SECOND);
-    scene.site.world[target].paused = false;
-    run(&mut scene, 2 * SECOND);
-    assert_served(&mut scene, phone, holder_after_a_pause(source, target));
+    assert_served(&mut scene, phone, target);
 }
 
 #[test]

@@ -4,8 +4,7 @@ mod splits;
 mod stops;
 
 use moorline_core::{Metric, Micros, Publisher, SendError};
-use moorline_sim::cluster::Layer;
-use moorline_sim::cluster::groups::{Ending, Layout, Mode, Plan, Scene, run_groups_on};
+use moorline_sim::cluster::groups::{Ending, Layout, Mode, Plan, Scene, run_groups};
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
 use std::task::{Context, Poll, Waker};
@@ -15,7 +14,7 @@ const ROOM: u64 = 7;
 
 /// The gateways that hold the room, its leader first, and the others.
 fn room_of(gateways: u16) -> (Scene, Vec<HostId>, Vec<HostId>) {
-    let mut scene = Scene::on(1, Layout::new(Layer::Control, gateways));
+    let mut scene = Scene::new(1, Layout::new(gateways));
     scene.run_for(3 * SECOND).unwrap();
     scene.record().plan = Plan { rooms: vec![ROOM], streams: 1, ..Plan::default() };
     let copies = Vec::from_iter(scene.site.row(ROOM).copies.iter().map(|id| HostId(id.number as u8)));
@@ -65,7 +64,7 @@ fn heal_and_judge(scene: &mut Scene) {
     scene.run_for(5 * SECOND).unwrap();
     scene.settle().unwrap();
     scene.record().judge_senders().unwrap();
-    scene.record().judge_every_call().unwrap();
+    scene.record().judge_calls().unwrap();
 }
 
 #[test]
@@ -281,7 +280,7 @@ fn a_fixed_set_of_seeds_of_each_mode_keeps_every_rule() {
     let mut seeds = Vec::from_iter(modes.into_iter().flat_map(|mode| [2, 3].map(|seed| (mode, seed))));
     // With one copy of each log, it lost a living gateway's message.
     seeds.push((Mode::Mixed, 1_799_544_283_500_124));
-    let failure = |(mode, seed)| Some((mode, seed, run_groups_on(Layer::Control, mode, seed).violation?));
+    let failure = |(mode, seed)| Some((mode, seed, run_groups(mode, seed).violation?));
     assert_eq!(seeds.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
 

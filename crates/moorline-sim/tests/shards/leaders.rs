@@ -163,7 +163,7 @@ const BUDGET: u64 = 4 << 20;
 
 /// Returns the most that any gateway has held. All that was accepted must be confirmed.
 fn flood_beside_a_paused_gateway() -> u64 {
-    let (mut scene, _, gateways, _) = room_in::<4>(Layout { memory_budget: BUDGET, ..layout(4) });
+    let (mut scene, _, gateways, _) = room_in::<4>(Layout { memory_budget: BUDGET, ..Layout::new(4) });
     scene.record().plan.is_quiet = true;
     let names = rooms_led_by_first(&scene, 16);
     let mut publishers = gateways.map(|host| Vec::from_iter(names.iter().map(|&name| publisher(&scene, host, name))));
@@ -228,7 +228,7 @@ fn a_room_whose_copy_sends_but_cannot_receive_works_again_within_two_seconds() {
         let (mut scene, room, gateways, phones) = room();
         scene.site.wires.borrow_mut().has_detours = true;
         scene.run_for(phase * 80 * MS).unwrap();
-        let deaf = scene.keepers(room)[copy];
+        let deaf = scene.copies(room)[copy];
         let (others, phones): (Vec<_>, Vec<_>) = gateways.into_iter().zip(phones).filter(|it| it.0 != deaf).unzip();
         scene.site.wires.borrow_mut().cut_one_way(&others, &[deaf]);
         scene.run_for(100 * MS).unwrap();
@@ -391,7 +391,7 @@ fn a_room_goes_on_after_a_pause_of_half_the_gateways() {
 fn a_room_survives_the_loss_of_one_copy_after_another() {
     let (mut scene, room, gateways) = busy_room(7);
     for _ in 0..3 {
-        let copies = scene.keepers(room);
+        let copies = scene.copies(room);
         assert_eq!(copies.len(), 3);
         scene.kill(copies[0]);
         // Each may have been a voter.
@@ -406,12 +406,12 @@ fn a_room_survives_the_loss_of_one_copy_after_another() {
 fn a_cut_link_between_the_copies_holds_up_no_other_gateway() {
     let (mut scene, room, gateways) = empty_room();
     let _first = attached(&mut scene, gateways[0], room);
-    let copies = scene.keepers(room);
+    let copies = scene.copies(room);
     let mut server = attached(&mut scene, gateways.into_iter().find(|it| !copies.contains(it)).unwrap(), room);
     scene.sever(copies[0], copies[1]);
     server.publish(b"amid").unwrap();
     scene.run_for(5 * SECOND).unwrap();
-    assert_eq!((outcome(&mut server), scene.keepers(room).len()), (Poll::Ready(Ok(())), 3));
+    assert_eq!((outcome(&mut server), scene.copies(room).len()), (Poll::Ready(Ok(())), 3));
 }
 
 #[test]
@@ -432,7 +432,7 @@ fn a_leader_that_was_cut_off_loses_no_message_of_its_own() {
 fn a_pause_or_partition_that_takes_all_copies_loses_no_message_of_a_phone() {
     let failure = |(is_pause, apart, first): (bool, u64, usize)| {
         let (mut scene, room, gateways) = busy_room(5);
-        let copies = scene.keepers(room);
+        let copies = scene.copies(room);
         for (away, seconds) in [(&copies[..], 4), (&[copies[first]], apart), (&[], 0)] {
             scene.site.wires.borrow_mut().faults.clear();
             pause(&mut scene, &gateways, false);
@@ -454,10 +454,10 @@ fn a_pause_or_partition_that_takes_all_copies_loses_no_message_of_a_phone() {
 
 #[test]
 fn what_copies_have_ordered_while_nobody_heard_them_is_not_lost() {
-    let mut scene = Scene::on(1, layout(5));
+    let mut scene = Scene::new(1, Layout::new(5));
     scene.run_for(3 * SECOND).unwrap();
     drop(attached(&mut scene, HostId(0), 7));
-    let (copies, others): (Vec<_>, Vec<_>) = scene.gateways.iter().partition(|it| scene.keepers(7).contains(it));
+    let (copies, others): (Vec<_>, Vec<_>) = scene.gateways.iter().partition(|it| scene.copies(7).contains(it));
     scene.set_pool(others.clone());
     scene.record().plan = Plan { rooms: vec![7], streams: 1, ..Plan::default() };
     others.iter().for_each(|&it| _ = scene.dial_through(it));

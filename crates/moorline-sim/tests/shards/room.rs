@@ -1,14 +1,9 @@
 //! Scenes with one room, which the first gateway leads.
 
 use moorline_core::{Publisher, SendError};
-use moorline_sim::cluster::Layer;
 use moorline_sim::cluster::groups::{Ending, Layout, Plan, Scene};
 use moorline_sim::world::{HostId, SECOND};
 use std::task::{Context, Poll, Waker};
-
-pub fn layout(gateways: u16) -> Layout {
-    Layout::new(Layer::Control, gateways)
-}
 
 /// So many rooms that no phone is in yet.
 pub fn rooms_led_by_first(scene: &Scene, count: usize) -> Vec<u64> {
@@ -20,7 +15,7 @@ pub fn rooms_led_by_first(scene: &Scene, count: usize) -> Vec<u64> {
 
 /// A room with nobody in it. Among four gateways or more, the last holds no copy of it.
 fn empty_room_in(layout: Layout) -> (Scene, u64, Vec<HostId>) {
-    let mut scene = Scene::on(1, layout);
+    let mut scene = Scene::new(1, layout);
     scene.run_for(3 * SECOND).unwrap();
     let numbers = |room| Vec::from_iter(scene.site.row(room).copies.iter().map(|id| id.number));
     let is_fit = |copies: Vec<u16>| copies[0] == 0 && (layout.gateways < 4 || !copies.contains(&(layout.gateways - 1)));
@@ -29,7 +24,7 @@ fn empty_room_in(layout: Layout) -> (Scene, u64, Vec<HostId>) {
 }
 
 pub fn room_of(gateways: u16) -> (Scene, u64, Vec<HostId>) {
-    empty_room_in(layout(gateways))
+    empty_room_in(Layout::new(gateways))
 }
 
 pub fn empty_room() -> (Scene, u64, [HostId; 4]) {
@@ -49,7 +44,7 @@ pub fn room_in<const N: usize>(layout: Layout) -> (Scene, u64, [HostId; N], [Hos
 }
 
 pub fn room_among<const N: usize>() -> (Scene, u64, [HostId; N], [HostId; N]) {
-    room_in(layout(N as u16))
+    room_in(Layout::new(N as u16))
 }
 
 pub fn room() -> (Scene, u64, [HostId; 4], [HostId; 4]) {

@@ -41,7 +41,7 @@ fn nor_does_it_pass_a_message_in_a_group_that_it_has_not_joined() {
 fn a_connection_whose_record_has_waited_in_vain_is_served_where_it_was() {
     let mut stage = Stage::new();
     let (mover, local) = (stage.connect(1), stage.endpoint(1).local_group(7));
-    stage.pause_home(true);
+    stage.pause_leader(true);
     stage.group(1).publish(b"stuck").unwrap();
     mover.cue(|turn, _| turn.move_to_gateway(2));
     stage.run(150 * MS);
@@ -146,7 +146,7 @@ fn links_that_are_a_second_behind_reset_nobody() {
 #[test]
 fn no_room_is_starved_of_a_link_that_other_rooms_keep_full() {
     let mut stage = Stage::new();
-    let rooms = Vec::from_iter((0..).filter(|&room| Stage::home(&stage.site, room) == 0).take(24));
+    let rooms = Vec::from_iter((0..).filter(|&room| Stage::leader(&stage.site, room) == 0).take(24));
     let mut servers = Vec::from_iter(rooms.iter().map(|&room| (stage.endpoint(1).cluster_group(room).publisher(), 0)));
     stage.site.world[stage.gateways[1]].send_interval = 100;
     for _ in 0..400 {

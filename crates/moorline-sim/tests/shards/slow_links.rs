@@ -90,7 +90,7 @@ fn a_member_waits_for_a_copy_that_is_on_its_way_to_a_new_gateway() {
 fn an_evacuation_loses_nobody_and_nothing_although_the_links_are_seconds_behind() {
     for leaving in [0, 3] {
         let (mut scene, _, gateways, phones) =
-            room_in::<4>(Layout { idle_timeout: Duration::from_secs(120), ..layout(4) });
+            room_in::<4>(Layout { idle_timeout: Duration::from_secs(120), ..Layout::new(4) });
         scene.back_up_links(6 * SECOND).unwrap();
         evacuate(&scene, gateways[leaving], 600);
         await_exit(&mut scene, gateways[leaving]);
@@ -163,7 +163,7 @@ fn a_gateway_waits_for_a_slow_leader_although_another_sibling_exits() {
 
 #[test]
 fn idle_links_carry_nothing_even_when_another_ends() {
-    let mut scene = Scene::on(1, Layout { workers: 1, ..layout(12) });
+    let mut scene = Scene::new(1, Layout { workers: 1, ..Layout::new(12) });
     scene.run_for(15 * SECOND).unwrap();
     let sent = |scene: &Scene| scene.site.world[scene.gateways[2]].count(Metric::ClusterLinkBytesSent);
     let before = sent(&scene);
@@ -208,4 +208,20 @@ fn no_copy_moves_while_all_links_are_equally_far_behind_although_most_gateways_u
     scene.back_up_links(2 * SECOND).unwrap();
     scene.run_for(20 * SECOND).unwrap();
     assert_eq!(*scene.site.row(room), row);
+}
+
+#[test]
+fn on_links_with_a_round_trip_of_40_ms_and_one_loss_in_100_a_room_works_within_two_seconds_of_its_leaders_kill() {
+    for phase in 0..6 {
+        let (mut scene, _, gateways, phones) = room_among::<5>();
+        let pairs = gateways.map(|from| gateways.map(|to| (from, to))).concat();
+        scene.site.wires.borrow_mut().faults.extend(pairs.iter().map(|&pair| (pair, Some(20 * MS))));
+        scene.site.wires.borrow_mut().lossy.extend(pairs.iter().map(|&pair| (pair, 0.01)));
+        scene.run_for(2 * SECOND + phase * 130 * MS).unwrap();
+        scene.kill(gateways[0]);
+        scene.run_for(300 * MS).unwrap();
+        let before = phones.map(|phone| heard(&scene, phone));
+        scene.run_for(1700 * MS).unwrap();
+        assert!((1..5).all(|it| heard(&scene, phones[it]) > before[it]), "in phase {phase}");
+    }
 }

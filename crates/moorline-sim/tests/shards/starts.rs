@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 /// Each gateway gets a phone as it starts. Returns how many members were lost.
 fn first_start(seed: u64, gateways: u16, period: Micros) -> u64 {
-    let mut scene = Scene::on(seed, Layout { workers: 1, ..layout(gateways) });
+    let mut scene = Scene::new(seed, Layout { workers: 1, ..Layout::new(gateways) });
     let mut order = scene.gateways.clone();
     order.shuffle(&mut StdRng::seed_from_u64(seed));
     order.iter().for_each(|&host| scene.kill(host));
@@ -37,7 +37,7 @@ fn a_first_start_loses_no_member() {
 
 fn dial_a_slow_gateway(seed: u64, slowdown: u64) {
     const COUNT: u16 = 50;
-    let mut scene = Scene::on(seed, Layout { workers: 1, ..layout(COUNT) });
+    let mut scene = Scene::new(seed, Layout { workers: 1, ..Layout::new(COUNT) });
     let hosts = scene.gateways.clone();
     let slow = &mut scene.site.world[hosts[20]];
     (slow.costs, slow.slowdown) = (Costs::GATEWAY, slowdown);

@@ -1,7 +1,7 @@
 //! When gateways that are told to stop may exit.
 
 use crate::room::*;
-use moorline_sim::cluster::groups::{Plan, Scene};
+use moorline_sim::cluster::groups::{Layout, Plan, Scene};
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
 use std::time::Duration;
@@ -80,7 +80,7 @@ fn a_copy_that_was_stopped_in_an_outage_waits_for_those_that_are_back_after_it()
     let failure = |(count, stopped, outage, lag): (u16, usize, u64, u64)| {
         let (mut scene, room, gateways) = room_of(count);
         drop(attached(&mut scene, gateways[0], room));
-        let (copies, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+        let (copies, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.copies(room).contains(it));
         scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
         join_on(&mut scene, others[0]);
         (1..gateways.len()).for_each(|at| scene.site.wires.borrow_mut().cut(&gateways[..at], &gateways[at..]));
@@ -151,7 +151,7 @@ fn an_endpoints_drain_hands_its_logs_over() {
     let _server = attached(&mut scene, gateways[1], room);
     scene.site.world[gateways[0]].endpoint.drain(100, Duration::from_secs(2), 0);
     scene.run_for(3 * SECOND).unwrap();
-    assert!(!scene.keepers(room).contains(&gateways[0]), "the log has stayed");
+    assert!(!scene.copies(room).contains(&gateways[0]), "the log has stayed");
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn when_all_gateways_stop_the_empty_ones_stay_for_the_others_rooms() {
 
 #[test]
 fn a_lone_gateway_that_drains_is_still_leader_to_a_new_room() {
-    let mut scene = Scene::on(1, layout(1));
+    let mut scene = Scene::new(1, Layout::new(1));
     scene.run_for(5 * SECOND).unwrap();
     let lone = scene.gateways[0];
     scene.site.world[lone].endpoint.drain(100, Duration::from_secs(2), 0);
@@ -204,7 +204,7 @@ fn a_gateway_waits_for_dead_copies_only_until_they_are_replaced_or_removed() {
         scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
         gateways.iter().for_each(|&it| _ = scene.dial_through(it));
         scene.run_for(SECOND).unwrap();
-        let (copies, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+        let (copies, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.copies(room).contains(it));
         let owe_nothing = |scene: &Scene| others.iter().all(|&it| scene.site.cluster(it).has_confirmed_all());
         copies.iter().for_each(|&it| scene.kill(it));
         scene.run_for(9 * SECOND).unwrap();
@@ -222,7 +222,7 @@ fn a_gateway_waits_for_dead_copies_only_until_they_are_replaced_or_removed() {
 fn a_gateway_that_was_paused_while_all_copies_died_does_not_wait_for_a_dead_bystander() {
     let (mut scene, room, gateways) = room_of(7);
     drop(attached(&mut scene, gateways[0], room));
-    let copies = scene.keepers(room);
+    let copies = scene.copies(room);
     let others = Vec::from_iter(gateways.iter().copied().filter(|it| !copies.contains(it)));
     let [.., sender, bystander] = others[..] else { unreachable!() };
     scene.kill(bystander);
@@ -251,7 +251,7 @@ fn a_gateway_that_was_paused_while_all_copies_died_does_not_wait_for_a_dead_byst
 fn copies_that_are_stopped_while_cut_off_lose_no_message_of_a_phone() {
     let (mut scene, room, gateways) = room_of(5);
     scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
-    let (copies, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.keepers(room).contains(it));
+    let (copies, others): (Vec<_>, Vec<_>) = gateways.iter().partition(|it| scene.copies(room).contains(it));
     join_on(&mut scene, others[0]);
     scene.site.wires.borrow_mut().cut(&copies, &others);
     scene.run_for(4 * SECOND).unwrap();
@@ -265,4 +265,36 @@ fn copies_that_are_stopped_while_cut_off_lose_no_message_of_a_phone() {
     scene.site.wires.borrow_mut().faults.clear();
     scene.run_for(5 * SECOND).unwrap();
     scene.settle().and_then(|()| scene.record().judge_acknowledged()).unwrap();
+}
+
+#[test]
+fn a_deploy_of_two_loses_no_member_however_long_a_restart_takes() {
+    let (mut scene, _, gateways, phones) = room_among::<2>();
+    for (index, gap) in [(0, MS), (1, MS), (0, 10 * SECOND), (1, 10 * SECOND)] {
+        evacuate(&scene, gateways[index], 30);
+        stop_cleanly(&mut scene, gateways[index]);
+        let before = phones.map(|phone| heard(&scene, phone));
+        scene.run_for(gap).unwrap();
+        assert!(gap < SECOND || heard(&scene, phones[0]) > before[0], "the room stood still");
+        scene.restart(gateways[index]);
+        scene.run_for(3 * SECOND).unwrap();
+    }
+    scene.settle().and_then(|()| scene.record().judge_senders()).unwrap();
+    assert_eq!(phones.map(|phone| endings(&scene, phone)), [[None]; 2]);
+}
+
+#[test]
+fn a_cluster_that_is_stopped_one_by_one_while_phones_talk_loses_nothing_and_keeps_no_gateway() {
+    for first in 0..5 {
+        let (mut scene, _, mut gateways) = busy_room(5);
+        gateways.rotate_left(first);
+        for (index, &gateway) in gateways.iter().enumerate() {
+            scene.set_pool(gateways[(index + 1).min(4)..].to_vec());
+            // A game server stops publishing before its process does.
+            scene.record().plan.rooms.retain(|_| index < 4);
+            stop_cleanly(&mut scene, gateway);
+        }
+        scene.record().judge_senders().unwrap();
+        assert_eq!(members_lost(&scene), 0);
+    }
 }

@@ -180,7 +180,7 @@ fn wake_a_target(is_removed: bool) {
         // As its operator would, who takes the target for dead.
         is_removed.then(|| scene.site.remove(target));
         scene.run_for(3 * SECOND).unwrap();
-        assert_eq!(scene.site.world[source].count(Metric::ClusterMovesLost), is_removed.into(), "{case:?}");
+        assert_eq!(scene.site.world[source].count(Metric::ClusterMovesLost), u64::from(is_removed), "{case:?}");
         scene.site.world[target].paused = false;
         scene.run_for(5 * SECOND).unwrap();
         assert_eq!(scene.site.world[target].endpoint.is_shut_down(), is_removed);

@@ -15,7 +15,6 @@ use crate::bind::Settings;
 use crate::cluster::Control;
 use crate::hints::Hints;
 use crate::succession::{Parting, Succession};
-use crate::sys;
 use crate::take_over::Bequest;
 use crate::tcp_listeners::TcpListeners;
 use crate::worker_pool::WorkerPool;
@@ -89,7 +88,7 @@ impl Server {
     /// The numbers of the gateways that are up in its cluster, in order, this one's included.
     /// `None` until this one is admitted, or if it has no cluster. It serves its own connections either way.
     pub fn cluster_members(&self) -> Option<Vec<u16>> {
-        Some(self.endpoint().cluster()?.view(sys::now())?.gateways().collect())
+        Some(self.endpoint().cluster()?.view()?.gateways().collect())
     }
 
     /// Its liveness and readiness, for a supervisor or a balancer to check.

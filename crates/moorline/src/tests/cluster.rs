@@ -59,6 +59,16 @@ fn a_link_carries_messages_in_order_and_its_packets_reach_the_right_workers() {
     eventually(|| link.send(PURPOSE, &[0; 4]) == Err(LinkError::Down));
 }
 
+/// A known issue: a process's links, copies and vote do not pass to a successor.
+#[test]
+#[should_panic(expected = "there is no take-over in a cluster")]
+fn a_take_over_leaves_its_gateway_in_the_cluster() {
+    let site = Site::new(1);
+    let serve = || site.gateway(0).take_over(true).hand_over(|_| {}).serve(site.list[&0], echo);
+    let _old = serve().unwrap();
+    let _new = serve().unwrap_or_else(|error| panic!("{error}"));
+}
+
 #[test]
 fn a_take_over_is_refused_if_either_server_is_in_a_cluster() {
     for old_is_in_cluster in [false, true] {

@@ -822,9 +822,7 @@ def judge(lines, net, events, logs):
         "cluster_moves_refused",
         "cluster_moves_lost",
         "cluster_moves_unsettled",
-        "cluster_terms_ended",
         "cluster_messages_lost",
-        "cluster_logs_handed_over",
     ):
         figures[key] = totals[key + "_total"]
     figures.update(

@@ -2,7 +2,7 @@
 
 use super::leanings::Leaning;
 use super::{Message, Record};
-use crate::cluster::{Link, Peer, Term};
+use crate::cluster::Link;
 use crate::connection::{Key, Seal};
 use crate::{ConnectionError, Instant};
 use std::collections::{BTreeMap, VecDeque};
@@ -12,15 +12,12 @@ pub(crate) struct Departure {
     /// Its [`Message::Record`].
     pub(super) message: Vec<u8>,
     pub at: Instant,
-    pub term: Term,
-    /// The only term in which the record can be adopted.
-    pub(super) target: Peer,
     /// Holds its place in the directory, so that a refusal finds room and a drain waits for it.
     pub reserved: Key,
     pub(super) leaning: Leaning,
     /// Its handler's [`Consent`](crate::connection::Consent), which must not be dropped under the ledger's lock.
     pub(super) seal: Option<Seal>,
-    /// The link on which its answer was last asked for.
+    /// The link on which its answer was last asked for. Only the process at its other end can adopt the record.
     pub(super) link: Link,
 }
 

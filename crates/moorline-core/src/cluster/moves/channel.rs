@@ -12,8 +12,6 @@ pub(super) struct Channel {
     pub link: Link,
     /// What a record must bear for the sibling to adopt it.
     pub pass: Option<u64>,
-    /// The count of the sibling's term that the pass is good in.
-    pub term: u32,
     /// Messages that may not be dropped, while the link is full.
     pub backlog: VecDeque<Vec<u8>>,
     /// The pieces that have come of a long message.
@@ -37,7 +35,6 @@ impl Channel {
         Self {
             link,
             pass: None,
-            term: 0,
             backlog: VecDeque::new(),
             pieces: Vec::new(),
             syncs: VecDeque::new(),

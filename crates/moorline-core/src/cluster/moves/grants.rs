@@ -4,7 +4,7 @@
 //! returns the rest. So each record also follows a fresh sign that its target runs.
 
 use super::{AWAITED_MAX, Ledger, Message};
-use crate::cluster::{Cluster, Link, Peer, Term, View};
+use crate::cluster::{Cluster, Link, View};
 use crate::{Instant, MILLISECOND, Micros, SECOND};
 
 /// A sibling that has had no place is not asked again for this long.
@@ -59,30 +59,26 @@ impl Ledger {
     }
 
     /// Returns what has been granted, if anything was asked for.
-    pub fn on_synced(&mut self, link: &Link, load: u16, granted: Option<u16>, now: Instant) -> Option<Request> {
+    pub fn on_synced(&mut self, link: &Link, load: u16, granted: u16, now: Instant) -> Option<Request> {
         let channel = self.channel(link)?;
         let request = channel.syncs.pop_front();
         (channel.load, channel.is_padded) = (load, channel.is_padded && channel.syncs.iter().any(Option::is_none));
-        let Request { partition, places } = request??;
-        channel.declined_at = (granted == Some(0)).then_some(now);
-        Some(Request { partition, places: granted.unwrap_or(places) })
+        let partition = request??.partition;
+        channel.declined_at = (granted == 0).then_some(now);
+        Some(Request { partition, places: granted })
     }
 
     /// The pass that a record must bear, if one can go on that link now.
     pub fn pass_for(&mut self, link: &Link, view: &View) -> Option<u64> {
         let has_room = self.has_room_at(link.gateway());
         let channel = self.channel(link)?;
-        let is_in = view.has_peer(&peer_of(link, channel.term));
+        let is_in = view.has_holder(link.peer());
         channel.pass.filter(|_| is_in && has_room && channel.backlog.is_empty() && !channel.is_padded)
     }
 
     pub fn return_places(&mut self, link: &Link, places: u16) {
         self.channel(link).filter(|_| places > 0).into_iter().for_each(|it| it.tell(&Message::Unused(places)));
     }
-}
-
-pub(super) fn peer_of(link: &Link, count: u32) -> Peer {
-    Peer { gateway: link.gateway(), term: Term { incarnation: link.0.incarnation, count } }
 }
 
 /// The target's side.
@@ -93,11 +89,11 @@ impl Ledger {
 
     /// `room` is for so many more connections, the promised ones included.
     pub fn on_sync(&mut self, link: &Link, wanted: u16, room: u32, load: u16, now: Instant) {
-        let free = if self.term.is_some() && !self.is_leaving { room.saturating_sub(self.promised()) } else { 0 };
+        let free = if self.takes_records() { room.saturating_sub(self.promised()) } else { 0 };
         let places = free.min(wanted.into()) as u16;
         self.promises.extend((places > 0).then(|| Promise { link: link.clone(), places, until: now + PROMISE_LASTS }));
         self.repeat_pass(link);
-        self.channel(link).into_iter().for_each(|it| it.tell(&Message::Synced { load, granted: Some(places) }));
+        self.channel(link).into_iter().for_each(|it| it.tell(&Message::Synced { load, granted: places }));
     }
 
     /// Returns whether so many were still kept for that link.

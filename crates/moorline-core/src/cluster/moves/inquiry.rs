@@ -2,8 +2,9 @@
 
 use super::names::remembered_for;
 use super::{Channel, Message, Name, PURPOSE, channel_of};
-use crate::cluster::{Cluster, Event, Link, Peer, View};
+use crate::cluster::{Cluster, Event, Link, View};
 use crate::{Instant, Micros, SECOND};
+use moorline_log::Id;
 use std::collections::BTreeSet;
 
 /// It is over once every holder of one view has answered. Whoever enters later gets a name only from one of them. A
@@ -18,13 +19,11 @@ pub(super) struct Inquiry {
     /// 0 until this gateway is in.
     round: u64,
     /// Those that owe an answer, and the link on which each was asked.
-    owing: Vec<(Peer, Option<Link>)>,
+    owing: Vec<(Id, Option<Link>)>,
     /// The gateways that events have concerned. Only they are looked at, since a large cluster's inquiries last for seconds.
     unreviewed: BTreeSet<u16>,
     /// The names that a search looks for, less those that a sibling has.
     pub unfound: BTreeSet<Name>,
-    /// A sibling has answered that does not say what it has.
-    pub is_blind: bool,
 }
 
 impl Inquiry {
@@ -46,20 +45,19 @@ impl Inquiry {
         // An older one may lack a gateway that has one of the names.
         let view = view.filter(|view| began <= view.lease.asked);
         let mut unreviewed = if view.is_some() { std::mem::take(&mut self.unreviewed) } else { BTreeSet::new() };
-        let is_unreviewed = |peer: &Peer| unreviewed.contains(&peer.gateway);
-        let has_lost_one = |view: &View| {
-            self.owing.iter().any(|(peer, _)| is_unreviewed(peer) && view.holders.binary_search(peer).is_err())
-        };
+        let is_unreviewed = |peer: &Id| unreviewed.contains(&peer.number);
+        let has_lost_one =
+            |view: &View| self.owing.iter().any(|(peer, _)| is_unreviewed(peer) && !view.has_holder(*peer));
         if let Some(view) = view.filter(|view| self.round == 0 || has_lost_one(view)) {
-            let others = view.holders.iter().filter(|peer| peer.gateway != cluster.gateway());
+            let others = view.holders.iter().filter(|peer| peer.number != cluster.gateway());
             (self.owing, self.round) = (others.map(|&peer| (peer, None)).collect(), self.round + 1);
-            unreviewed.extend(view.holders.iter().map(|peer| peer.gateway));
+            unreviewed.extend(view.holders.iter().map(|peer| peer.number));
         }
         self.owing.retain_mut(|(peer, asked)| {
-            if !unreviewed.contains(&peer.gateway) {
+            if !unreviewed.contains(&peer.number) {
                 return true;
             }
-            let link = cluster.link(peer.gateway).ok().filter(|link| link.reaches(peer.term));
+            let link = cluster.link_to(*peer).ok();
             let Some(channel) = link.as_ref().and_then(|link| channel_of(channels, link)) else {
                 return link.is_none_or(|link| link.0.served.contains(&PURPOSE));
             };
@@ -78,15 +76,14 @@ impl Inquiry {
     pub fn on_event(&mut self, event: &Event) {
         match event {
             Event::LinkUp(link) | Event::LinkDown(link) => _ = self.unreviewed.insert(link.gateway()),
-            Event::DialFailed(gateway) | Event::Left(Peer { gateway, .. }) => _ = self.unreviewed.insert(*gateway),
-            Event::In(_) | Event::Plan => self.unreviewed.extend(self.owing.iter().map(|(peer, _)| peer.gateway)),
-            _ => {}
+            Event::DialFailed(gateway) => _ = self.unreviewed.insert(*gateway),
+            Event::Plan => self.unreviewed.extend(self.owing.iter().map(|(peer, _)| peer.number)),
+            Event::Writable(_) => {}
         }
     }
 
-    pub fn on_told(&mut self, link: &Link, round: u64, in_use: Option<&[Name]>) {
-        self.is_blind |= in_use.is_none();
-        in_use.into_iter().flatten().for_each(|name| _ = self.unfound.remove(name));
-        self.owing.retain(|(peer, _)| round != self.base + self.round || !link.reaches(peer.term));
+    pub fn on_told(&mut self, link: &Link, round: u64, in_use: &[Name]) {
+        in_use.iter().for_each(|name| _ = self.unfound.remove(name));
+        self.owing.retain(|(peer, _)| round != self.base + self.round || link.peer() != *peer);
     }
 }

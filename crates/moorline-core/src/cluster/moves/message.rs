@@ -9,12 +9,10 @@ use bytes::BufMut;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 pub(crate) enum Message<'a> {
-    /// The pass that records must bear from now on. `None` while the sender is out or leaving. Phones dial it at that port.
+    /// The pass that records must bear from now on. `None` unless the sender is in and stays. Phones dial it at that port.
     Open {
         pass: Option<u64>,
         port: u16,
-        /// The count of the term that the pass is good in.
-        term: u32,
     },
     /// The sender's process numbers its records, and will not recall those below `oldest_awaited`.
     Record {
@@ -46,16 +44,16 @@ pub(crate) enum Message<'a> {
     Claims(Vec<Claim>),
     /// Asks for all that is known of the sender's names, in that round of its inquiry, and which of these are in use.
     Ask(u64, Vec<Name>),
-    /// Follows those claims, with the names that a connection or an unanswered record has there. 0.2.0 does not say.
-    Told(u64, Option<Vec<Name>>),
+    /// Follows those claims, with the names that a connection or an unanswered record has there.
+    Told(u64, Vec<Name>),
     /// To a name's issuer: a packet was relayed to the sender, which has no such connection.
     Missing(Name),
     /// Asks for so many places, in a [`Self::Synced`] that follows every record that was sent before this was read.
     Sync(u16),
-    /// How busy the worker is that reads this link, and how many places it keeps. 0.2.0 keeps none, and does not say.
+    /// How busy the worker is that reads this link, and how many places it keeps.
     Synced {
         load: u16,
-        granted: Option<u16>,
+        granted: u16,
     },
     /// No record will come for so many of those places.
     Unused(u16),
@@ -119,9 +117,7 @@ impl<'a> Message<'a> {
     pub(super) fn encode(&self) -> Vec<u8> {
         let numbered = |kind: u8, number: u64| [&[kind][..], &number.to_be_bytes()].concat();
         match *self {
-            Self::Open { pass, port, term } => {
-                [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into(), term.to_be_bytes().into()].concat()
-            }
+            Self::Open { pass, port } => [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into()].concat(),
             Self::Record { number, oldest_awaited, ref record } => record.encode(number, oldest_awaited),
             Self::Answer { number, is_adopted } => [numbered(ANSWER, number), vec![is_adopted.into()]].concat(),
             Self::Piece { left, bytes } => [&numbered(PIECE, left), bytes].concat(),
@@ -149,26 +145,23 @@ impl<'a> Message<'a> {
                 [&numbered(INVITATION, tag)[..], &slot.to_be_bytes(), &load.to_be_bytes()].concat()
             }
             Self::Ask(round, ref names) => with_names(numbered(ASK, round), names),
-            Self::Told(round, None) => numbered(TOLD, round),
-            Self::Told(round, Some(ref names)) => with_names(numbered(TOLD, round), names),
+            Self::Told(round, ref names) => with_names(numbered(TOLD, round), names),
             Self::Missing(name) => {
                 let mut out = vec![MISSING];
                 put_name(&mut out, name);
                 out
             }
             Self::Padding(len) => vec![PADDING; 1 + len],
-            Self::Sync(wanted) => counted(SYNC, &[Some(wanted)]),
-            Self::Synced { load, granted } => counted(SYNCED, &[Some(load), granted]),
-            Self::Unused(count) => counted(UNUSED, &[Some(count)]),
+            Self::Sync(wanted) => counted(SYNC, &[wanted]),
+            Self::Synced { load, granted } => counted(SYNCED, &[load, granted]),
+            Self::Unused(count) => counted(UNUSED, &[count]),
         }
     }
 
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let from = &mut Reader::new(bytes);
         Some(match from.u8()? {
-            OPEN => {
-                Self::Open { pass: Some(from.u64()?).filter(|&pass| pass != 0), port: from.u16()?, term: from.u32()? }
-            }
+            OPEN => Self::Open { pass: Some(from.u64()?).filter(|&pass| pass != 0), port: from.u16()? },
             RECORD => Self::Record {
                 number: from.u64()?,
                 oldest_awaited: from.u64()?,
@@ -200,20 +193,20 @@ impl<'a> Message<'a> {
                 Self::Claims((0..count).map(claim).collect::<Option<_>>()?)
             }
             INVITATION => Self::Invitation(Key { tag: from.u64()?, slot: from.u32()? }, from.u16()?),
-            ASK => Self::Ask(from.u64()?, take_names(from).unwrap_or_default()),
-            TOLD => Self::Told(from.u64()?, take_names(from)),
+            ASK => Self::Ask(from.u64()?, take_names(from)?),
+            TOLD => Self::Told(from.u64()?, take_names(from)?),
             MISSING => Self::Missing(take_name(from)?),
             PADDING => Self::Padding(from.rest().len()),
-            SYNC => Self::Sync(from.u16().unwrap_or(0)),
-            SYNCED => Self::Synced { load: from.u16()?, granted: from.u16() },
+            SYNC => Self::Sync(from.u16()?),
+            SYNCED => Self::Synced { load: from.u16()?, granted: from.u16()? },
             UNUSED => Self::Unused(from.u16()?),
             _ => return None,
         })
     }
 }
 
-fn counted(kind: u8, counts: &[Option<u16>]) -> Vec<u8> {
-    [kind].into_iter().chain(counts.iter().flatten().flat_map(|count| count.to_be_bytes())).collect()
+fn counted(kind: u8, counts: &[u16]) -> Vec<u8> {
+    [kind].into_iter().chain(counts.iter().flat_map(|count| count.to_be_bytes())).collect()
 }
 
 fn put_name(out: &mut Vec<u8>, name: Name) {

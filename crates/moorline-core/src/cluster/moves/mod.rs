@@ -9,7 +9,7 @@
 //!
 //! For the third, every gateway that a connection has been on remembers where its `names` went. A process that starts
 //! sends no reset before its `inquiry` has heard that from all that are in. A gateway keeps a connection whose old IDs
-//! are another's only during one term, and only for the names' lifetime. journal/moves-between-gateways.md has the argument.
+//! are another's only within its lease, and only for the names' lifetime. journal/numbers-and-leases.md has the argument.
 //! A `search` lets a source forget sooner the names that have ended with their target.
 //!
 //! This is what a gateway's partitions share. The links only mail them [`Note`]s, so all happens where there is a
@@ -29,14 +29,14 @@ pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
 pub(crate) use names::{Name, OldName, Place, name_lifetime, remembered_for};
 
-use super::{Cluster, ClusterUser, Event, Link, Peer, Purpose, Term, View, lock};
+use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, View, lock};
 use crate::connection::{Key, Seal};
 use crate::endpoint::Mail;
 use crate::shards::Barrier;
 use crate::{Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros};
 use answers::{Answers, Departures};
 use channel::{Channel, channel_of};
-use grants::{Promise, peer_of};
+use grants::Promise;
 use inquiry::Inquiry;
 use leanings::Leanings;
 use names::Places;
@@ -90,9 +90,7 @@ impl ClusterUser for Courier {
     }
 
     fn on_event(&self, _: &Cluster, event: &Event) {
-        if !matches!(event, Event::Joined(_)) {
-            self.mail(Note::Event(event.clone()));
-        }
+        self.mail(Note::Event(event.clone()));
     }
 
     fn on_message(&self, _: &Cluster, link: &Link, message: &[u8]) -> bool {
@@ -105,7 +103,6 @@ impl ClusterUser for Courier {
 pub(crate) struct Arrival {
     pub names: Vec<OldName>,
     pub at: Instant,
-    pub term: Term,
     pub moves: u64,
     pub is_placed: bool,
 }
@@ -194,11 +191,11 @@ pub(crate) struct Ledger {
     announced: BTreeSet<Name>,
     pub leanings: Leanings,
     promises: Vec<Promise>,
-    /// By the source's incarnation. Nothing tells that a process is gone for good, so its few numbers are kept.
+    /// By the source's process. Nothing tells that a process is gone for good, so its few numbers are kept.
     answers: BTreeMap<u64, Answers>,
-    /// The term that `pass` is good in.
-    term: Option<Term>,
-    /// It changes with the term, with a lapse of the lease and with each answer to an inquiry, so that no record is in
+    /// This process has a view.
+    is_in: bool,
+    /// It changes with a lapse of the lease and with each answer to an inquiry, so that no record is in
     /// flight across any.
     pass: u64,
     /// This process drains or evacuates, and gives no pass.
@@ -217,15 +214,6 @@ impl Ledger {
         self.departures.awaited.len()
     }
 
-    /// The members' places in each record that has no answer.
-    pub fn unanswered_places(&self) -> impl Iterator<Item = &[u8]> {
-        self.departures.awaited.values().map(|it| it.record().places)
-    }
-
-    pub fn awaited_targets(&self) -> BTreeSet<u16> {
-        self.departures.awaited.keys().map(|&(gateway, _)| gateway).collect()
-    }
-
     pub fn awaits_answers(&self) -> bool {
         // One that has had no place is asked again and again.
         let is_awaited = |it: &Channel| it.syncs.iter().any(|request| request.is_none() || it.declined_at.is_none());
@@ -242,7 +230,7 @@ impl Ledger {
 
     /// Whether to ask for a sibling's connection: if the lot `is_drawn`, or that sibling is leaving.
     pub fn would_invite(&mut self, cluster: &Cluster, gateway: u16, is_drawn: bool) -> bool {
-        let link = (self.term.is_some() && !self.is_leaving).then(|| cluster.link(gateway).ok()).flatten();
+        let link = (self.takes_records()).then(|| cluster.link(gateway).ok()).flatten();
         link.is_some_and(|link| {
             self.channel(&link).is_some_and(|it| !it.has_other_port && (is_drawn || it.pass.is_none()))
         })
@@ -257,9 +245,12 @@ impl Ledger {
         channel_of(&mut self.channels, link)
     }
 
+    fn takes_records(&self) -> bool {
+        self.is_in && !self.is_leaving
+    }
+
     fn open(&self) -> Message<'static> {
-        let pass = self.term.filter(|_| !self.is_leaving).map(|_| self.pass);
-        Message::Open { pass, port: self.port, term: self.term.map_or(0, |term| term.count) }
+        Message::Open { pass: self.takes_records().then_some(self.pass), port: self.port }
     }
 
     fn repeat_pass(&mut self, link: &Link) {
@@ -277,9 +268,8 @@ impl Ledger {
     pub fn review(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) {
         self.places.expire(now);
         self.expire_promises(now);
-        let view = cluster.view(now);
-        let term = view.as_ref().map(|view| view.own().term);
-        if std::mem::replace(&mut self.term, term) != term {
+        let view = cluster.view();
+        if std::mem::replace(&mut self.is_in, view.is_some()) != view.is_some() {
             self.change_pass();
         }
         view.iter().for_each(|view| self.announce_orphans(cluster, view));
@@ -299,36 +289,21 @@ impl Ledger {
         }
     }
 
-    /// Asks again for the answers whose links have ended. Returns the departures that will have none: their target has been
-    /// replaced, or is out and has left the list. One that is only paused or cut off remembers its answer, and may be serving.
-    pub fn recall(
-        &mut self,
-        cluster: &Cluster,
-        now: Instant,
-        lifetime: Micros,
-        may_return: impl Fn(u16) -> bool,
-    ) -> Vec<Departure> {
-        let view = cluster.view(now);
-        let is_hopeless = |&(gateway, number): &(u16, u64), departure: &mut Departure| {
+    /// Asks again for the answers whose links have ended. Returns the departures that will have none, since their target has
+    /// left the plan. One that is only paused or cut off remembers its answer, and may be serving.
+    pub fn recall(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) -> Vec<Departure> {
+        let is_hopeless = |&(_, number): &(u16, u64), departure: &mut Departure| {
             if self.channels.iter().any(|it| it.link == departure.link)
                 || self.held.iter().any(|it| it.number == number)
             {
                 return false;
             }
-            let Ok(link) = cluster.link(gateway) else {
-                if let Some(plan) = cluster.plan() {
-                    return plan.member(departure.link.peer()).is_none();
-                }
-                let is_target = |it: &Peer| it.gateway == gateway && departure.link.reaches(it.term);
-                let is_gone = |view: &View| !view.members().iter().any(is_target);
-                return view.as_ref().is_some_and(|view| is_gone(view) && (view.has(gateway) || !may_return(gateway)));
-            };
-            let is_replaced = !link.reaches(departure.target.term);
-            if let Some(channel) = channel_of(&mut self.channels, &link).filter(|_| !is_replaced) {
+            let link = cluster.link_to(departure.link.peer());
+            if let Some(channel) = link.as_ref().ok().and_then(|link| channel_of(&mut self.channels, link)) {
                 channel.tell(&Message::Recall(number));
-                departure.link = link;
+                departure.link = channel.link.clone();
             }
-            is_replaced
+            link == Err(LinkError::NoSuchGateway)
         };
         let unanswered = Vec::from_iter(self.departures.awaited.extract_if(.., is_hopeless).map(|(_, it)| it));
         unanswered.iter().for_each(|departure| self.doubt_record(&departure.record()));
@@ -377,13 +352,13 @@ impl Ledger {
     /// Takes the messages that concern no connection here.
     pub fn on_message(&mut self, link: &Link, message: Message<'_>, now: Instant) {
         match message {
-            Message::Open { pass, port, term } => {
+            Message::Open { pass, port } => {
                 let (own, gateway) = (self.port, link.gateway());
                 let Some(channel) = self.channel(link) else { return };
                 if !std::mem::replace(&mut channel.has_other_port, port != own) && port != own {
                     tracing::warn!(gateway, port, own, "no connection can move to a gateway that has another port");
                 }
-                (channel.pass, channel.term) = (pass.filter(|_| port == own), term);
+                channel.pass = pass.filter(|_| port == own);
             }
             Message::Claims(claims) => {
                 claims.into_iter().for_each(|claim| self.places.note_claim(claim, self.gateway, now))
@@ -395,10 +370,10 @@ impl Ledger {
                 let claims = self.places.claims_on(link.gateway(), self.gateway, now);
                 if let Some(channel) = self.channel(link) {
                     channel.claim(&claims);
-                    channel.tell(&Message::Told(round, Some(in_use)));
+                    channel.tell(&Message::Told(round, in_use));
                 }
             }
-            Message::Told(round, in_use) => self.inquiries().for_each(|it| it.on_told(link, round, in_use.as_deref())),
+            Message::Told(round, in_use) => self.inquiries().for_each(|it| it.on_told(link, round, &in_use)),
             Message::Missing(name) => self.doubt(name),
             Message::Unused(places) => _ = self.redeem(link, places),
             Message::Recall(number) => self.answer(link, number, false),
@@ -426,37 +401,25 @@ impl Ledger {
         false
     }
 
-    /// The commit. Returns false if the link took nothing. With a `barrier`, the record is held until that is passed.
+    /// The commit. Returns false if the link takes no record now. The record is held until the `barrier` is passed.
     pub fn send(
         &mut self,
         link: &Link,
         name: Name,
         record: &Record<'_>,
-        (at, term): (Instant, Term),
+        at: Instant,
         reserved: Key,
-        barrier: Option<Barrier>,
+        barrier: Barrier,
     ) -> bool {
         let (gateway, number) = (link.gateway(), self.departures.next_number);
         // Another partition may have taken the room, or heard that the pass is withdrawn.
-        let count = self.channel(link).filter(|it| it.pass == Some(record.pass)).map(|it| it.term);
-        let Some(count) = count.filter(|_| self.has_room_at(gateway)) else { return false };
-        let target = peer_of(link, count);
-        let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
-        if let Some(barrier) = barrier {
-            self.held.push_back(held::Held::new(link, number, record, barrier));
-        } else if !self.channel(link).is_some_and(|channel| channel.offer(&message)) {
+        if self.channel(link).is_none_or(|it| it.pass != Some(record.pass)) || !self.has_room_at(gateway) {
             return false;
         }
-        let departure = Departure {
-            message,
-            at,
-            term,
-            target,
-            reserved,
-            leaning: self.leanings.of(name.key()),
-            seal: None,
-            link: link.clone(),
-        };
+        let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
+        self.held.push_back(held::Held::new(link, number, record, barrier));
+        let departure =
+            Departure { message, at, reserved, leaning: self.leanings.of(name.key()), seal: None, link: link.clone() };
         self.departures.awaited.insert((gateway, number), departure);
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
@@ -478,16 +441,15 @@ impl Ledger {
 
     /// Whether a record that has come has yet to be answered. It has been if its recall overtook it.
     pub fn is_undecided(&mut self, link: &Link, number: u64, oldest_awaited: u64) -> bool {
-        let answers = self.answers.entry(link.0.incarnation).or_default();
+        let answers = self.answers.entry(link.peer().process).or_default();
         answers.forget_below(oldest_awaited);
         !answers.is_decided(number)
     }
 
-    /// The term in which that record may be adopted now. The lease must outlast its names, so none is ever closed for it.
-    pub fn admits(&self, cluster: &Cluster, record: &Record<'_>, now: Instant) -> Option<Term> {
-        let view = cluster.view(now)?;
-        let is_covered = record.names.iter().all(|old| view.is_leased_until(now + old.left));
-        self.term.filter(|&term| term == view.own().term && record.pass == self.pass && is_covered)
+    /// Whether that record may be adopted now. The lease must outlast its names, so none is ever closed for it.
+    pub fn admits(&self, cluster: &Cluster, record: &Record<'_>, now: Instant) -> bool {
+        let is_covered = |view: &View| record.names.iter().all(|old| view.is_leased_until(now + old.left));
+        record.pass == self.pass && cluster.view().is_some_and(|view| is_covered(&view))
     }
 
     /// From now on its names lead to the connection with that key. Their issuers are told, if a link is up or once one is.
@@ -505,7 +467,7 @@ impl Ledger {
     }
 
     pub fn answer(&mut self, link: &Link, number: u64, is_adopted: bool) {
-        let is_adopted = self.answers.entry(link.0.incarnation).or_default().decide(number, is_adopted);
+        let is_adopted = self.answers.entry(link.peer().process).or_default().decide(number, is_adopted);
         if !is_adopted {
             self.repeat_pass(link);
         }

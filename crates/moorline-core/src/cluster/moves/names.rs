@@ -57,8 +57,6 @@ pub(crate) enum Place {
 struct Entry {
     place: Place,
     moves: u64,
-    /// A search could not tell whether it is in use, and no other would.
-    is_undecidable: bool,
     /// When its connection must have given it up.
     due: Instant,
     forgotten_at: Instant,
@@ -92,13 +90,7 @@ impl Places {
     }
 
     pub(super) fn note(&mut self, old: &OldName, place: Place, moves: u64, now: Instant) {
-        let mut entry = Entry {
-            place,
-            moves,
-            is_undecidable: false,
-            due: now + old.left,
-            forgotten_at: now + remembered_for(old.left),
-        };
+        let mut entry = Entry { place, moves, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
         if let Some(known) = self.entries.get(&old.name) {
             if known.moves >= moves {
                 return;
@@ -110,13 +102,9 @@ impl Places {
         self.entries.insert(old.name, entry);
     }
 
-    /// After how many moves its connection got to where it should be, if that is not here and a search may tell.
+    /// After how many moves its connection got to where it should be, if that is not here.
     pub(super) fn searchable(&self, name: Name) -> Option<u64> {
-        self.entries.get(&name).filter(|it| matches!(it.place, Place::At(_)) && !it.is_undecidable).map(|it| it.moves)
-    }
-
-    pub(super) fn set_undecidable(&mut self, name: Name) {
-        self.entries.entry(name).and_modify(|entry| entry.is_undecidable = true);
+        self.entries.get(&name).filter(|it| matches!(it.place, Place::At(_))).map(|it| it.moves)
     }
 
     pub(super) fn forget(&mut self, name: Name) {

@@ -11,35 +11,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Search {
-    doubted: BTreeMap<Name, Doubt>,
+    /// Each with the moves that its connection had made. News of a later move ends the doubt.
+    doubted: BTreeMap<Name, u64>,
     /// With the doubts that it is to end.
-    pub inquiry: Option<(Inquiry, BTreeMap<Name, Doubt>)>,
+    pub inquiry: Option<(Inquiry, BTreeMap<Name, u64>)>,
     begun: u32,
-}
-
-pub(super) struct Doubt {
-    /// News of a later move ends the doubt.
-    moves: u64,
-    /// This gateway made that move, so no other has a record that a refusal could restore.
-    is_own_move: bool,
 }
 
 impl Ledger {
     pub fn is_searching(&self) -> bool {
-        self.search.inquiry.is_some() || self.term.is_some() && !self.search.doubted.is_empty()
+        self.search.inquiry.is_some() || self.is_in && !self.search.doubted.is_empty()
     }
 
     /// Its connection is not where it should be.
     pub fn doubt(&mut self, name: Name) {
         if let Some(moves) = self.places.searchable(name).filter(|_| name.gateway == self.gateway) {
-            self.search.doubted.entry(name).or_insert(Doubt { moves, is_own_move: false });
+            self.search.doubted.entry(name).or_insert(moves);
         }
     }
 
     /// Its target has ended without an answer.
     pub(super) fn doubt_record(&mut self, record: &Record<'_>) {
         let own = record.names.iter().filter(|old| old.name.gateway == self.gateway);
-        self.search.doubted.extend(own.map(|old| (old.name, Doubt { moves: record.moves, is_own_move: true })));
+        self.search.doubted.extend(own.map(|old| (old.name, record.moves)));
     }
 
     /// It was refused, and cannot go on here either.
@@ -56,10 +50,9 @@ impl Ledger {
     }
 
     pub(super) fn search(&mut self, cluster: &Cluster, now: Instant, lifetime: Micros) {
-        let Some(view) = cluster.view(now) else { return };
+        let Some(view) = cluster.view() else { return };
         let Search { doubted, inquiry, begun } = &mut self.search;
-        let has_no_news =
-            |&name: &Name, doubt: &mut Doubt| self.places.find(name).is_some_and(|it| it.1 == doubt.moves);
+        let has_no_news = |&name: &Name, moves: &mut u64| self.places.find(name).is_some_and(|it| it.1 == *moves);
         if inquiry.is_none() {
             doubted.retain(has_no_news);
             let doubts = BTreeMap::from_iter(std::iter::from_fn(|| doubted.pop_first()).take(CLAIMS_IN_A_MESSAGE));
@@ -69,13 +62,11 @@ impl Ledger {
             }
         }
         let is_over = |it: &mut (Inquiry, _)| it.0.go_on(cluster, Some(&view), &mut self.channels, now, lifetime);
-        let Some((Inquiry { mut unfound, is_blind, .. }, mut doubts)) = inquiry.take_if(is_over) else { return };
+        let Some((Inquiry { mut unfound, .. }, mut doubts)) = inquiry.take_if(is_over) else { return };
         // This gateway's own answer: a record that is on its way back here is refused.
         self.pass += 1;
         self.in_use(unfound.clone()).iter().for_each(|name| _ = unfound.remove(name));
-        doubts.retain(|name, doubt| unfound.contains(name) && has_no_news(name, doubt));
-        for (name, doubt) in doubts {
-            if doubt.is_own_move || !is_blind { self.places.forget(name) } else { self.places.set_undecidable(name) }
-        }
+        doubts.retain(|name, moves| unfound.contains(name) && has_no_news(name, moves));
+        doubts.into_keys().for_each(|name| self.places.forget(name));
     }
 }

@@ -169,10 +169,6 @@ impl Roster {
         self.crowd.as_mut().is_some_and(|crowd| std::mem::take(&mut crowd.line.is_due_one))
     }
 
-    pub(super) fn is_due_one(&self) -> bool {
-        self.crowd.as_ref().is_some_and(|crowd| crowd.line.is_due_one)
-    }
-
     /// Notes that the log has become shorter. Room that nobody waits for is not saved up beyond its bound.
     pub fn earn(&mut self, freed: u64, log_max: u64) {
         let Some(line) = self.crowd.as_mut().map(|crowd| &mut crowd.line) else { return };

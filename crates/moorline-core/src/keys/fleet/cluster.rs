@@ -1,13 +1,12 @@
 //! What a cluster's gateways send each other on their usual port, and how it proves the keyring.
 //!
 //! ```text
-//! a beat or its answer      40 ff "moorlin" | message | config | MAC
-//! the same in the long lane c0 "beat" 08 ff "moorlin" | message | config | MAC
+//! a probe or its echo       40 ff "moorlin" | message | config | MAC
 //! a link's 1-RTT datagram   38 | the datagram but its first byte | that byte
 //! any other of a link's     39 | the datagram but its first byte | that byte | config | MAC
 //! ```
 //!
-//! To a server outside any cluster, a beat is a packet with an unroutable ID, and a link's datagram is an envelope under
+//! To a server outside any cluster, a probe is a packet with an unroutable ID, and a link's datagram is an envelope under
 //! a config ID that no secret has. As in an envelope, the ID stays where the kernel's steering looks for it.
 
 use super::FleetKeys;
@@ -16,8 +15,7 @@ use crate::wire::Writer;
 use subtle::ConstantTimeEq;
 
 /// The steering sends all datagrams that begin with it to one partition.
-pub(crate) const BEAT_PREFIX: &[u8; 9] = b"\x40\xffmoorlin";
-const LONG_BEAT_PREFIX: &[u8; 14] = b"\xc0beat\x08\xffmoorlin";
+pub(crate) const PROBE_PREFIX: &[u8; 9] = b"\x40\xffmoorlin";
 const LINK_SHORT: u8 = 0x38;
 const LINK_LONG: u8 = 0x39;
 const MAC_LEN: usize = 16;
@@ -27,34 +25,11 @@ pub(crate) const LINK_OVERHEAD: usize = 1 + size_of::<Signature>();
 /// The config ID of a secret, and a MAC under it.
 pub(crate) type Signature = [u8; 1 + MAC_LEN];
 
-/// A beat's form of header, which decides its socket. Players' messages can fill one and handshakes the other, but
-/// a gateway stays in while either works.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
-    Short,
-    Long,
-}
-
-impl Lane {
-    /// `None` unless `datagram` claims to be a beat or an answer.
-    pub fn of(datagram: &[u8]) -> Option<Self> {
-        [Self::Short, Self::Long].into_iter().find(|lane| datagram.starts_with(lane.prefix()))
-    }
-
-    pub fn other(self) -> Self {
-        if self == Self::Short { Self::Long } else { Self::Short }
-    }
-
-    fn prefix(self) -> &'static [u8] {
-        if self == Self::Short { BEAT_PREFIX } else { LONG_BEAT_PREFIX }
-    }
-}
-
 /// What a signature is for, so that none is good for anything else.
 #[derive(Clone, Copy)]
 pub(crate) enum Signed {
     /// With the number of the gateway that it is for.
-    Beat(u16),
+    Probe(u16),
     LinkHandshake,
     LinkProof,
     Detour(u16),
@@ -74,7 +49,7 @@ impl FleetKeys {
 
     pub(super) fn sign_under(&self, config_id: u8, what: Signed, bytes: &[u8]) -> Option<Signature> {
         let (kind, to) = match what {
-            Signed::Beat(to) => (0, to),
+            Signed::Probe(to) => (0, to),
             Signed::LinkHandshake => (1, 0),
             Signed::LinkProof => (2, 0),
             Signed::Detour(to) => (3, to),
@@ -86,14 +61,14 @@ impl FleetKeys {
         Some(signature)
     }
 
-    pub(crate) fn seal_beat(&self, to_gateway: u16, lane: Lane, message: &[u8]) -> Vec<u8> {
-        [lane.prefix(), message, &self.sign(Signed::Beat(to_gateway), message)].concat()
+    pub(crate) fn seal_probe(&self, to_gateway: u16, message: &[u8]) -> Vec<u8> {
+        [&PROBE_PREFIX[..], message, &self.sign(Signed::Probe(to_gateway), message)].concat()
     }
 
-    /// The message of a beat that a sibling sealed for us.
-    pub(crate) fn open_beat<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        let (message, signature) = datagram.strip_prefix(Lane::of(datagram)?.prefix())?.split_last_chunk()?;
-        self.verify(Signed::Beat(self.gateway()), message, signature).then_some(message)
+    /// The message of a probe that a sibling sealed for us.
+    pub(crate) fn open_probe<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let (message, signature) = datagram.strip_prefix(PROBE_PREFIX)?.split_last_chunk()?;
+        self.verify(Signed::Probe(self.gateway()), message, signature).then_some(message)
     }
 
     /// A 1-RTT packet has its link's own protection. Any other is signed, so that no stranger can begin a handshake.

@@ -1,8 +1,8 @@
-//! A link's datagram or an envelope that a judge passes on, round a cut.
+//! A link's datagram or an envelope that a relay passes on, round a cut.
 //!
 //! ```text
-//! to the judge    3c | the datagram but its first byte | that byte | from | to    | config | MAC
-//! from the judge  3d | the datagram but its first byte | that byte | from | judge | config | MAC
+//! to the relay    3c | the datagram but its first byte | that byte | from | to    | config | MAC
+//! from the relay  3d | the datagram but its first byte | that byte | from | relay | config | MAC
 //! ```
 //!
 //! The MAC is the sender's, for that receiver. The second marker keeps a datagram from being passed on twice.

@@ -1,7 +1,7 @@
 //! The target's steps: adopt or refuse, and watch over the old names.
 
 use crate::cluster::moves::{Arrival, Moves, Name, OldName, Record};
-use crate::cluster::{Cluster, Link, Term};
+use crate::cluster::{Cluster, Link};
 use crate::connection::{Connection, Context, Key, Loaded};
 use crate::endpoint::Mail;
 use crate::partition::schedule::Standing;
@@ -18,7 +18,7 @@ impl Partition {
         if !self.endpoint.is_accepting() || self.endpoint.is_short_of_memory() || !moves.holds_any(self.cx.now) {
             return 0;
         }
-        let view = self.endpoint.cluster().and_then(|cluster| cluster.view(self.cx.now));
+        let view = self.endpoint.cluster().and_then(Cluster::view);
         if view.is_some_and(|view| !view.is_leased_until(self.cx.now + self.name_lifetime())) {
             return 0;
         }
@@ -51,20 +51,19 @@ impl Partition {
         let has_place = is_granted || self.room_for_arrivals(moves) > moves.promised();
         let is_welcome = has_place && self.endpoint.is_accepting() && !self.endpoint.is_short_of_memory_for(len as u64);
         let mut ledger = moves.ledger();
-        let term = ledger.admits(cluster, record, self.cx.now).filter(|_| is_welcome);
-        let Some((term, key)) = term.and_then(|term| Some((term, self.register_arrival()?))) else {
+        let is_admitted = is_welcome && ledger.admits(cluster, record, self.cx.now);
+        let Some(key) = is_admitted.then(|| self.register_arrival()).flatten() else {
             return ledger.answer(link, number, false);
         };
         // Under the same lock as the pass, so that no inquiry is answered in between. If the record is refused after
         // all, its source's claim is the later.
-        ledger.note_arrival(cluster, key, self.arrival_of(record, term));
+        ledger.note_arrival(cluster, key, self.arrival_of(record));
         drop(ledger);
         let connection = self.load_arrival(key, record, Some(link));
         moves.ledger().answer(link, number, connection.is_some());
         match connection {
             Some(connection) => {
                 self.cx.metrics.count(Metric::ClusterMovesAdopted);
-                cluster.take_over_places(link, record.places);
                 self.lodge(connection, record.allowance);
             }
             None => _ = self.endpoint.directory().release(key),
@@ -75,8 +74,8 @@ impl Partition {
         self.endpoint.directory().register(self.cx.rng.next_u64(), self.cx.partition)
     }
 
-    pub(super) fn arrival_of(&self, record: &Record<'_>, term: Term) -> Arrival {
-        Arrival { names: record.names.clone(), at: self.cx.now, term, moves: record.moves, is_placed: record.is_placed }
+    pub(super) fn arrival_of(&self, record: &Record<'_>) -> Arrival {
+        Arrival { names: record.names.clone(), at: self.cx.now, moves: record.moves, is_placed: record.is_placed }
     }
 
     /// It has sent nothing. With no `source`, the record is this gateway's own.
@@ -110,10 +109,7 @@ impl Partition {
                 Loaded::NotUnderstood(connection) => (connection, false),
             };
         connection.accounting.has_changed_gateway = true;
-        if !(is_understood
-            && is_fit(self, &mut connection)
-            && self.restore_with_places(&mut connection, record, source))
-        {
+        if !(is_understood && is_fit(self, &mut connection) && self.restore_with_places(&mut connection, record)) {
             self.cx.stated_allowance = None;
             connection.leave_tables(&mut self.cx);
             _ = catch_unwind(AssertUnwindSafe(|| drop(connection)));
@@ -123,11 +119,11 @@ impl Partition {
     }
 
     /// Returns whether it has a handler.
-    fn restore_with_places(&mut self, connection: &mut Connection, record: &Record<'_>, source: Option<&Link>) -> bool {
-        let Some(cluster) = self.endpoint.cluster() else { return false };
-        let is_restored = cluster.restore_places(&self.endpoint, connection.key, record.places, source).is_some()
+    fn restore_with_places(&mut self, connection: &mut Connection, record: &Record<'_>) -> bool {
+        let Some(shards) = self.endpoint.shards() else { return false };
+        let is_restored = shards.restore_places(&self.endpoint, connection.key, record.places).is_some()
             && (connection.has_application() || connection.restore_application(&mut self.cx, record.application));
-        cluster.settle_places(connection);
+        shards.settle_places(connection);
         is_restored
     }
 
@@ -148,28 +144,26 @@ impl Partition {
     pub(in crate::partition) fn watch_arrival(&mut self, key: Key) {
         self.review_soon();
         let name = self.name_of(key);
-        self.with_moves(|this, cluster, moves| this.review_arrivals(cluster, moves, name..=name));
+        self.with_moves(|this, _, moves| this.review_arrivals(moves, name..=name));
     }
 
-    /// The names that the peer has not retired. `None` if one of them may have been forgotten by its issuer, or be
-    /// unknown to that gateway's next process.
-    pub(super) fn names_kept(&self, arrival: &Arrival, it: &Connection, term: Option<Term>) -> Option<Vec<OldName>> {
+    /// The names that the peer has not retired. `None` if one of them may have been forgotten by its issuer.
+    pub(super) fn names_kept(&self, arrival: &Arrival, it: &Connection) -> Option<Vec<OldName>> {
         let kept = arrival.names.iter().filter(|old| old.below > it.id_sequences().start);
         kept.map(|old| {
-            let is_claimed = term == Some(arrival.term) || old.name.gateway == self.cx.keys.gateway();
-            let left = old.left.checked_sub(self.cx.now - arrival.at).filter(|&left| is_claimed && left > 0)?;
+            let left = old.left.checked_sub(self.cx.now - arrival.at).filter(|&left| left > 0)?;
             Some(OldName { left, ..*old })
         })
         .collect()
     }
 
-    pub(super) fn review_arrivals(&mut self, cluster: &Cluster, moves: &Moves, names: impl RangeBounds<Name>) {
-        let (term, mut decided) = (cluster.view(self.cx.now).map(|view| view.own().term), Vec::new());
+    pub(super) fn review_arrivals(&mut self, moves: &Moves, names: impl RangeBounds<Name>) {
+        let mut decided = Vec::new();
         let is_over = |name: &Name, arrival: &mut Arrival| {
             let Some(connection) = self.connections.get(name.slot).filter(|it| it.key == name.key()) else {
                 return self.endpoint.directory().owner(name.key()).is_none();
             };
-            let kept = self.names_kept(arrival, connection, term);
+            let kept = self.names_kept(arrival, connection);
             let is_over = kept.as_ref().is_none_or(Vec::is_empty);
             decided.extend(is_over.then_some((name.slot, kept.is_some())));
             is_over

@@ -40,9 +40,9 @@ impl Handler for Nobody {
 
 impl Partition {
     /// A relay leaves messages unread while its member is full. In a record that is never answered, nobody would know
-    /// whether the target had published them. Once published they have numbers, by which the home knows repeats.
+    /// whether the target had published them. So they are published, and confirmed, before the record leaves.
     fn publish_unread(&mut self, cluster: &Cluster, key: Key) {
-        cluster.forget_partials(key);
+        cluster.shards().forget_partials(key);
         self.connections.with(&mut self.cx, key.slot, |connection, cx| {
             let _room = LastCall::begin(connection.held());
             connection.streams.offer_unread_again();
@@ -71,9 +71,8 @@ impl Partition {
         let Attempt { cause, link, pass, has_read } = attempt;
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
         let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
-        let term = cluster.view(now).filter(|_| !is_ending && self.connections.holds(key))?.own().term;
-        let barrier = || cluster.shards().map_or(Some(None), |shards| shards.barrier(now).map(Some));
-        barrier()?;
+        let shards = cluster.shards();
+        (!is_ending && self.connections.holds(key) && cluster.view().is_some()).then(|| shards.barrier(now))??;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
         let mut consent = Consent::NotYet;
@@ -98,8 +97,7 @@ impl Partition {
         (may_fit && moves.shares(connection.local_address()) && connection.save_application(&mut application))
             .then_some(())?;
         self.may_leave_in_doubt(connection).then_some(())?;
-        let held_places = cluster.hold_places(key, link)?;
-        let places = &held_places[..];
+        let places = &shards.save_places(key)?[..];
         connection.save(cx, VERSION, None, &mut saved).ok()?;
         let len = Some(application.len() + saved.len() + places.len()).filter(|&len| len <= len_max)?;
         // The peer hears nothing until the whole record has arrived.
@@ -109,15 +107,13 @@ impl Partition {
         }
         // Last, because a member that has passed its limit must have room again before it can pass it anew.
         if !(has_read || is_sealed || places.is_empty()) && connection.streams.with_unread().next().is_some() {
-            // Dropped any later, it would undo what the next try holds.
-            drop(held_places);
-            (!cluster.has_overrun(key)).then(|| self.publish_unread(cluster, key))?;
+            (!shards.has_overrun(key)).then(|| self.publish_unread(cluster, key))?;
             return self.depart(cluster, moves, name, Attempt { has_read: true, ..attempt });
         }
-        (!cluster.has_unread_message(connection)).then_some(())?;
+        (!shards.has_unread_message(connection)).then_some(())?;
 
         let (mut names, count) = match moves.ledger().arrivals.get(&name) {
-            Some(arrival) => (self.names_kept(arrival, connection, Some(term))?, arrival.moves),
+            Some(arrival) => (self.names_kept(arrival, connection)?, arrival.moves),
             None => (Vec::new(), 0),
         };
         // One that has been given no ID here needs no further name, however often it moves.
@@ -139,13 +135,12 @@ impl Partition {
             places,
         };
         // Again, since the handler may have published meanwhile.
-        let mut barrier = barrier()?;
+        let mut barrier = shards.barrier(now)?;
         // The peer hears nothing while the record is held, either.
-        barrier.iter_mut().for_each(|it| it.until = it.until.min(now + micros(self.cx.transport.idle_timeout) / 4));
+        barrier.until = barrier.until.min(now + micros(self.cx.transport.idle_timeout) / 4);
         let reserved = endpoint.directory().register_stand_in(self.cx.rng.next_u64(), self.cx.partition)?;
         let mut ledger = moves.ledger();
-        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, (now, term), reserved, barrier))
-        {
+        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, reserved, barrier)) {
             drop(ledger);
             endpoint.directory().release(reserved);
             return None;
@@ -159,15 +154,13 @@ impl Partition {
             let datagram = Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn };
             self.cx.metrics.count(cluster.relay(name, link.gateway(), record.moves, &datagram));
         }
-        held_places.leave();
         self.release_records(cluster, moves);
         Some(())
     }
 
     /// Sends the held records whose barriers have been passed. One that has waited too long is served here again.
     pub(super) fn release_records(&mut self, cluster: &Cluster, moves: &Moves) {
-        let Some(shards) = cluster.shards() else { return };
-        let (withdrawn, holds_more) = moves.ledger().release(shards, self.cx.now);
+        let (withdrawn, holds_more) = moves.ledger().release(cluster.shards(), self.cx.now);
         self.moving.next_release = if holds_more { self.cx.now + RELEASE_EVERY } else { Instant::NEVER };
         for held in withdrawn {
             let Some(departure) = moves.ledger().take_withdrawn(&held) else { continue };
@@ -203,8 +196,7 @@ impl Partition {
             let error = Code::INTERNAL_ERROR.because("the connection could not be restored after a refused move");
             return self.make_last_calls(departure, ConnectionError::Failed(error));
         };
-        cluster.release_places(record.places);
-        moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record, departure.term));
+        moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record));
         self.lodge(connection, record.allowance);
     }
 
@@ -234,7 +226,6 @@ impl Partition {
 
     fn make_last_calls(&mut self, departure: &Departure, error: ConnectionError) {
         self.cx.metrics.count(Metric::ClusterMovesLost);
-        self.endpoint.cluster().into_iter().for_each(|cluster| cluster.release_places(departure.record().places));
         let key = self.claim_slot(departure);
         let prepare = |_: &Self, connection: &mut Connection| {
             connection.cold.set_passage((error == ConnectionError::MoveUnanswered).then_some(Passage::Unanswered));
@@ -243,8 +234,6 @@ impl Partition {
         };
         match self.load_record(key, &departure.record(), None, prepare) {
             Some(mut connection) => {
-                let places = departure.record().places;
-                self.endpoint.cluster().into_iter().for_each(|cluster| cluster.leave_places_behind(key, places));
                 let cx = &mut self.cx;
                 connection.leave_tables(cx);
                 _ = catch_unwind(AssertUnwindSafe(move || connection.tell_only_handler(cx, error)));

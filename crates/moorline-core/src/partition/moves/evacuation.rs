@@ -133,8 +133,8 @@ impl Partition {
 
     /// A few siblings that may have places, with their loads. The first is the better of two that are drawn.
     pub(super) fn draw_targets(&mut self, cluster: &Cluster, moves: &Moves) -> Vec<(u16, u16)> {
-        let Some(view) = cluster.view(self.cx.now) else { return Vec::new() };
-        let drawn = view.members().choose_multiple(&mut self.cx.rng, 4).map(|peer| peer.gateway);
+        let Some(view) = cluster.view() else { return Vec::new() };
+        let drawn = view.members().choose_multiple(&mut self.cx.rng, 4).map(|id| id.number);
         let prospect = |gateway| Some((gateway, moves.ledger().prospect(cluster, gateway, self.cx.now)?));
         let mut targets = Vec::from_iter(drawn.filter_map(prospect));
         targets.first_chunk_mut::<2>().into_iter().for_each(|two| two.sort_by_key(|&(_, prospect)| prospect));

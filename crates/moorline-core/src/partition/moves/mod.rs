@@ -17,7 +17,6 @@ use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// Less than the time by which a gateway is out before its judges say so.
 const REVIEW_EVERY: Micros = 50 * MILLISECOND;
 /// When there are only names to forget.
 const SLOW_REVIEW_EVERY: Micros = SECOND;
@@ -104,7 +103,7 @@ impl Partition {
 
     /// Every member is told where the names are whose issuer is out.
     pub(super) fn any_sibling(&mut self) -> Option<u16> {
-        let view = self.endpoint.cluster().filter(|it| it.has_control()).and_then(|it| it.view(self.cx.now));
+        let view = self.endpoint.cluster().and_then(Cluster::view);
         let mut others = match view {
             Some(view) => BTreeSet::from_iter(view.gateways()),
             None => self.cx.siblings.keys().copied().collect(),
@@ -149,17 +148,13 @@ impl Partition {
     fn review_moves(&mut self, cluster: &Cluster, moves: &Moves) {
         let now = self.cx.now;
         moves.ledger().review(cluster, now, self.name_lifetime());
-        let mut targets = moves.ledger().awaited_targets();
-        // Not under the ledger's lock, since it takes others.
-        targets.retain(|&gateway| !cluster.may_return(&self.endpoint, gateway));
-        let may_return = |gateway| !targets.contains(&gateway);
-        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime(), may_return);
+        let unanswered = moves.ledger().recall(cluster, now, self.name_lifetime());
         unanswered.into_iter().for_each(|departure| self.give_back(&departure));
         if self.endpoint.evacuation().is_some_and(|it| it.has_served_out()) {
             // By then no refusal could save the connection, and a dead target must not hold the exit for ever.
             self.give_back_after(micros(self.cx.transport.idle_timeout));
         }
-        self.review_arrivals(cluster, moves, ..);
+        self.review_arrivals(moves, ..);
         self.review_wishes(cluster, moves);
         moves.publish_promises();
         let ledger = moves.ledger();
@@ -187,8 +182,8 @@ impl Partition {
         self.with_moves(|this, cluster, moves| match note {
             Note::Event(event) => {
                 moves.ledger().on_event(&event, this.cx.now);
-                // A review looks at every member, and the other events come once for each.
-                if matches!(event, Event::In(_) | Event::Out(_) | Event::Left(_) | Event::Plan) {
+                // A review looks at every member, and links' events come once for each.
+                if event == Event::Plan {
                     moves.ledger().review(cluster, this.cx.now, this.name_lifetime());
                 }
             }
@@ -250,10 +245,7 @@ impl Partition {
         let (Some(shared), Some(cluster)) = (self.moves(), self.endpoint.cluster()) else { return false };
         let (name, own, is_relayed) = (Name::from(id), self.cx.keys.gateway(), moves_min > 0);
         // Only the issuer hears of every move.
-        let issuer_knows_better = || {
-            name.gateway != own
-                && cluster.view(self.cx.now).is_some_and(|it| it.gateways().any(|it| it == name.gateway))
-        };
+        let issuer_knows_better = || name.gateway != own && cluster.view().is_some_and(|it| it.has(name.gateway));
         let place = shared.ledger().places.find(name);
         match place {
             Some((Place::Here(key), _)) => return self.deliver(key, datagram, Some(id)),

@@ -113,7 +113,7 @@ impl Partition {
         self.moving.has_had_place |= places > 0 && !self.moving.wishes.is_empty();
         for target in [Some(link.gateway()), None] {
             while places > 0
-                && let Some(pass) = cluster.view(self.cx.now).and_then(|view| moves.ledger().pass_for(link, &view))
+                && let Some(pass) = cluster.view().and_then(|view| moves.ledger().pass_for(link, &view))
                 && let Some(name) = self.moving.untried.get_mut(&target).and_then(|names| names.pop_front())
             {
                 let Some(wish) = self.moving.wishes.get_mut(&name).filter(|it| it.target == target) else { continue };

@@ -17,7 +17,7 @@ impl Rooms {
         // Reports must not pile up behind a shard that answers nothing.
         let is_stalled = self.shard(id).is_probed;
         let Some(room) = self.find(id).filter(|_| !is_stalled) else { return };
-        let lag = Lag { least: room.group.standing().least_lag.unwrap_or(0), is_full: room.is_backed_up };
+        let lag = Lag { least: room.group.least_lag().unwrap_or(0), is_full: room.is_backed_up };
         if room.needs_report() || lag != Lag::default() {
             room.reported = lag;
             let mut command = Vec::new();

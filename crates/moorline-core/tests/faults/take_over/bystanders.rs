@@ -1,11 +1,9 @@
-//! What a take-over does not pause or pass on: a thread that posts, and the gateway's place in its cluster.
+//! What a take-over does not pause: a thread that posts, and handshakes that were abandoned.
 
-use super::{Scene, gateway};
+use super::Scene;
 use crate::harness::*;
-use moorline_core::keys::Identity;
 use moorline_core::{ConnectionRef, Handler, Poster, Service, Turn};
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Waker};
@@ -110,34 +108,6 @@ fn late_posts_past_half_of_the_memory_budget_reset_their_stream() {
     scene.world.run_for(SECOND);
     assert_eq!((new.total(Metric::StreamOverflows), phone.error(), late.settle()), (1, None, 0));
     assert!(matches!(phone.read_end(StreamId(0)), Some(Err(moorline_core::ReadError::Reset(_)))));
-}
-
-/// A known issue: the successor starts without leases.
-#[test]
-#[should_panic(expected = "the successor was out")]
-fn a_take_over_leaves_its_gateway_in_the_cluster() {
-    let mut scene = Scene::bare(0, Arc::new(gateway::Gateway), |setup| {
-        (setup.identity, setup.cluster) = (Identity::Numbered(0), Some(Default::default()));
-    });
-    let siblings = [1, 2].map(|number| {
-        scene.world.add_server(|setup| {
-            (setup.identity, setup.cluster) = (Identity::Numbered(number), Some(Default::default()));
-        })
-    });
-    let hosts = [scene.gateway, siblings[0], siblings[1]];
-    let list = HashMap::from_iter((0..).zip(hosts.map(|host| scene.world[host].address)));
-    hosts.iter().for_each(|&host| scene.world[host].endpoint.set_siblings(list.clone()));
-    let sees_all = |world: &World, host: HostId| {
-        world[host].endpoint.cluster().unwrap().view(world.now).is_some_and(|view| view.members().len() == 3)
-    };
-    scene.world.expect(5 * SECOND, |world| hosts.iter().all(|&host| sees_all(world, host)));
-
-    scene.deploy();
-    let (successor, committed) = (scene.gateway, scene.world.now);
-    scene.world[successor].endpoint.set_siblings(list);
-    scene.world.expect(5 * SECOND, |world| sees_all(world, successor));
-    let out = scene.world.now - committed;
-    assert!(out <= 150 * MS, "the successor was out for {out} µs");
 }
 
 #[test]

@@ -4,7 +4,7 @@ mod rate;
 mod seated;
 
 use super::reply::{Calls, Pending};
-use super::{NO_ROOMS, Refusal, RequestId, Shared, Terms};
+use super::{Refusal, RequestId, Shared, Terms};
 use crate::wire::{self, Broken, CODE_AGAIN, CODE_BROKEN, Cause, DOWN_BODY_MAX, Down, Join, PLAYER_MAX, Up};
 use bytes::Bytes;
 use moorline::{SendError, StreamId, Turn};
@@ -317,9 +317,6 @@ impl Session {
 
     fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: (&Join, u64), terms: Terms) -> Step {
         let Login::Passed { instance, player } = &self.login else { unreachable!("a join waits for the login") };
-        if !turn.has_rooms() {
-            return Step::end(Cause::Denied, NO_ROOMS);
-        }
         let seated = Seated::take(turn, stream, player, *instance, join, terms);
         seated.map_or(Step::TryAgain, |seated| Step::Become(Role::Seated(seated)))
     }

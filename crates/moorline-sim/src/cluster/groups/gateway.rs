@@ -162,9 +162,6 @@ impl Handler for Relay {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> bool {
-        for party in self.gateway.journal.open().parties.iter_mut().filter(|it| it.phone == Some(self.phone)) {
-            party.accepted_before_move = party.accepted.len();
-        }
         out.push(self.gateway.host.0);
         out.extend(self.members.iter().flat_map(|(stream, (party, _))| put([stream.0 as usize, *party])));
         true

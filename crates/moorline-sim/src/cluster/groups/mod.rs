@@ -3,8 +3,8 @@
 //! Every seed is judged by the `rules`, on one log for each group, and on what is left once everybody has gone. A mild
 //! one has only what must lose no member.
 
+mod copies;
 mod gateway;
-mod keepers;
 mod message;
 mod one_fault;
 mod orders;
@@ -20,7 +20,6 @@ pub use scene::{Layout, Scene};
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
-use crate::cluster::Layer;
 use crate::run::panics;
 use crate::world::{HostId, MS, SECOND};
 use moorline_core::{Metric, Micros};
@@ -101,26 +100,24 @@ enum Weather {
     Succession,
     Split,
     Orphans,
-    /// Harsh, with gateways that keep no second copy.
-    Unkept,
     TwoFaults,
     Zone,
 }
 
-/// The kinds of seeds that [`run_groups_on`] plays.
+/// The kinds of seeds that [`run_groups`] plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// See [`run_groups`].
+    /// Mild or harsh weather, with faults of every kind.
     Mixed,
-    /// See [`run_lapses`].
+    /// Harsh weather, in which most faults are gateways that are paused for long and return.
     Lapses,
-    /// See [`run_one_fault`].
+    /// Exactly one kill, pause or cut.
     OneFault,
-    /// See [`run_succession`].
+    /// One such fault while shards change their copies.
     Succession,
-    /// See [`run_split`].
+    /// One pause or cut that takes several gateways, or heavy loss.
     Split,
-    /// See [`run_orphans`].
+    /// One copy is away while another dies, with more faults around that.
     Orphans,
     /// Two of a room's copies fail at once, among five gateways or more. That may cost only their own members.
     TwoFaults,
@@ -128,8 +125,8 @@ pub enum Mode {
     Zone,
 }
 
-/// Runs one seed on either layer. The last two modes need a control.
-pub fn run_groups_on(layer: Layer, mode: Mode, seed: u64) -> Report {
+/// Runs one seed of a cluster's groups. The same seed always gives the same report.
+pub fn run_groups(mode: Mode, seed: u64) -> Report {
     let forced = match mode {
         Mode::Mixed => None,
         Mode::Lapses => Some(Weather::Harsh),
@@ -140,53 +137,13 @@ pub fn run_groups_on(layer: Layer, mode: Mode, seed: u64) -> Report {
         Mode::TwoFaults => Some(Weather::TwoFaults),
         Mode::Zone => Some(Weather::Zone),
     };
-    run(layer, seed, forced)
-}
-
-/// Runs one seed of a cluster's groups. The same seed always gives the same report.
-pub fn run_groups(seed: u64) -> Report {
-    run(Layer::Judges, seed, None)
-}
-
-/// The same. Its weather is harsh, and most of its faults are gateways that go out and return.
-pub fn run_lapses(seed: u64) -> Report {
-    run(Layer::Judges, seed, Some(Weather::Harsh))
-}
-
-/// The same, with exactly one kill, pause or cut.
-pub fn run_one_fault(seed: u64) -> Report {
-    run(Layer::Judges, seed, Some(Weather::OneFault))
-}
-
-/// The same, with one such fault while rooms change their keepers.
-pub fn run_succession(seed: u64) -> Report {
-    run(Layer::Judges, seed, Some(Weather::Succession))
-}
-
-/// The same, with one pause or cut that takes several gateways, or with heavy loss.
-pub fn run_split(seed: u64) -> Report {
-    run(Layer::Judges, seed, Some(Weather::Split))
-}
-
-/// The same, with a keeper that is away while the other dies, and more faults around that.
-pub fn run_orphans(seed: u64) -> Report {
-    run(Layer::Judges, seed, Some(Weather::Orphans))
-}
-
-/// The same in harsh weather, where all pose as the release before. So a log has one copy, and is handed over whole.
-pub fn run_unkept(seed: u64) -> Report {
-    run(Layer::Judges, seed, Some(Weather::Unkept))
-}
-
-fn run(layer: Layer, seed: u64, forced: Option<Weather>) -> Report {
-    let is_unkept = forced == Some(Weather::Unkept);
-    let has_lapses = forced == Some(Weather::Harsh) || seed % 10 == 9 || is_unkept && seed % 2 == 1;
+    let has_lapses = forced == Some(Weather::Harsh) || seed % 10 == 9;
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers) = (pick(&mut rng, &[3, 4, 5, 6]), pick(&mut rng, &[1, 2, 3]));
     let weather = pick(&mut rng, &[Weather::Planned, Weather::Planned, Weather::Breaks]);
     let weather = if rng.random_ratio(3, 5) { Weather::Harsh } else { weather };
     let weather = if weather == Weather::Planned && seed % 4 == 3 { Weather::Overloaded } else { weather };
-    let weather = if is_unkept { Weather::Harsh } else { forced.unwrap_or(weather) };
+    let weather = forced.unwrap_or(weather);
     // Enough to lose two, or three.
     let gateways = match weather {
         Weather::Orphans | Weather::TwoFaults => 5 + gateways % 2 * 2,
@@ -201,16 +158,9 @@ fn run(layer: Layer, seed: u64, forced: Option<Weather>) -> Report {
         "seed {seed}: {weather:?}, moves {has_moves}, tight {is_tight}, {gateways} gateways, {workers} workers\n"
     );
     let mut run = Run {
-        scene: Scene::on(
+        scene: Scene::new(
             seed,
-            Layout {
-                layer,
-                gateways,
-                zones,
-                workers,
-                memory_budget: if is_tight { 1 << 20 } else { 1 << 30 },
-                idle_timeout,
-            },
+            Layout { gateways, zones, workers, memory_budget: if is_tight { 1 << 20 } else { 1 << 30 }, idle_timeout },
         ),
         seed,
         rng,
@@ -222,13 +172,8 @@ fn run(layer: Layer, seed: u64, forced: Option<Weather>) -> Report {
         trace,
     };
     run.scene.site.wires.borrow_mut().has_detours = seed.is_multiple_of(3);
-    if is_unkept {
-        run.scene.pose_as_last_release();
-    }
     let (verdict, panic) = panics::watch(|| run.play());
-    let mut reached = std::mem::take(&mut run.scene.record().reached);
-    reached.insert("a log went to a newcomer", run.scene.count(Metric::ClusterLogsHandedOver));
-    reached.insert("a log was dropped by a home that was out", run.scene.count(Metric::ClusterLogsLost));
+    let reached = std::mem::take(&mut run.scene.record().reached);
     Report { violation: panic.or(verdict.and_then(Result::err)), reached, trace: run.trace }
 }
 
@@ -239,7 +184,7 @@ struct Run {
     weather: Weather,
     has_moves: bool,
     has_lapses: bool,
-    /// Memory is so short that a home may keep too little for a member that moves.
+    /// Memory is so short that a leader may keep too little for a member that moves.
     is_tight: bool,
     abdicated: Vec<HostId>,
     trace: String,
@@ -486,27 +431,25 @@ impl Run {
         }
         if self.weather != Weather::Harsh {
             self.scene.record().judge_senders()?;
-            self.scene.record().judge_every_call()?;
         }
         self.judge_leftovers()
     }
 
     fn judge_leftovers(&mut self) -> Verdict {
         self.scene.gateways.iter().for_each(|&host| self.drain(host));
-        // A ledger keeps a room for a while after a member has moved, or its gateway has ended. The logs of shards never end.
-        let has_shards = self.scene.site.layer() == Layer::Control;
+        // A ledger keeps a room for a while after a member has moved, or its gateway has ended.
         let has_rooms = |scene: &Scene| scene.gateways.iter().any(|&it| !scene.site.cluster(it).logs_kept().is_empty());
         for _ in 0..ROOM_KEPT_MAX / SECOND {
-            self.scene.run_for(SECOND * u64::from(has_shards && has_rooms(&self.scene)))?;
+            self.scene.run_for(SECOND * u64::from(has_rooms(&self.scene)))?;
         }
         self.scene.run_for(8 * SECOND)?;
-        let mut left = [Metric::ClusterGroups, Metric::ClusterLogs, Metric::HeldBytes].map(|it| self.scene.count(it));
+        let mut left = [Metric::ClusterGroups, Metric::HeldBytes].map(|it| self.scene.count(it));
         let in_logs = Vec::from_iter(self.scene.gateways.iter().map(|&it| self.scene.site.cluster(it).bytes_in_logs()));
         demand!(in_logs.iter().all(|&bytes| bytes <= TABLES_MAX), "group leak", "empty logs hold {in_logs:?} bytes");
-        (left[1], left[2]) = (left[1] * u64::from(!has_shards), left[2].abs_diff(in_logs.iter().sum()));
-        demand!(left == [0; 3], "group leak", "these groups, logs and bytes are left: {left:?}");
-        let keeper = self.scene.gateways.iter().find(|&&host| !self.scene.site.cluster(host).logs_kept().is_empty());
-        demand!(keeper.is_none(), "group leak", "{keeper:?} still has a copy of a log");
+        left[1] = left[1].abs_diff(in_logs.iter().sum());
+        demand!(left == [0; 2], "group leak", "these groups and bytes are left: {left:?}");
+        let holder = self.scene.gateways.iter().find(|&&host| !self.scene.site.cluster(host).logs_kept().is_empty());
+        demand!(holder.is_none(), "group leak", "{holder:?} still has a copy of a log");
         let stayer = self.scene.gateways.iter().find(|&&host| !self.scene.site.world[host].endpoint.may_exit());
         demand!(stayer.is_none(), "group stall", "{stayer:?} cannot exit");
         Ok(())

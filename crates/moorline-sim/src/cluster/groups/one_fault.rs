@@ -30,7 +30,7 @@ pub(super) enum Fault {
 impl Run {
     pub(super) fn play_one_fault(&mut self) -> Verdict {
         debug_assert_eq!(self.weather, Weather::OneFault);
-        // A cluster may need all its judges until it has had them for a while.
+        // A cluster may need all its voters until it has had them for a while.
         let calm = self.rng.random_range(2 * SECOND..3 * SECOND);
         self.pass(calm)?;
         let mut hosts = self.scene.gateways.clone();

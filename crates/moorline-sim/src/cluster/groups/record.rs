@@ -80,8 +80,6 @@ pub struct Party {
     pub(super) is_lost: bool,
     pub(super) sent: usize,
     pub(super) accepted: Vec<Accepted>,
-    /// How many of those were accepted before its connection was last saved for another gateway.
-    pub(super) accepted_before_move: usize,
     pub(super) heard: Vec<MessageId>,
 }
 

@@ -11,15 +11,6 @@ type Places = HashMap<MessageId, usize>;
 impl Record {
     /// All must be mended, and have been quiet for long enough that nothing may still be on its way.
     pub(super) fn judge(&self) -> Verdict {
-        self.judge_rooms(false)
-    }
-
-    /// The same while a lost log's keepers are away. What its members said and nobody has heard may wait for them.
-    pub fn judge_without_keepers(&self) -> Verdict {
-        self.judge_rooms(true)
-    }
-
-    fn judge_rooms(&self, may_wait: bool) -> Verdict {
         let mut rooms = BTreeMap::<u64, Vec<usize>>::new();
         for (index, party) in self.parties.iter().enumerate() {
             rooms.entry(party.room).or_default().push(index);
@@ -31,7 +22,7 @@ impl Record {
             self.judge_repeats(member)?;
             for &other in parties.iter().filter(|&&other| other != member) {
                 self.judge_order(member, &places, other)?;
-                self.judge_delivery(member, &places, other, may_wait)?;
+                self.judge_delivery(member, &places, other)?;
             }
         }
         self.judge_places()?;
@@ -107,7 +98,7 @@ impl Record {
         Ok(())
     }
 
-    fn judge_delivery(&self, member: usize, places: &Places, other: usize, may_wait: bool) -> Verdict {
+    fn judge_delivery(&self, member: usize, places: &Places, other: usize) -> Verdict {
         let (party, sender) = (&self.parties[member], &self.parties[other]);
         let Some(greeted_at) = party.greeted_at else { return Ok(()) };
         for (number, message) in sender.accepted.iter().enumerate().filter(|(_, message)| message.at > greeted_at) {
@@ -117,7 +108,6 @@ impl Record {
                 _ if !self.is_live(party) => continue,
                 _ if message.heard_at.is_some() => "group gap",
                 _ if message.is_confirmed => "group confirmation",
-                _ if may_wait && sender.ending == Some(Ending::Lost) => continue,
                 _ if is_kept => "unconfirmed kept",
                 _ => continue,
             };

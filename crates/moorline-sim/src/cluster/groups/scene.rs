@@ -3,9 +3,9 @@
 use super::gateway::{GameServer, Gateway};
 use super::phone::Phone;
 use super::record::{Journal, Record};
-use crate::check::{Verdict, demand};
+use crate::check::Verdict;
 use crate::cluster::moves::FLEET;
-use crate::cluster::{Layer, Site, Wires};
+use crate::cluster::{Site, Wires};
 use crate::world::{Credentials, Datagram, HostId, MS, Network, SECOND};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::{Dial, Instant, Metric, Micros};
@@ -50,8 +50,6 @@ impl Network for Balancer {
 /// What a [`Scene`] begins with.
 #[derive(Clone, Copy)]
 pub struct Layout {
-    /// What says who is in, and so what orders the groups.
-    pub layer: Layer,
     /// How many gateways there are.
     pub gateways: u16,
     /// They are dealt out among so many zones.
@@ -66,8 +64,8 @@ pub struct Layout {
 
 impl Layout {
     /// One zone of gateways that have two workers, and memory to spare.
-    pub fn new(layer: Layer, gateways: u16) -> Self {
-        Self { layer, gateways, zones: 1, workers: 2, memory_budget: 1 << 30, idle_timeout: IDLE_TIMEOUT }
+    pub fn new(gateways: u16) -> Self {
+        Self { gateways, zones: 1, workers: 2, memory_budget: 1 << 30, idle_timeout: IDLE_TIMEOUT }
     }
 }
 
@@ -82,30 +80,13 @@ pub struct Scene {
     processes: BTreeMap<HostId, (u64, GameServer)>,
     memory_budget: u64,
     idle_timeout: Duration,
-    poses_as_last_release: bool,
     journal: Journal,
 }
 
 impl Scene {
     /// The gateways have just started.
-    pub fn new(seed: u64, gateways: u16, workers: usize, memory_budget: u64) -> Self {
-        Self::with_idle_timeout(seed, gateways, workers, memory_budget, IDLE_TIMEOUT)
-    }
-
-    /// The same, with that idle timeout for gateways and phones.
-    pub fn with_idle_timeout(
-        seed: u64,
-        gateways: u16,
-        workers: usize,
-        memory_budget: u64,
-        idle_timeout: Duration,
-    ) -> Self {
-        Self::on(seed, Layout { workers, memory_budget, idle_timeout, ..Layout::new(Layer::Judges, gateways) })
-    }
-
-    /// The same, on either layer.
-    pub fn on(seed: u64, Layout { layer, gateways, zones, workers, memory_budget, idle_timeout }: Layout) -> Self {
-        let (mut site, journal) = (Site::on(layer, seed), Journal::new(seed));
+    pub fn new(seed: u64, Layout { gateways, zones, workers, memory_budget, idle_timeout }: Layout) -> Self {
+        let (mut site, journal) = (Site::new(seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         site.machines.iter_mut().for_each(|machine| machine.zone = machine.number as u8 % zones);
@@ -113,11 +94,9 @@ impl Scene {
             Balancer { pool: gateways.clone(), flows: BTreeMap::new(), wires: site.wires.clone(), severed: Vec::new() };
         let balancer = Rc::new(RefCell::new(balancer));
         site.world.set_network(balancer.clone());
-        let (processes, poses_as_last_release) = Default::default();
-        let mut scene =
-            Self { site, gateways, balancer, processes, memory_budget, idle_timeout, poses_as_last_release, journal };
+        let processes = BTreeMap::new();
+        let mut scene = Self { site, gateways, balancer, processes, memory_budget, idle_timeout, journal };
         for host in scene.gateways.clone() {
-            scene.site.set_list(host, &scene.gateways);
             scene.restart(host);
         }
         scene
@@ -126,12 +105,6 @@ impl Scene {
     /// The plan, and what has come of it.
     pub fn record(&self) -> MutexGuard<'_, Record> {
         self.journal.open()
-    }
-
-    /// For all gateways, and their later processes too.
-    pub(super) fn pose_as_last_release(&mut self) {
-        self.poses_as_last_release = true;
-        self.gateways.iter().for_each(|&host| self.site.cluster(host).pose_as_last_release());
     }
 
     /// Has the balancer use those machines.
@@ -168,14 +141,9 @@ impl Scene {
             setup.config.transport.idle_timeout = self.idle_timeout;
             setup.config.memory_budget = self.memory_budget;
         });
-        if self.poses_as_last_release {
-            self.site.cluster(host).pose_as_last_release();
-        }
         self.processes.insert(host, (process, GameServer::default()));
         let orders = self.record().orders.clone();
-        self.site.cluster(host).watch_entries(Arc::new(move |epoch, offset, has_come, it| {
-            orders.note(process, epoch, offset, has_come, it)
-        }));
+        self.site.cluster(host).watch_entries(Arc::new(move |log, index, it| orders.note(log, index, it)));
     }
 
     pub(super) fn processes_of(&self, hosts: &[HostId]) -> Vec<u64> {
@@ -214,20 +182,6 @@ impl Scene {
         self.gateways.iter().map(|&host| self.site.world[host].count(metric)).sum()
     }
 
-    /// The machine that serves each log, by the group's name.
-    pub fn homes(&self) -> Result<BTreeMap<u64, HostId>, crate::Violation> {
-        let (mut homes, mut logs, now) = (BTreeMap::new(), Vec::new(), self.site.world.now());
-        for &host in self.processes.keys() {
-            for (name, epoch) in self.site.cluster(host).logs_served(Instant(now.0 - self.site.world[host].clock_lag)) {
-                logs.push((name, epoch));
-                let other = homes.insert(name, host);
-                demand!(other.is_none(), "two logs", "at {now:?} {host:?} and {other:?} serve room {name}");
-            }
-        }
-        self.record().note_logs(logs);
-        Ok(homes)
-    }
-
     /// The plan has one log for each shard. That nothing is confirmed in another is judged by the messages' places.
     fn note_shards_logs(&self) {
         let mut record = self.record();
@@ -237,12 +191,9 @@ impl Scene {
     }
 
     /// The live machines that have a copy of that group's log.
-    pub fn keepers(&self, name: u64) -> Vec<HostId> {
-        if self.site.layer() == Layer::Control {
-            let is_named = |host: &HostId| self.site.row(name).names(self.site.cluster(*host).id());
-            return self.processes.keys().copied().filter(is_named).collect();
-        }
-        self.processes.keys().copied().filter(|&host| self.site.cluster(host).logs_kept().contains(&name)).collect()
+    pub fn copies(&self, name: u64) -> Vec<HostId> {
+        let is_named = |host: &HostId| self.site.row(name).names(self.site.cluster(*host).id());
+        self.processes.keys().copied().filter(is_named).collect()
     }
 
     /// Lets `span` pass, and returns the first rule that is broken.
@@ -257,10 +208,7 @@ impl Scene {
             self.run_game_servers();
             self.site.run_for(TICK.min(end - self.site.world.now()))?;
             self.record().violation.clone().map_or(Ok(()), Err)?;
-            match self.site.layer() {
-                Layer::Judges => _ = self.homes()?,
-                Layer::Control => self.note_shards_logs(),
-            }
+            self.note_shards_logs();
         }
         Ok(is_done(self))
     }

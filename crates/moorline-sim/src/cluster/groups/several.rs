@@ -18,7 +18,7 @@ impl Run {
     pub(super) fn play_two_faults(&mut self) -> Verdict {
         self.await_copies()?;
         let room = self.scene.record().plan.rooms[0];
-        let mut victims = self.scene.keepers(room);
+        let mut victims = self.scene.copies(room);
         victims.shuffle(&mut self.rng);
         let faults = Vec::from_iter(victims[..2].iter().map(|&victim| (victim, pick(&mut self.rng, &FAULTS))));
         self.play_faults(&faults)

@@ -1,7 +1,6 @@
 //! Which phones a fault has touched. No other may lose its connection.
 
 use super::{IDLE_TIMEOUT, PhoneRecord, Scene};
-use crate::cluster::Layer;
 use crate::world::HostId;
 use moorline_core::Micros;
 
@@ -16,7 +15,6 @@ pub(super) struct Harm {
     pub blocked: [Micros; 2],
     /// The gateways that have had its handler or its record since the last look.
     pub visited: Vec<HostId>,
-    pub was_unsettled: bool,
     /// Its connection had ended at the last look, so no later fault explains that.
     is_final: bool,
 }
@@ -35,8 +33,6 @@ impl Scene {
     }
 
     pub(super) fn note_harm(&mut self, span: Micros) {
-        let terms_ended = self.gateways.iter().map(|&host| (host, self.site.terms_ended(host))).collect();
-        let terms_before = std::mem::replace(&mut self.terms_ended, terms_ended);
         let world = &self.site.world;
         let is_dead = |host| !self.site.machine(host).is_alive || world[host].endpoint.is_shut_down();
         let is_ending = |&&host: &&HostId| is_dead(host) || !world[host].endpoint.is_accepting();
@@ -55,16 +51,12 @@ impl Scene {
             let is_cut = |from| way.iter().any(|&to| from != to && wires.faults.get(&(from, to)) == Some(&None));
             let is_blocked = balancer.tunnels.get(&host).is_some_and(|&until| world.now() < until)
                 || way.iter().any(|&it| is_dead(it) || world[it].paused || is_cut(it));
-            let (is_unsettled, harm) = (phone.is_unsettled(), &mut phone.harm);
+            let harm = &mut phone.harm;
             harm.blocked = harm.blocked.map(|it| it + span * Micros::from(is_blocked));
-            let visited = std::mem::replace(&mut harm.visited, holder.into_iter().chain(phone.sent_by).collect());
-            let has_gone_out = self.site.layer() == Layer::Judges
-                && visited.iter().any(|it| terms_before.get(it) != self.terms_ended.get(it));
-            let was_unsettled = std::mem::replace(&mut harm.was_unsettled, is_unsettled);
+            harm.visited = holder.into_iter().chain(phone.sent_by).collect();
             harm.is_final = phone.end.is_some() || phone.was_accepted && harm.visited.is_empty();
             harm.excuse = match () {
                 () if harm.excuse.is_some() => continue,
-                () if has_gone_out && was_unsettled => Some("excused: its gateway went out before it had settled"),
                 // A grant can outlive its gateway.
                 () if phone.given_back.is_some() && world.now() - self.last_ending.get() < IDLE_TIMEOUT => {
                     Some("excused: its target had just ended")

@@ -16,7 +16,7 @@ pub use scene::{IDLE_TIMEOUT, Scene};
 use crate::Report;
 use crate::check::{Verdict, demand};
 use crate::choice::{Weighted, pick};
-use crate::cluster::{Layer, Site};
+use crate::cluster::Site;
 use crate::run::panics;
 use crate::world::{Datagram, HostId, MS, SECOND};
 use moorline_core::cluster::ClusterSetup;
@@ -99,17 +99,12 @@ const OF_RAFT: [(Fault, usize); 3] = [(Fault::RaftTrouble, 4), (Fault::Remove, 3
 
 /// Runs one seed of moves. The same seed always gives the same report.
 pub fn run_moves(seed: u64) -> Report {
-    run_moves_on(Layer::Judges, seed)
-}
-
-/// The same, on either layer.
-pub fn run_moves_on(layer: Layer, seed: u64) -> Report {
     let mut rng = StdRng::seed_from_u64(seed);
     let (gateways, workers, is_mild) =
         (pick(&mut rng, &[3, 3, 4, 5]), pick(&mut rng, &[1, 2, 3]), rng.random_ratio(1, 3));
     let trace = format!("seed {seed}: mild {is_mild}, {gateways} gateways, {workers} workers\n");
     let handlers_ask = rng.random_ratio(3, 4);
-    let mut run = Run { scene: Scene::on(layer, seed, gateways, workers), rng, is_mild, handlers_ask, trace };
+    let mut run = Run { scene: Scene::new(seed, gateways, workers), rng, is_mild, handlers_ask, trace };
     run.scene.site.wires.borrow_mut().has_detours = seed.is_multiple_of(2);
     run.draw_limits(&mut StdRng::seed_from_u64(seed.rotate_left(32)));
     let (verdict, panic) = panics::watch(|| run.play());
@@ -156,7 +151,7 @@ impl Run {
         self.serve_on(None);
         self.scene.run_for(3 * SECOND)?;
         let mut all = if self.is_mild { MILD.to_vec() } else { [&MILD[..], &HARSH].concat() };
-        all.extend(OF_RAFT.into_iter().filter(|_| self.scene.site.layer() == Layer::Control && !self.is_mild));
+        all.extend(OF_RAFT.into_iter().filter(|_| !self.is_mild));
         let (faults, end) = (Weighted::<Fault>::subset(&mut self.rng, 0.7, &all), self.scene.site.world.now() + STORM);
         while self.scene.site.world.now() < end {
             self.add_phones()?;
@@ -382,9 +377,7 @@ impl Run {
         self.mend();
         self.scene.site.wires.borrow_mut().loss = 0.0;
         self.scene.run_for(IN_WITHIN)?;
-        if self.scene.site.layer() == Layer::Control {
-            self.check_resets()?;
-        }
+        self.check_resets()?;
         self.scene.record().plan.is_quiet = true;
         self.scene.run_for(if self.is_mild { IN_WITHIN } else { IDLE_TIMEOUT })?;
         self.check_phones(false)?;

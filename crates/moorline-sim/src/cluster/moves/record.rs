@@ -80,24 +80,13 @@ pub struct PhoneRecord {
     pub(super) exposed: BTreeSet<Vec<u8>>,
     /// A gateway has had a handler for it.
     pub(super) was_accepted: bool,
-    /// The sequence numbers that gateways have issued, those from before its present holder, and those that they know to be retired.
-    issued: BTreeSet<u64>,
-    issued_earlier: BTreeSet<u64>,
-    known_retired: BTreeSet<u64>,
     pub(super) harm: Harm,
 }
 
 impl PhoneRecord {
     pub(super) fn on_new_holder(&mut self, host: HostId) {
         self.harm.visited.push(host);
-        if std::mem::replace(&mut self.was_accepted, true) {
-            self.issued_earlier.extend(std::mem::take(&mut self.issued).into_iter().chain([0]));
-            self.harm.was_unsettled = true;
-        }
-    }
-
-    pub(super) fn is_unsettled(&self) -> bool {
-        !self.issued_earlier.is_subset(&self.known_retired)
+        self.was_accepted = true;
     }
 
     pub(super) fn has_retired(&self, id: &[u8]) -> bool {
@@ -167,27 +156,12 @@ struct GatewayTap {
     unproven: Option<Vec<u64>>,
 }
 
-impl GatewayTap {
-    fn note_ids(&self, route: Route, frames: &[u8], is_sent: bool) {
-        let (mut record, mut reader) = (self.journal.open(), Reader::new(frames));
-        let Some(phone) = HostId::owning(route.remote.ip()).and_then(|it| record.phones.get_mut(&it)) else { return };
-        if !is_sent {
-            phone.harm.blocked[1] = 0;
-        }
-        while let Ok(frame) = Frame::parse(&mut reader) {
-            match frame {
-                Frame::NewConnectionId { sequence, .. } if is_sent => _ = phone.issued.insert(sequence),
-                Frame::RetireConnectionId(sequence) if !is_sent => _ = phone.known_retired.insert(sequence),
-                _ => {}
-            }
-        }
-    }
-}
-
 impl Tap for GatewayTap {
     fn on_event(&mut self, _: Instant, event: TapEvent<'_>) {
-        if let TapEvent::Sent(packet) | TapEvent::Received(packet) = &event {
-            self.note_ids(packet.route, packet.frames, matches!(event, TapEvent::Sent(_)));
+        if let TapEvent::Received(packet) = &event
+            && let Some(phone) = HostId::owning(packet.route.remote.ip())
+        {
+            self.journal.open().phones.entry(phone).and_modify(|it| it.harm.blocked[1] = 0);
         }
         let (route, numbers) = match (event, &mut self.unproven) {
             (TapEvent::Sent(packet), Some(unproven)) if packet.level == Level::OneRtt => {

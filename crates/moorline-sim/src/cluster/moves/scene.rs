@@ -4,7 +4,7 @@ use super::app::{Gateway, Phone};
 use super::network::{Balancer, FLEET};
 use super::record::{Journal, Record};
 use crate::check::{Verdict, demand};
-use crate::cluster::{Layer, Site};
+use crate::cluster::Site;
 use crate::world::{Credentials, Datagram, HostId, MS, SECOND};
 use moorline_core::driver::{EndpointSetup, Replay};
 use moorline_core::tls::ClientTls;
@@ -32,35 +32,20 @@ pub struct Scene {
     /// The `connections_max` of the processes that these machines start from now on.
     pub limits: BTreeMap<HostId, u32>,
     journal: Journal,
-    /// By machine, at the last look for harm.
-    pub(super) terms_ended: BTreeMap<HostId, u64>,
     pub(super) last_ending: Cell<Instant>,
 }
 
 impl Scene {
     /// The gateways have just started.
     pub fn new(seed: u64, gateways: u16, workers: usize) -> Self {
-        Self::on(Layer::Judges, seed, gateways, workers)
-    }
-
-    /// The same, on either layer.
-    pub fn on(layer: Layer, seed: u64, gateways: u16, workers: usize) -> Self {
-        let (mut site, journal) = (Site::on(layer, seed), Journal::new(seed));
+        let (mut site, journal) = (Site::new(seed), Journal::new(seed));
         site.workers = workers;
         let gateways = Vec::from_iter((0..gateways).map(|number| site.add(number)));
         let balancer = Rc::new(RefCell::new(Balancer::new(&site, gateways.clone(), journal.clone())));
         site.world.set_network(balancer.clone());
-        let mut scene = Self {
-            site,
-            gateways,
-            balancer,
-            limits: BTreeMap::new(),
-            journal,
-            terms_ended: BTreeMap::new(),
-            last_ending: Cell::default(),
-        };
+        let mut scene =
+            Self { site, gateways, balancer, limits: BTreeMap::new(), journal, last_ending: Cell::default() };
         for host in scene.gateways.clone() {
-            scene.site.set_list(host, &scene.gateways);
             scene.site.world[host].clock_lag = (30 + u64::from(host.0) * 337 % 960) * SECOND;
             scene.restart(host, |_| {});
         }

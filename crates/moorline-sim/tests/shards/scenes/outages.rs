@@ -9,12 +9,12 @@ fn a_listener_whose_gateway_is_paused_for_less_than_its_idle_timeout_hears_all_t
     for span in [14, 25] {
         let mut stage = Stage::new();
         let (speaker, listener) = (stage.member(1), stage.member(0));
-        stage.pause_home(true);
+        stage.pause_leader(true);
         for _ in 0..span {
             assert!(speaker.say(b"1"));
             stage.run(SECOND);
         }
-        stage.pause_home(false);
+        stage.pause_leader(false);
         stage.run(4 * SECOND);
         assert_eq!((listener.heard(), listener.ending()), ("1".repeat(span), None), "after {span} s");
     }
@@ -41,12 +41,12 @@ fn a_move_may_take_longer_than_a_room_keeps_its_history() {
 fn a_member_may_be_told_to_move_as_its_gateway_returns_from_a_long_pause() {
     let mut stage = Stage::new();
     let (speaker, mover) = (stage.member(1), stage.member(0));
-    stage.pause_home(true);
+    stage.pause_leader(true);
     for _ in 0..20 {
         assert!(speaker.say(&[b'.'; 30_000]));
         stage.run(SECOND);
     }
-    stage.pause_home(false);
+    stage.pause_leader(false);
     for _ in 0..200 {
         _ = mover.server().run(|turn| turn.move_to_gateway(2));
         stage.run(10 * MS);

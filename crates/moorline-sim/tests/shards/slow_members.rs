@@ -1,0 +1,95 @@
+//! A member is slow only beside a real member, on any gateway, and only while it is not catching up.
+
+use crate::stage::{Player, Stage};
+use moorline_core::{Micros, ReadError};
+use moorline_sim::world::{Costs, MS, SECOND};
+use rayon::prelude::*;
+
+pub const TOO_SLOW: Option<Result<(), ReadError>> = Some(Err(ReadError::Reset(1)));
+
+pub fn reader(stage: &mut Stage, gateway: usize, pace: usize) -> Player {
+    let player = stage.member(gateway);
+    player.ends().pace = Some(pace);
+    player
+}
+
+/// A game server on gateway 2, which makes up for what it was refused.
+#[derive(Default)]
+pub struct Speaker {
+    due: usize,
+    said: usize,
+}
+
+impl Speaker {
+    pub fn speak(&mut self, stage: &mut Stage, per_second: usize, span: Micros) {
+        for _ in 0..span / (5 * MS) {
+            self.due += per_second / 200;
+            while self.said < self.due && stage.group(2).publish(&[b'.'; 2500]).is_ok() {
+                self.said += 2500;
+            }
+            stage.run(5 * MS);
+        }
+    }
+}
+
+#[test]
+fn a_burst_resets_no_member_that_is_as_far_as_any_other() {
+    for gateways in [&[1][..], &[0, 1]] {
+        let mut stage = Stage::new();
+        let readers = Vec::from_iter(gateways.iter().map(|&gateway| reader(&mut stage, gateway, 2_000_000)));
+        stage.group(2).publish(&vec![b'.'; 8 << 20]).unwrap();
+        stage.run(6 * SECOND);
+        readers.iter().for_each(|it| assert_eq!((it.ending(), it.heard().len()), (None, 8 << 20)));
+    }
+}
+
+#[test]
+fn a_member_that_catches_up_on_what_a_paused_leader_kept_back_is_not_reset() {
+    for (pace, ending) in [(2_150_000, None), (2_000_000, TOO_SLOW)] {
+        let (mut stage, mut speaker) = (Stage::new(), Speaker::default());
+        let (member, _quick) = (reader(&mut stage, 1, pace), stage.member(1));
+        speaker.speak(&mut stage, 2_000_000, SECOND);
+        stage.pause_leader(true);
+        speaker.speak(&mut stage, 2_000_000, 600 * MS);
+        stage.pause_leader(false);
+        speaker.speak(&mut stage, 2_000_000, 12 * SECOND);
+        assert_eq!(member.ending(), ending);
+    }
+}
+
+/// The room must go on. Returns how many members were reset as too slow.
+fn shrink_a_log_on_a_slow_gateway(start: Micros) -> usize {
+    let mut stage = Stage::new();
+    stage.run(start);
+    let behind = [(); 8].map(|()| reader(&mut stage, 1, 100_000));
+    stage.group(2).publish(&vec![b'.'; 4_000_000]).unwrap();
+    stage.run(2 * SECOND);
+    stage.occupy(1, 55);
+    let gateway = &mut stage.site.world[stage.gateways[1]];
+    (gateway.costs, gateway.slowdown) = (Costs::GATEWAY, 300);
+    behind.iter().for_each(|it| it.ends().pace = None);
+    let (ahead, mut speaker) = (stage.member(0), Speaker::default());
+    for _ in 0..2 {
+        let heard = ahead.heard().len();
+        speaker.speak(&mut stage, 500_000, 2500 * MS);
+        assert!(ahead.heard().len() > heard, "the room stood still");
+    }
+    assert!(behind.iter().all(|it| [None, TOO_SLOW].contains(&it.ending())), "a member has ended otherwise");
+    behind.iter().filter(|it| it.ending() == TOO_SLOW).count()
+}
+
+#[test]
+fn a_room_goes_on_while_one_gateways_log_shrinks_to_a_bound_that_was_cut() {
+    let lost = (0..24u64).into_par_iter().map(|start| shrink_a_log_on_a_slow_gateway(start * 37 * MS));
+    assert_eq!(lost.sum::<usize>(), 0);
+}
+
+#[test]
+fn a_member_that_trails_one_on_another_gateway_is_reset_but_not_for_a_game_server() {
+    for (has_company, ending) in [(false, None), (true, TOO_SLOW)] {
+        let mut stage = Stage::new();
+        let (slow, _quick) = (reader(&mut stage, 1, 200_000), has_company.then(|| stage.member(0)));
+        Speaker::default().speak(&mut stage, 500_000, 8 * SECOND);
+        assert_eq!(slow.ending(), ending);
+    }
+}
