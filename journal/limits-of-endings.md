@@ -1,7 +1,7 @@
 # Limits of endings
 
 Each of these was a known issue. Each section says what was fixed, and why the rest cannot be. Another model checked these arguments by reading, and repeated no run. It accepted known-8 as quinn's bug, pages-4 as Firefox's, known-6 as a limit, and partings-3 on one gateway as a stated limit.
-It did not accept known-13, since a client's single close and an abort's three repeats were choices, nor the stream that Firefox drops, which had been seen only once. The first has since been fixed, and the second reproduced.
+It did not accept known-13, since a client's single close and an abort's three repeats were choices, nor the stream that Firefox drops, which had been seen only once. The first has since been fixed, and the second reproduced. A third model accepted both, by reading.
 
 ## known-13: a lost close
 

@@ -1,6 +1,6 @@
 # Limits of peers and hosts
 
-Each of these was a known issue. A model wrote the arguments, and none counts until another has checked it.
+Each of these was a known issue. A model wrote the arguments, and another checked them by reading. It [refused two, and half of two more](#what-the-second-reader-refused), which stay among the known issues.
 
 ## Other programs' bugs
 
@@ -8,9 +8,9 @@ Each of these was a known issue. A model wrote the arguments, and none counts un
 
 | Known issue | Evidence |
 |---|---|
-| pages-2: cancelled downloads stall a Firefox session | With `cancel`, Firefox 140 and 157 send no STOP_SENDING within 5 s of `cancel()`, and Chromium 156 sends one. A server that is not told cannot tell that download from one whose reader has paused, and the credit that it has used is the browser's to return. |
+| pages-2: cancelled downloads stall a Firefox session | With `cancel`, Firefox 140 and 157 send no STOP_SENDING within 5 s of `cancel()`, and Chromium 156 sends one. A server that is not told cannot tell that download from one whose reader has paused, and the credit that it has used is the browser's to return. That this credit causes the stall is inferred. |
 | pockets-1: a busy Chromium page misses a reset | With `reset`, Chromium 156 acknowledged 600 resets, and 40 of its page's reads still waited 12 s later. With the resets 300 ms later, none did. [Against our server](bugs/pockets-1-page-misses-a-reset.md) it was 43. |
-| known-22: Chromium gives up after 6 s, or at one ICMP message | [Its own log](outside-check-of-0.2.0.md) names both: "Network blackhole detected", and `ERR_CONNECTION_REFUSED`. In the first no packet of ours reaches it, and in the second our process is dead. Both end in an error. |
+| known-22: Chromium gives up after 6 s, or at one ICMP message | [Its own log](outside-check-of-0.2.0.md) names both: "Network blackhole detected", and `ERR_CONNECTION_REFUSED`. In the first no packet of ours reaches it, and in the second the message comes from the kernel of a crashed gateway that forwarded for a living one. A firewall rule stops it. Both end in an error. |
 | known-23: Chromium's renderer crashes in a drain | [A null pointer, at one instruction](outside-check-of-0.2.0.md), in 2 of 4 runs. No packet may crash a page. The trigger is not traced, so we know of no way round it but the page's own close. |
 
 ## Limits
@@ -40,3 +40,12 @@ The phone cannot know that it misses anything without sending, which is a keep-a
 **A slow room notices a dead gateway late.** A dead gateway sends nothing, and so does a living one in a quiet room. To tell them apart within a time T, some packet must pass in each T. Coming back takes about 0.65 s, so 1.5 s needs one in each 0.85 s.
 Two players who each speak once a second, at random, leave a longer pause after 18% of their messages. Filling those adds over a fifth to their packets, where rooms may add a tenth. In a slower room it keeps the radio awake.
 Only the application knows whether that is worth it, and it says so by `set_keep_alive`.
+
+## What the second reader refused
+
+| Argument | Why it fails, and the cure to try |
+|---|---|
+| known-27, work of over a second | It assumes one commit for all. The old process lives on, so it could serve that connection by way of its successor, and pass it once it is parked. The wait for a held stream is a limit. |
+| The slow room | It holds for a lone gateway or a dead path. In a cluster the siblings know of the death within a second, and could tell the phone on an idle second connection, or from a shared address. |
+| dials-2 | The resets are alike, but the phone then dials that gateway. The handshake could name the gateway's incarnation, and a changed one would send the phone to the next. |
+| known-29 | A helper process could do the disk's writes. Or the successor could start on plain sockets and take the queues later, and an abstract socket tells dying from living across PID namespaces. |

@@ -2,7 +2,7 @@
 
 These arguments are a model's. Another model checked their first form, and accepted none whole:
 
-- known-4's loss is a limit, but its silence was a choice. The successor now tells its application.
+- known-4's loss is a limit, but its silence was a choice. The successor now tells its application, and a third model has accepted the rest, by reading.
 - ledges-10 was no limit, and [is fixed](bugs/ledges-10-late-backlog-resets.md).
 - known-59's argument refutes one cure. Parked bytes could go to shared memory as they are parked. It stays among the known issues.
 
