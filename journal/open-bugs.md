@@ -16,8 +16,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | vigils-2 | A gateway that is cut off loses its phones' … | `a_gateway_that_is_cut_off_loses_no_message_if_all_others_are_stopped_at_once`, `an_ended_log_waits_for_a_gateway_that_is_cut_off_if_its_holders_started_after_the_cut` |
 | annals-1 | In a cluster that is short of CPU, with … | Case `annals-1` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3`. [A limit](limits-of-raw-groups.md), by a proof. |
-| known-4 | A replaced process loses what it has yet to … | Case `known-4` |
-| known-6 | Firefox drops a stream that the server opens while … | **None.** It was seen once. The rest of known-6 is [a limit](limits-of-endings.md). |
 
 ## Wrong answers
 
@@ -30,7 +28,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | tallies-1 | If a gateway with over 16 KiB of a … | `nor_does_it_pass_a_backlog_that_is_too_long_to_take_along` |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
 | diaries-2 | Behind a slow link, or after its gateway's pause … | `a_member_gets_nothing_that_another_gateway_had_confirmed_before_it_joined` |
-| known-13 | A peer that loses a client's close, an abort … | `a_quiet_peer_that_loses_a_close_still_gets_its_code` |
 | known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
 ## One stranger harms others
@@ -40,7 +37,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ledgers-3 | The first second of a flood of abandoned handshakes … | `nor_do_they_behind_a_deep_queue` |
 | known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
 | known-37 | No budget counts handshakes once they are admitted, links' … | `they_do_so_when_others_take_memory_after_them`, for the handshakes |
-| known-34 | A start with an empty state directory holds a … | `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` |
 
 ## Overload
 
@@ -65,25 +61,18 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| pages-2 | A Firefox page that cancels 25 MB of downloads … | Case `pages-2` |
-| pockets-1 | A busy Chromium page can miss a reset that … | Case `pockets-1` |
 |  | A gateway that loses half of its packets stalls … | `a_gateway_that_loses_half_of_its_packets_holds_up_no_room_elsewhere` |
 | reckoners-1 | On links with a 40 ms round trip and … | **None.** |
 | surges-5 | Streams that poll `try_send` in frames of 50 ms … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
 | known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | dials-11 | After new addresses, a phone whose UDP drops large … | `and_on_a_longer_path` |
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
-| known-55 | If a quiet phone's port changes just before an … | `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage` |
-| dials-10 | If its ferry runs on Linux before 6.15, or … | Case `dials-10`, on such a system |
-| known-54 | After an outage, a quinn phone with a full … | Case `first-data-cut`, `heavy-loss`, `held-finished` |
 | rooms-8 | A long message holds up the other rooms on … | `another_room_on_its_link_goes_on` |
 |  | On a link between gateways with a round trip … | `a_member_behind_a_slow_link_is_greeted_within_two_and_a_half_round_trips` |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
 | tallies-5 | A member whose move has no answer gets code … | `a_member_whose_move_has_no_answer_keeps_its_place_in_a_loud_room` |
 |  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`. **None** is expected to fail for the pause: a copy drops a silent gateway's feed after 10 s while memory is short, and after 2 s once no history is left. |
 |  | While a shard to which a gateway has published … | **None** is expected to fail. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
-| known-22 | Chromium ends a session after 6 s without an … | **None.** [The outside check](outside-check-of-0.2.0.md#the-first-run) showed it. |
-| known-23 | Chromium 156 can crash a page whose dozens of … | **None.** 2 of 4 runs of `testbed/cluster/faults.py all_leave --handles` showed it in 0.2.0. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
 |  | With a `receive_limit` and a slow receive rate, a … | **None.** A simulated run showed it with a limit of 128 KiB, 1,000 bytes a second, and five streams of 20,000-byte messages. |
@@ -107,11 +96,9 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | sextons-1 | If a whole cluster is stopped while phones talk … | **None.** |
 | known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
 | known-26 | A cluster's first start that takes over 6 s … | `nor_does_one_that_takes_ten_seconds` |
-| known-27 | A process that is replaced or drained waits while … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection`, `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream` |
-| relays-3 | A member that `restore` does not rejoin gets a … | **None.** The case in the freeze is fixed. |
+| known-27 | In a take-over, work of over a second costs … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
 | known-59 | Megabytes of parked state that change just before the … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |
-| known-63 | Tasks that publish through a full `Group` lose their … | `tasks_that_publish_through_the_group_keep_their_places_in_line` |
 | known-29 | A gateway that is killed on a frozen disk … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
 
 ## Clients
@@ -122,6 +109,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | wakers-1 | A failover on TCP can skip a healthy first … | **None.** |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
+|  | A session in a slow room notices a dead … | **None.** [A cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |
 | checks-2 | If only a route's way up dies, a watched … | Case `checks-2` |
 | known-62 | A client whose chain is over 8 KiB never … | `a_client_with_a_large_chain_resumes` |
@@ -132,5 +120,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 ## Expected failures with no row
 
 `halves_of_different_connections_are_not_parked_together` and `a_member_is_not_parked_with_another_stream` test a documented panic. So do two tests of `moorline-patience`.
+
+These show limits [of peers and hosts](limits-of-peers-and-hosts.md) or [of paths](limits-of-paths.md): `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream`, `tasks_that_publish_through_the_group_keep_their_places_in_line`,
+`a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` and `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage`.
 
 Silent phones that restart hints missed in [one run of the audit](words-and-hooks.md#the-audits-unjudged-rules) have no row, since the likely cause was reverted.
