@@ -27,6 +27,9 @@ mod node;
 pub mod operator;
 mod orders;
 mod peers;
+#[cfg(any(test, feature = "fuzzing"))]
+#[doc(hidden)]
+pub mod properties;
 mod raft;
 mod repairs;
 mod search;

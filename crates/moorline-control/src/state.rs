@@ -270,7 +270,7 @@ impl State {
 
     /// Returns whether the news followed this version.
     pub fn merge(&mut self, news: News) -> bool {
-        if !(news.since..news.version).contains(&self.version()) {
+        if !(news.since..news.version).contains(&self.version()) || news.rows.iter().any(|it| it.0 >= news.shards) {
             return false;
         }
         let plan = Arc::make_mut(&mut self.plan);

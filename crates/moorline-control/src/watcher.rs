@@ -29,6 +29,8 @@ const DEAF_AFTER_BEATS: u32 = 4;
 const LATELY: Duration = Duration::from_secs(1);
 /// A recovery is refused until nobody has had a leader for this long.
 pub const LEADERLESS_FOR: Duration = Duration::from_secs(5);
+/// Repairs seldom take longer.
+const UNSETTLED_FOR: Duration = Duration::from_secs(10);
 /// It keeps a beat to a few datagrams. The rest go once these are listed.
 const READY_MAX: usize = 400;
 const SAVE_BOOK_EVERY: Duration = Duration::from_millis(500);
@@ -333,6 +335,13 @@ impl Watcher {
         if now.has_leader {
             Self::warn_of_stranded_shards(node);
         }
+        let is_held_up = now.has_leader && !now.is_settled && self.began.elapsed() > UNSETTLED_FOR;
+        if is_held_up && lock(&self.heard).was_admitted && node.peers.is_time_to_warn("unsettled") {
+            tracing::warn!(
+                "this gateway is not ready until the cluster has replaced its missing votes and copies. See `moorline \
+                 cluster status`, and look for overload or a cut"
+            );
+        }
         let is_unreached = now.has_leader && node.known.borrow().version() == 0;
         let since = self.note_unreached(is_unreached);
         if since.is_some_and(|at| at.elapsed() > 2 * LATELY) && node.peers.is_time_to_warn("unreached") {
@@ -347,12 +356,15 @@ impl Watcher {
             };
             let silent =
                 Vec::from_iter(node.search.voters().disks.into_iter().filter(|&it| !self.hears_voter(it)).map(name));
-            tracing::warn!(
-                "the cluster has no leader, so no fault is repaired. It needs most of its {} voters, and these do not \
-                 answer: {}. Start them. If their disks are lost, use `moorline cluster recover`",
-                now.voters,
-                silent.join(", ")
-            );
+            let (voters, silent, has_most) = (now.voters, silent.join(", "), 2 * silent.len() < now.voters);
+            let cause = match has_most {
+                true => format!("Most of its {voters} voters answer: look for a cut between them, or a lack of CPU"),
+                false => format!(
+                    "It needs most of its {voters} voters, and these do not answer: {silent}. Start them. If their \
+                     disks are lost, use `moorline cluster recover`"
+                ),
+            };
+            tracing::warn!("the cluster has no leader, so no fault is repaired. {cause}");
         }
     }
 }

@@ -3,7 +3,7 @@
 mod host;
 
 pub use host::Host;
-#[cfg(test)]
+#[cfg(any(test, feature = "fuzzing"))]
 pub use host::Identity;
 
 use crate::message::{Answer, Beat, Led, Question, Request, Stamp};

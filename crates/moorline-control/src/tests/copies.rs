@@ -103,7 +103,7 @@ fn a_copy_does_not_replace_an_original_that_pauses_for_a_moment() {
     assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
 }
 
-/// It cannot be told from a disk that has moved: see journal/old-disks.md.
+/// It cannot be told from a disk that has moved: see journal/limits-of-control.md.
 #[test]
 #[should_panic(expected = "two processes are listed with one number")]
 fn a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number() {

@@ -213,3 +213,24 @@ fn voters_that_are_restored_together_lead_nobody() {
         assert!(voters[..2].iter().all(|&it| world.process(it).plan.is_none()), "{was_watcher_a_member}");
     }
 }
+
+/// It cannot be told from a power cut: see journal/limits-of-control.md.
+#[test]
+#[should_panic(expected = "the last admission is forgotten")]
+fn nor_do_they_while_all_that_know_better_are_away() {
+    let mut world = World::cluster(3);
+    let backups = [0, 1].map(|it| copy_disk(&world.machines[it].disk, empty_disk()));
+    world.grow(1);
+    let last = world.id(3);
+    world.has_one_order = false;
+    world.all().into_iter().for_each(|it| world.kill(it));
+    for (machine, backup) in backups.into_iter().enumerate() {
+        world.machines[machine].disk = backup;
+        world.start(machine);
+    }
+    world.run(3000);
+    assert!(
+        world.process(0).plan.as_ref().is_none_or(|it| it.member(last).is_some()),
+        "the last admission is forgotten"
+    );
+}

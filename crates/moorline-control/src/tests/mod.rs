@@ -3,6 +3,7 @@
 
 mod chaos;
 mod copies;
+mod damage;
 mod disks;
 mod faults;
 mod founding;

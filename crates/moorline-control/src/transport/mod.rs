@@ -5,5 +5,7 @@ mod network;
 mod pieces;
 mod rpc;
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) use datagram::Keys;
 pub(crate) use network::{Network, Udp};
 pub(crate) use rpc::{Failure, Rpc};
