@@ -27,6 +27,9 @@ twice a second, so hints return when there is room.
 The lab's `frozen_disk` freezes a real ext4 image. c359ef6 never frees its address. Now the gateway serves again after SIGKILL
 and after SIGTERM.
 
+A cluster's `cluster.redb` fell into the same trap at first. With its filesystem frozen, a killed voter kept its three UDP sockets, and its successor failed with "address in use". With redb on such a thread it keeps none, and a successor with another directory is ready.
+The stuck thread keeps that file's lock until the thaw.
+
 ## Traps
 
 - **Such a thread must not log.** The subscriber's descriptor is not in its table, or is the number of the hint file. It leaves

@@ -1,6 +1,6 @@
 # What no control plane can tell
 
-Each limit here is two runs that look the same to the gateway that must decide, and that need opposite decisions. Silence is all that a dead gateway sends, and a cut can imitate any silence.
+Each limit here, but the last, is two runs that look the same to the gateway that must decide, and that need opposite decisions. Silence is all that a dead gateway sends, and a cut can imitate any silence.
 
 ## A copied disk whose original nobody can reach
 
@@ -10,6 +10,9 @@ Each limit here is two runs that look the same to the gateway that must decide, 
 
 The new process reads the same bytes in both runs, inode numbers and times included, and its machine's ID is new in both. It and the others receive the same datagrams, none of them A's.
 So whatever admits it in the first run admits it in the second. Waiting longer changes nothing, since the cut may last longer. If A was the only voter, the copy leads, as the moved disk must.
+
+That rests on a choice: a moved disk keeps its place with no operator. A design could take any disk at a new address for an empty one, and ask for `recover` if most voters had moved.
+But a full clone, with A's address and machine ID behind a cut, is the same as a restart for every design.
 
 A could end itself when it hears no majority. But a gateway's own connections must not depend on the cluster, and a sole voter always hears its majority.
 
@@ -41,6 +44,9 @@ A new log is right in the first run. In the second it drops confirmed messages w
 | Another disk has C's port, in the same boot of the same kernel and network namespace | Sound, and not built. It covers only a wiped directory, and no power cut. |
 | C restarts, or the machine's owner says that it has ended | These are what the cluster waits for. A cloud's hook for a terminated machine can run `moorline cluster remove`. |
 
+This holds for logs in memory. Copies on disk would bring A and B back whole, for [about 200 MB/s of synced writes](in-sync-copies.md) on each gateway.
+That `/readyz` says 200 meanwhile is a choice: the rooms wait on every gateway alike, so failing it would only take the other rooms away too.
+
 `status`, the log and the alert on `shards_stranded` each say to start or remove the silent gateways, and the first two name them.
 
 ## Resets after a restart beside a silent gateway
@@ -56,6 +62,7 @@ This is a limit of moves that two gateways commit alone, and not of every design
 | design | price |
 |---|---|
 | Sync each move to the source's disk first | A sync in every move, no move while a disk is frozen, and nothing gained after a wipe. |
+| Note each move in the restart hints first, with no sync | The cheapest, and the one to build. It covers every restart without a reboot. A thread writes the hints, so each move would wait for it, and none would happen while the disk is frozen. |
 | Tell the voters of each move first | Every move waits for the Raft group, and none happens without a majority. |
 | A short lease, after which S closes what it has adopted | [Phones would depend on the Raft group.](numbers-and-leases.md) |
 
@@ -64,4 +71,4 @@ The cost today is time: stock phones end by their idle timeout. Sessions dial ag
 ## An order that is sent to the wrong gateway
 
 An order is now signed for one process, so it is served once at most. But someone on the path can still carry the whole exchange to another gateway that has the same keyring.
-The operator proves only the keyring, and address translation does the same thing legitimately. So clusters that share a keyring trust each other's operators.
+The operator proves only the keyring, and address translation does the same thing legitimately. This is a choice, and no limit: `remove` and `recover` could take the cluster's ID from the operator, and sign it. Until they do, give each cluster its own keyring.

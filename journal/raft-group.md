@@ -82,6 +82,23 @@ A gateway that advertised a wrong address was admitted, and logged nothing. A pr
 `recover` empties every row, so all rooms begin again. Keeping the rows looked kinder. But the lost voters may have dropped a copy and gone on confirming, and that copy would then continue the log with messages missing.
 Members and numbers are kept, since any gateway may still have connections. Survivors that hear of a recovery drop their logs even if they are a sound majority, so it asks all that it can reach first, and the operator must name each silent voter.
 
+## Growing and shrinking
+
+`testbed/cluster/idle.py` grew an idle cluster from 3 gateways, on one machine, with a debug build and a load average of 40 to 160 on 32 cores. So these are upper bounds, of one run each. CPU is the whole process's.
+
+| gateways | all ready after | % of a core: leader, voter, other | a killed follower is out, and replaced | the leader |
+|---|---|---|---|---|
+| 4 | 0.3 s | 5.8, 4.9, 3.2 | 0.32 s, 0.9 s | 0.55 s, 0.7 s |
+| 16 | 0.7 s | 6.7, 5.0, 2.5 | 0.36 s, 0.5 s | 0.57 s, 0.8 s |
+| 40 | 1.9 s | 9.4, 7.3, 2.3 | 0.39 s, 0.6 s | 0.81 s, 2.0 s |
+| 100, before [the cure for late answers](control-traffic.md#late-answers) | 57 s | No leader when asked, 30, 7.0 | 0.43 s, 0.7 s | 0.56 s, 0.7 s |
+
+Each process held 52 to 92 MiB. Stopping 60 of the 100 at once took 3.4 s, and each further step down to 3 took 1.1 s. All exited with 0, and none was left silent.
+
+**A hundred have not been shown to work well.** In two runs after that cure they were not all ready within 120 s. In the second, with a load average of 340, forty took 43 s too.
+The processes then probably had less CPU than they need when idle, and a voter's share was no larger than a watcher's. Raft's messages wait in one queue with the beats, and its timeouts are fixed, so such voters elect no leader.
+Whether that is the whole cause needs a quiet machine. If it is, serve Raft's messages first, or lengthen the beat as the cluster grows.
+
 ## Against the manuals
 
 openraft 0.10.2's pages on reused IDs, the order of writes, parallel changes of voters, borrowed metrics and restoring a snapshot were read against the code, and so were redb 5's on repair. Nothing had to change.
