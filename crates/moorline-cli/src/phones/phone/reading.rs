@@ -178,7 +178,7 @@ impl Phone {
                     // A quiet room was not apart before the kill.
                     let kills = self.world.targets.iter().filter_map(|it| Some(it.history.lock().kills.last()?.start));
                     let since = kills.fold(stream.heard, Micros::max);
-                    matches.lock().on_left(self.part, Some((Loss::Home, since)));
+                    matches.lock().on_left(self.part, Some((Loss::Log, since)));
                 }
             }
             End::Reset(code) => {
