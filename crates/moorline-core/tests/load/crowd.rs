@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use moorline_core::driver::EndpointSetup;
-use moorline_core::{Dial, Handler, Member, StreamWriter, Turn};
+use moorline_core::{Dial, Handler, Member, Side, StreamWriter, Tap, TapEvent, TapFactory, Turn};
 use moorline_sim::world::{Costs, Threads};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -10,6 +10,43 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A message is the time at which it was sent, a request to the gateway, and an argument.
 const MESSAGE_LEN: usize = 24;
+
+/// What the gateway's work costs.
+#[derive(Clone, Copy)]
+pub struct Prices {
+    /// A datagram that is dropped unopened costs only its reading.
+    costs: Costs,
+    open_ns: u64,
+    /// Handling a message and sealing its echo, however many share a packet.
+    message_ns: u64,
+}
+
+impl Prices {
+    /// A real worker's, from `journal/bounded-queue.md`.
+    pub const MEASURED: Self =
+        Self { costs: Costs { receive_ns: 800, send_ns: 4_800, ..Costs::GATEWAY }, open_ns: 1_100, message_ns: 400 };
+    /// An echo costs the same, but opening is free and a full packet saves nothing.
+    pub const BY_MESSAGE: Self =
+        Self { costs: Costs { receive_ns: 1_000, ..Costs::GATEWAY }, open_ns: 0, message_ns: 1_500 };
+}
+
+/// Charges for each packet that is opened. A handshake's price includes its own.
+#[derive(Clone)]
+struct Opening(Threads, Prices);
+
+impl TapFactory for Opening {
+    fn open(&self, _: Side, _: &[u8]) -> Option<Box<dyn Tap>> {
+        Some(Box::new(self.clone()))
+    }
+}
+
+impl Tap for Opening {
+    fn on_event(&mut self, _: Instant, event: TapEvent<'_>) {
+        if matches!(event, TapEvent::Received(packet) if packet.level == Level::OneRtt) {
+            self.0.spend(self.1.open_ns);
+        }
+    }
+}
 
 /// What a phone asks of the gateway with each message, besides its echo.
 #[derive(Clone, Copy, Default)]
@@ -31,15 +68,14 @@ pub enum Request {
 /// Request 3 opens two streams and leaves their writers here. Request 4 wants no echo. Request 7 only joins a group.
 type Writers = Arc<Mutex<Vec<StreamWriter>>>;
 
-struct Echo(Threads, Writers, Option<Member>);
+struct Echo(Threads, Writers, Option<Member>, Prices);
 
 impl Handler for Echo {
     fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], _: bool) -> usize {
         let (messages, _) = data.as_chunks::<MESSAGE_LEN>();
         for message in messages {
             let [_, request, argument] = [0, 1, 2].map(|index| u64::from_ne_bytes(message.as_chunks().0[index]));
-            // Opening a packet is charged here, so that reading one and setting it aside costs only the reading.
-            self.0.spend(1_500 + if request == 1 { argument * 1000 } else { 0 });
+            self.0.spend(self.3.message_ns + if request == 1 { argument * 1000 } else { 0 });
             if request == 2 {
                 turn.set_allowance(Some(argument as u16));
             }
@@ -184,31 +220,42 @@ pub fn gateways_with_setup(
     starts: u64,
     change: impl Fn(&mut EndpointSetup),
 ) -> impl Iterator<Item = World> {
+    gateways_at(Prices::MEASURED, slowdown, starts, change)
+}
+
+pub fn gateways_at(
+    prices: Prices,
+    slowdown: u64,
+    starts: u64,
+    change: impl Fn(&mut EndpointSetup),
+) -> impl Iterator<Item = World> {
     (0..starts).map(move |start| {
-        let mut world = gateway_with_setup(slowdown, &change);
+        let mut world = start_gateway(prices, slowdown, Writers::default(), &change);
         world.run_for(start * 137 * MS);
         world
     })
 }
 
 pub fn gateway_with_writers(slowdown: u64, writers: Writers) -> World {
-    start_gateway(slowdown, writers, |_| {})
+    start_gateway(Prices::MEASURED, slowdown, writers, |_| {})
 }
 
 pub fn gateway_with_setup(slowdown: u64, change: impl FnOnce(&mut EndpointSetup)) -> World {
-    start_gateway(slowdown, Writers::default(), change)
+    start_gateway(Prices::MEASURED, slowdown, Writers::default(), change)
 }
 
-fn start_gateway(slowdown: u64, writers: Writers, change: impl FnOnce(&mut EndpointSetup)) -> World {
+fn start_gateway(prices: Prices, slowdown: u64, writers: Writers, change: impl FnOnce(&mut EndpointSetup)) -> World {
     let mut world = World::new();
     let (tls, threads) = (world.credentials.server().build().unwrap(), world.threads().clone());
     world.add_server(|setup| {
         setup.partitions = 1;
+        setup.taps = Some(Arc::new(Opening(threads.clone(), prices)));
         change(setup);
-        setup.server = Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone(), None))));
+        setup.server =
+            Some((tls, Arc::new(move |_: &mut Turn<'_>| Echo(threads.clone(), writers.clone(), None, prices))));
     });
     world.add_client(|_| {});
-    (world[SERVER].costs, world[SERVER].slowdown) = (Costs { receive_ns: 1_000, ..Costs::GATEWAY }, slowdown);
+    (world[SERVER].costs, world[SERVER].slowdown) = (prices.costs, slowdown);
     world.recording = false;
     world
 }

@@ -107,6 +107,8 @@ fn a_surge_ends_no_connection_whose_whole_window_waits_for_its_turns() {
             setup.config.memory_budget = 2 << 20;
         });
         let crowds = [(400, 40.0), (20, 400.0)].map(|(phones, rate)| (dial_crowd(&mut world, phones, 0.0), rate));
+        // Cheaper messages would be answered, or wait in the phones.
+        crowds.iter().for_each(|(crowd, _)| crowd.record().request = Request::Work(2));
         crowds.iter().for_each(|(crowd, rate)| crowd.record().per_second = *rate);
         world.run_for(15 * SECOND);
         crowds.iter().for_each(|(crowd, _)| crowd.record().per_second = 0.0);

@@ -97,7 +97,7 @@ fn a_stated_allowance_also_holds_a_flow_below_its_habit() {
 fn a_match_that_begins_beside_a_few_hogs_is_on_time_unaided() {
     let mut world = gateway(10);
     let hogs = dial_crowd(&mut world, 10, 3000.0);
-    hogs.record().request = Request::Work(2);
+    hogs.record().request = Request::Work(3);
     world.run_for(SECOND);
     let players = dial_crowd(&mut world, 10, 40.0);
     world.run_for(2 * SECOND);
@@ -138,7 +138,7 @@ fn players_keep_their_delay_beside_large_rooms_that_grow_loud_slowly() {
 fn a_player_that_asks_less_than_each_hog_gets_is_on_time_even_after_a_loud_start() {
     let mut world = gateway(10);
     let (_quiet, hogs) = (dial_crowd(&mut world, 400, 4.0), dial_crowd(&mut world, 20, 1000.0));
-    hogs.record().request = Request::Work(2);
+    hogs.record().request = Request::Work(3);
     let players = dial_crowd(&mut world, 10, 1000.0);
     world.run_for(SECOND);
     players.record().per_second = 60.0;
@@ -154,7 +154,7 @@ fn a_handshake_waits_for_others_only_on_a_full_worker_that_is_set_to_gather_them
     for gathers in [false, true] {
         let mut world = gateway_with_setup(4, |setup| setup.config.gather_handshakes = gathers);
         let crowd = dial_crowd(&mut world, 400, 0.0);
-        let [busy, full] = [45.0, 74.0].map(|per_second| {
+        let [busy, full] = [50.0, 83.0].map(|per_second| {
             crowd.record().per_second = per_second;
             world.run_for(3 * SECOND);
             let (began, app) = (world.now, world.dial());

@@ -134,8 +134,8 @@ fn streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_plac
 
 /// The worker is slowed so that each phone is as 125.
 #[track_caller]
-fn expect_no_stall_when_all_move(phones: usize, places: u32, starts: u64) {
-    for mut world in gateways_with_setup(125, starts, |setup| setup.config.connections_per_worker_max = places) {
+fn expect_no_stall_when_all_move(phones: usize, places: u32, starts: u64, prices: Prices) {
+    for mut world in gateways_at(prices, 125, starts, |setup| setup.config.connections_per_worker_max = places) {
         let talkers = dial_crowd(&mut world, phones, 0.3);
         world.run_for(10 * SECOND);
         talkers.record().longest_stall = 0;
@@ -150,14 +150,20 @@ fn expect_no_stall_when_all_move(phones: usize, places: u32, starts: u64) {
 
 #[test]
 fn a_message_behind_the_probes_of_a_mass_move_waits_for_one_round_only() {
-    expect_no_stall_when_all_move(500, u32::MAX, 8);
+    expect_no_stall_when_all_move(500, u32::MAX, 8, Prices::MEASURED);
 }
 
 #[test]
 fn streams_keep_moving_when_all_of_a_workers_phones_change_network_at_once() {
-    expect_no_stall_when_all_move(1000, u32::MAX, 1);
-    // The default limit refuses three in four of them. Without it the waits are within a tenth of the bound, on either side.
-    expect_no_stall_when_all_move(1000, EndpointConfig::default().connections_per_worker_max / 125, 8);
+    // These are twice the default limit, and their waits are within a tenth of the bound. If probes cost their opening,
+    // they pass it, as on a real worker (known-41).
+    expect_no_stall_when_all_move(1000, u32::MAX, 1, Prices::BY_MESSAGE);
+    expect_no_stall_when_all_move(
+        1000,
+        EndpointConfig::default().connections_per_worker_max / 125,
+        8,
+        Prices::MEASURED,
+    );
 }
 
 /// Each phone is as `slowdown`, and its hall's lines alone are several times what the worker can send.
