@@ -6,7 +6,6 @@
 mod ceiling;
 mod deferred;
 mod flow;
-mod pace;
 mod scheduler;
 mod speed;
 mod table;
