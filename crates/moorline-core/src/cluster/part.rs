@@ -151,7 +151,7 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
     transport.stream_window = super::link::QUEUED_MAX as u32;
     transport.datagram_size_max =
         (players.transport.datagram_size_max - LINK_OVERHEAD as u16).max(DATAGRAM_SIZE_MIN as u16);
-    (transport.accept_datagrams, transport.spares_probes) = (false, false);
+    (transport.accept_datagrams, transport.is_link) = (false, true);
     // A link is probed while it is in use, and when its sibling goes out. An idle one need not wake both ends.
     (transport.idle_timeout, transport.keep_alive) = (Duration::from_secs(3600), Some(Duration::from_secs(1200)));
     // Keel would take a busy sibling's delay for a queue of the link's own (journal/bugs/overload-loses-rooms.md).

@@ -34,6 +34,7 @@ metrics! {
     Handshakes "handshakes_in_progress" "Handshakes begun and not finished.",
     HeldBytes "held_bytes" "Memory of stream buffers and waiting datagrams, which counts against the budget.",
     LoadPermille "load_permille" "Thousandths of the time that the worker was busy.",
+    ActiveConnections "active_connections" "Connections that had a turn in the last half second.",
     QueueDelayMicros "queue_delay_microseconds" "How long work has lately waited for the worker.",
     CertificateExpiry "certificate_expiry_timestamp_seconds" "The Unix time at which the first certificate of a server's chain expires. 0 on a client, or with a resolver.",
     SocketBufferBytes "socket_buffer_bytes" "What the kernel lets wait in the worker's socket: 16 MiB unless the system caps it.",

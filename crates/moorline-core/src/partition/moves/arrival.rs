@@ -23,7 +23,9 @@ impl Partition {
             return 0;
         }
         let free = self.places().saturating_sub(self.endpoint.directory().connections());
-        self.ask_service(|service| service.room_for_moves()).unwrap_or(0).min(free as usize) as u32
+        // Workers are balanced, so this one's load speaks for all.
+        let in_time = self.connections.scheduler.room(self.connections.len()).saturating_mul(self.cx.partitions);
+        self.ask_service(|service| service.room_for_moves()).unwrap_or(0).min(free as usize).min(in_time) as u32
     }
 
     pub(super) fn ask_service<T>(&self, question: impl FnOnce(&dyn Service) -> T) -> Option<T> {

@@ -2,7 +2,7 @@
 
 use crate::Partition;
 use crate::partition::tuning::*;
-use crate::{Instant, Micros, SECOND};
+use crate::{Instant, Metric, Micros, SECOND};
 use rand::Rng;
 
 /// Bounds the search for connections that are worth a move.
@@ -85,6 +85,10 @@ impl Partition {
         // once heavy flows wait a whole round.
         let behind = WIDE_IMBALANCE_PERMILLE * delay.min(LATE) / LATE
             + WIDE_IMBALANCE_PERMILLE * delay.min(HEAVY_ROUND) / HEAVY_ROUND;
+        // One with too many active connections refuses newcomers, so it passes some on although it is on time.
+        let scheduler = &self.connections.scheduler;
+        let behind = if scheduler.room(1) == 0 { 2 * WIDE_IMBALANCE_PERMILLE } else { behind };
+        self.cx.metrics.set(Metric::ActiveConnections, scheduler.active().into());
         self.cx.usage().load_permille.set(u64::from(self.load.busy_permille) + behind);
         let (now, endpoint) = (self.cx.now, self.endpoint.clone());
         self.upkeep.balance.loads.resize(endpoint.partitions(), 0.0);
