@@ -41,6 +41,33 @@ fn hundreds_of_slow_talkers_are_normal_two_seconds_after_four_times_capacity() {
     expect_normal(&mut world, &talkers, 2 * SECOND);
 }
 
+/// Returns how many of their messages are unanswered after 10 s at six times the capacity, and the gateway.
+fn surge_on_a_path_of(round_trip: Micros) -> (u64, World) {
+    let mut world = gateway(40);
+    world.one_way = round_trip / 2;
+    let talkers = dial_crowd(&mut world, 400, 1.0);
+    world.run_for(SECOND);
+    talkers.record().per_second = 37.5;
+    world.run_for(10 * SECOND);
+    expect_slowed_only(&talkers);
+    (talkers.record().unanswered, world)
+}
+
+#[test]
+fn six_times_the_capacity_is_answered_because_phones_repeat_what_was_dropped_in_full_packets() {
+    let (unanswered, world) = surge_on_a_path_of(RTT);
+    let held = world[SERVER].count(Metric::HeldBytes);
+    assert!(unanswered < 150_000 / 10 && held < 400 * 4_000, "{unanswered} messages and {held} bytes wait");
+}
+
+/// Each ACK follows several messages that were already on their way.
+#[test]
+fn a_thinned_queue_keeps_the_acks_of_a_phone_that_is_far_away() {
+    let (_, world) = surge_on_a_path_of(120 * MS);
+    let [dropped, timeouts] = [Metric::DroppedOverload, Metric::ProbeTimeouts].map(|it| world[SERVER].count(it));
+    assert!(dropped > 20_000 && timeouts < 40, "{dropped} were dropped, and {timeouts} probe timeouts fired");
+}
+
 #[test]
 fn with_a_quarter_of_the_cpu_that_it_needs_every_stream_moves() {
     let mut world = gateway(10);

@@ -28,7 +28,11 @@ impl Default for Speed {
 
 impl Speed {
     pub fn get(&self) -> f32 {
-        (self.work / self.time).min(1.0)
+        self.uncapped().min(1.0)
+    }
+
+    pub fn uncapped(&self) -> f32 {
+        self.work / self.time
     }
 
     /// `done` is all the work that the worker has ever done.
