@@ -36,24 +36,6 @@ fn a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised() {
     assert!(longest <= 3 * SECOND, "a stream stalled for {longest} µs");
 }
 
-/// Each phone is as 40. The worker answers them all on time, but their rounds would be too long in a surge.
-#[test]
-fn a_worker_refuses_dials_while_too_many_of_its_phones_are_active_and_only_then() {
-    let mut world = gateway(40);
-    let phones = dial_crowd(&mut world, 2000, 0.0);
-    assert_eq!(phones.record().established, 2000);
-    for (per_second, admitted) in [(0.2, 5), (0.95, 0), (0.2, 5)] {
-        phones.record().per_second = per_second;
-        world.run_for(4 * SECOND);
-        phones.take_delay(1.0);
-        let newcomers = dial_crowd(&mut world, 5, 0.0);
-        let (active, delay) = (world[SERVER].count(Metric::ActiveConnections), phones.take_delay(0.9));
-        assert_eq!(newcomers.record().established, admitted, "with {active} active");
-        assert!(delay < 50 * MS, "it is overloaded anyway: {delay} µs");
-    }
-    assert_eq!(world[SERVER].count(Metric::RefusedForTime), 5);
-}
-
 #[test]
 fn dials_that_wait_together_do_not_pass_the_limit() {
     let mut world = World::pair(|config| config.connections_per_worker_max = 20);

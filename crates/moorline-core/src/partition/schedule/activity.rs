@@ -6,6 +6,9 @@
 use crate::partition::tuning::{BUSY_TURN, EASE_PERMILLE, HEAVY_ROUND, ROUND_MAX};
 use crate::{Instant, Load};
 
+/// A lower speed says that the worker's time goes to unpriced work, such as a cluster's, and not that turns are so dear.
+const SPEED_MIN: f32 = 0.25;
+
 /// The period in which a connection last had a turn.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Period(u16);
@@ -40,7 +43,7 @@ impl Activity {
                 period: Period(self.period.0.wrapping_add(1)),
                 began: now,
                 active: self.served.max(waiting as u32),
-                active_max: is_busy.then_some((speed * (ROUND_MAX / BUSY_TURN) as f32).ceil() as u32),
+                active_max: is_busy.then_some((speed.max(SPEED_MIN) * (ROUND_MAX / BUSY_TURN) as f32).ceil() as u32),
                 ..Self::default()
             };
         }

@@ -28,11 +28,7 @@ impl Default for Speed {
 
 impl Speed {
     pub fn get(&self) -> f32 {
-        self.uncapped().min(1.0)
-    }
-
-    pub fn uncapped(&self) -> f32 {
-        self.work / self.time
+        (self.work / self.time).min(1.0)
     }
 
     /// `done` is all the work that the worker has ever done.
