@@ -1,7 +1,7 @@
 # A second reading of the proofs, the changed tests and the newest code
 
-A model that wrote none of it read these on the day the cluster with a list was deleted. **All of it was only read**, unless a line says that it was run.
-Some of it was read before it had landed, so a find may have been mended since.
+A model that wrote none of it read these on the day the cluster with a list was deleted. **All of it was only read. That model built and ran nothing.**
+Some of it was read before it had landed.
 
 ## Suspected bugs, worst first
 
@@ -12,6 +12,9 @@ Some of it was read before it had landed, so a find may have been mended since.
 | A stall, `shards/stripe/backlog.rs` | Dozens of publishers or closing connections leave a backlog behind one slow reader. Its commands count for the barrier, so no connection of that gateway moves. A join, leave or FIN in that room waits for all of it, at the reader's pace. | A join with nothing ahead of its own could pass. |
 | Needless refusals, `schedule/activity.rs` | The speed is the phones' priced work over all busy time, links and logs included. So a worker refuses dials and moves once the mean price of an active phone in 500 ms is under 33 µs times its load, however few those are. A worker that is half busy with shards, and has 200 quiet phones, does. | Leave the links' time out. |
 | The budget, `upkeep/census.rs` | Floors are spared and not reserved, so admitted phones that all fill theirs can pass the budget. Six networks still keep every newcomer out. | State both. |
+
+The authors then wrote a fix and a test for each of the first two, an expected failure for the third, and a floor under the speed for the fourth. The fifth is left open.
+The first two fixes were read, and look right. The second has the ledger ask every other gateway for its lag, so a room that is behind on N gateways costs its leader N × N items, ten times a second. Nobody has measured that.
 
 No loss or stall was found in the thinned queue (`schedule/deferred.rs`), or in the refusal of backlog (`connection/backlog.rs`, `recovery/trickle.rs`).
 
@@ -47,13 +50,16 @@ Refuting one cure is no proof. A limit needs two runs that look alike to whoever
 | partings-3, known-2 | |
 | known-3 | For a gateway that never returns, or returns empty. The reason is that withheld ACKs stall the phone's other streams, since we already depart from `max_ack_delay`. Shared memory could narrow the loss from a killed process. |
 | Restored voters | |
+| known-54, known-55 | As an earlier reader found |
+| Bytes that the application leaves end connections | Since any wait can deadlock a reader that reads its streams in order |
+| Places cannot come out of the budget | Given that no budget may admit fewer phones than before |
 | A copied disk | By a stronger run than its author's: a clone with the same address and machine ID, behind a cut, is a restart to any design. |
 
 known-8 and pages-4 were accepted before, and their evidence was not read again. known-59 has no proof, as its author says.
 
 ## Changed tests
 
-The tests' names were compared before and after the deletion, and each assertion that left a remaining file was listed.
+The tests' names were compared before and after the deletion, and each assertion that left a remaining file was listed. The ported tests' assertions and times were compared with their originals'.
 
 **Looser with no need.** The simulator's packet checker excuses every packet with stream data from "processed once" and from its ACK's deadline, in any seed with a small budget. Only a refused packet needs that.
 
@@ -77,7 +83,7 @@ Where an ACK rides on the next message, an echo fell from 8.0 to 7.1 µs. So a t
 
 ## Not read
 
-- The bodies of the ported tests beside their originals, but for a few. Their author's list of differences was taken on trust.
+- How the ported tests stage their faults, but for a few.
 - The deleted tests of lists, judges and keepers, beyond their names.
 - The changes to the tests of `moorline-control`, the program and AF_XDP, beyond their authors' notes and the removed assertions.
 - The planted bugs, the fleet lab, `testbed/cluster/idle.py`, and whatever landed after this reading.
