@@ -36,7 +36,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-38 | With a quarter of the CPU that they need … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](places-for-a-round.md). |
+| known-38 | With a quarter of the CPU that 12,000 phones … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
 |  | A very slow gateway that is short of memory … | `and_keeps_all_of_its_members_whenever_that_begins` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`, `nor_does_it_with_a_receive_rate_of_twice_what_phones_send`. [A cure failed](waiting-for-memory.md). |
@@ -46,7 +46,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | copies-1, 2 | A cluster's rooms can wait … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
-| known-45 | From twice its capacity a worker delivers up to … | Case `bystanders`, for the requests |
+| known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
 | known-58 | In an overload the allocator can keep as much … | Case `memory` |
 
