@@ -18,8 +18,9 @@ to one member on another gateway, which read 3 MB/s without a pause. It was rese
 Only a gateway whose furthest member is over 32 KiB behind reports, ten times a second, so a calm room costs nothing. A publishing gateway learns that the room is full
 from the answer to its own command, and asks again at each tick. A report lapses after a second, so a dead gateway holds nobody for longer, and a recruit's snapshot needs none.
 
-An earlier try took it that a member elsewhere always keeps up, and reset a phone that was reading a burst. Two things prevent that here. A gateway is told nothing
-until its own report has stood for a second, by which time others that are behind have said so. And each later message is added to every report, so an old one errs toward sparing.
+An earlier try took it that a member elsewhere always keeps up, and reset a phone that was reading a burst. Our first version took a gateway with no report to keep up, after a second's wait.
+A reader saw that a dead gateway has no report either, so a steady member would trail a phantom. Now a report of lag asks the other gateways for theirs, and only a fresh answer counts.
+Each later message is added to every report, so an old one errs toward sparing.
 
 ## What cannot be refused
 

@@ -15,7 +15,7 @@ use crate::cluster::Link;
 use crate::endpoint::{Operation, SeatIndex};
 use crate::{Charge, Group, Instant, Micros};
 use backlog::{Backlog, Queued};
-use moorline_log::ledger::{Command, HistoryLimits, Join, Lag, Ledger, Position};
+use moorline_log::ledger::{Command, HistoryLimits, Join, Ledger, Position};
 use moorline_log::{Id, Node, RoomId};
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -46,8 +46,8 @@ pub(super) struct LocalRoom {
     /// The same on another gateway.
     is_held: bool,
     backlog: Backlog,
-    /// What the ledger was last told.
-    reported: Lag,
+    /// The ledger has asked for its lag, or was last told of one.
+    owes_lag: bool,
 }
 
 #[derive(Default)]
@@ -295,7 +295,7 @@ impl Stripe {
             is_backed_up: false,
             is_held: false,
             backlog: Backlog::default(),
-            reported: Lag::default(),
+            owes_lag: false,
         });
         room.seats.insert(index);
         rooms.figures.rooms += u64::from(room.seats.len() == 1);

@@ -85,6 +85,8 @@ pub enum Event<'a> {
     /// Another gateway can keep no more for its members, so this one's publishers must wait. Until that ends, it is in the
     /// answer to each of this gateway's commands.
     Full,
+    /// Another gateway's members are behind, so this one should report its `Lag`.
+    LagAsked,
     /// Answers a `Lag`: the furthest member on any other gateway is at most so many bytes behind.
     LeastLag(u64),
 }

@@ -1,15 +1,15 @@
 //! How far behind each gateway's members are. Publishers everywhere wait for a gateway whose members have a full log to
 //! take, and that gateway learns whether members elsewhere do better.
 //!
-//! Reports lapse unless they are repeated, so a dead gateway holds nobody up, and a recruit needs none of them.
+//! Reports lapse unless they are repeated, so a dead gateway holds nobody up and outruns nobody, and a recruit needs none of them.
 
 use crate::{Millis, Source};
 use serde::{Deserialize, Serialize};
 
-/// How long a report holds. A gateway that is behind too has said so within that time.
+/// How long a report holds.
 const LIFETIME: Millis = 1000;
 
-/// What a gateway says of its members. One whose members keep up says nothing, or the default.
+/// What a gateway says of its members. The default is that they keep up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lag {
     /// The bytes that the furthest has yet to take.
@@ -22,8 +22,6 @@ pub struct Lag {
 struct Report {
     source: Source,
     lag: Lag,
-    /// The first and the last of an unbroken run of reports.
-    since: Millis,
     at: Millis,
 }
 
@@ -36,9 +34,8 @@ impl Lags {
     }
 
     pub fn note(&mut self, source: Source, lag: Lag, now: Millis) {
-        let since = self.of(source).map_or(now, |last| last.since);
         self.0.retain(|report| report.source != source);
-        self.0.extend((lag != Lag::default()).then_some(Report { source, lag, since, at: now }));
+        self.0.push(Report { source, lag, at: now });
     }
 
     /// For all that the room knows, they have read nothing since their reports.
@@ -50,13 +47,8 @@ impl Lags {
         self.0.iter().any(|report| report.lag.is_full && report.source != publisher)
     }
 
-    /// The least lag among the other `readers`, once they have had time to report.
-    pub fn least_beside(&self, source: Source, readers: impl Iterator<Item = Source>) -> Option<u64> {
-        self.of(source).filter(|own| own.at >= own.since + LIFETIME)?;
-        readers.filter(|&other| other != source).map(|other| self.of(other).map_or(0, |report| report.lag.least)).min()
-    }
-
-    fn of(&self, source: Source) -> Option<&Report> {
-        self.0.iter().find(|report| report.source == source)
+    /// The least that any of these gateways has reported.
+    pub fn least(&self, gateways: impl Iterator<Item = Source>) -> Option<u64> {
+        gateways.filter_map(|it| self.0.iter().find(|report| report.source == it)).map(|report| report.lag.least).min()
     }
 }

@@ -2,7 +2,7 @@
 
 use super::history::{Kind, Record};
 use super::seats::State;
-use super::{Command, End, Entry, Event, GROUP_SEAT_TIME, HOLD_TIME, Ledger, PLAYER_SEAT_TIME, Turn, encode};
+use super::{Command, End, Entry, Event, GROUP_SEAT_TIME, HOLD_TIME, Lag, Ledger, PLAYER_SEAT_TIME, Turn, encode};
 use crate::{Effects, Millis, Source};
 
 /// What a room is lent for one command.
@@ -41,16 +41,21 @@ impl Ledger {
             Command::Kick(member) => self.dismiss(self.seats.of_member(member), End::Kicked, cx),
             Command::Close => self.dismiss(0..self.seats.all().len(), End::Closed, cx),
             Command::Hold => self.held_until = cx.now + HOLD_TIME,
-            Command::Lag(lag) => {
-                self.lags.note(source, lag, cx.now);
-                if let Some(least) = self.lags.least_beside(source, self.seats.readers()) {
-                    cx.tell([source], &Event::LeastLag(least));
-                }
-            }
+            Command::Lag(lag) => self.note_lag(source, lag, cx),
             Command::Mark | Command::Gone(_) | Command::Tick => {}
         }
         if self.lags.holds_up(source) {
             cx.tell([source], &Event::Full);
+        }
+    }
+
+    /// Who gets an item must follow from the log alone, so the others are asked whatever they have said.
+    fn note_lag(&mut self, source: Source, lag: Lag, cx: &mut Context<'_>) {
+        self.lags.note(source, lag, cx.now);
+        if lag != Lag::default() {
+            let others = || self.seats.readers().filter(|&other| other != source);
+            cx.tell(others(), &Event::LagAsked);
+            self.lags.least(others()).into_iter().for_each(|least| cx.tell([source], &Event::LeastLag(least)));
         }
     }
 

@@ -67,3 +67,33 @@ fn what_many_gateways_have_accepted_waits_there_for_a_reader_that_is_short_of_me
     stage.run(10 * SECOND);
     assert_eq!((member.ending(), member.heard().len()), (None, 400 * (60 << 10)));
 }
+
+#[test]
+fn a_steady_reader_does_not_trail_the_members_of_a_gateway_that_is_cut_off() {
+    for steps_before_the_cut in [0, 3000] {
+        let mut stage = Stage::new();
+        let (steady, _other) = (reader(&mut stage, 0, 2 * MIB), reader(&mut stage, 1, 2 * MIB));
+        flood(&mut stage, usize::MAX, steps_before_the_cut);
+        stage.isolate(1);
+        assert!(flood(&mut stage, usize::MAX, 10_000) > 12 * MIB);
+        assert_eq!(steady.ending(), None);
+    }
+}
+
+/// A known issue: a move waits for all that its gateway has accepted.
+#[test]
+#[should_panic(expected = "the stranger has not moved")]
+fn a_backlog_keeps_no_stranger_from_moving() {
+    let moves = [0, 400].map(|count| {
+        let mut stage = Stage::new();
+        let (_slow, stranger) = (reader(&mut stage, 1, 200_000), stage.connect(0));
+        let mut publishers = Vec::from_iter((0..count).map(|number| stage.group(number % 2 * 2).publisher()));
+        publishers.iter_mut().for_each(|it| it.publish(&[b'.'; 60 << 10]).unwrap());
+        stage.run(3 * SECOND);
+        stranger.cue(|turn, _| turn.move_to_gateway(2));
+        stage.run(10 * SECOND);
+        stage.count(moorline_core::Metric::ClusterMovesAdopted)
+    });
+    assert_eq!(moves[0], 1);
+    assert_eq!(moves[1], 1, "the stranger has not moved");
+}

@@ -108,6 +108,7 @@ impl Rooms {
             // It has said something before its welcome, so it cannot count its fates.
             Event::Repeat(turn) => seat_of(turn).into_iter().for_each(|it| self.lose(it, Loss::Broken)),
             Event::LeastLag(lag) => self.find(id).into_iter().for_each(|room| room.group.note_least_lag(lag)),
+            Event::LagAsked => self.ask_lag(id),
             Event::Full => {}
         }
     }

@@ -8,7 +8,7 @@ use moorline_log::ledger::{Command, Lag};
 impl LocalRoom {
     /// Whether it has something to say or to ask at the next tick.
     pub(super) fn needs_report(&self) -> bool {
-        self.is_held || self.reported != Lag::default()
+        self.is_held || self.owes_lag
     }
 }
 
@@ -19,12 +19,17 @@ impl Rooms {
         let Some(room) = self.find(id).filter(|_| !is_stalled) else { return };
         let lag = Lag { least: room.group.least_lag().unwrap_or(0), is_full: room.is_backed_up };
         if room.needs_report() || lag != Lag::default() {
-            room.reported = lag;
+            room.owes_lag = lag != Lag::default();
             let mut command = Vec::new();
             Command::Lag(lag).encode(&mut command);
             self.to_submit.push((id, self.next_token, command));
             self.next_token += 1;
         }
+    }
+
+    pub(super) fn ask_lag(&mut self, id: RoomId) {
+        self.find(id).into_iter().for_each(|room| room.owes_lag = true);
+        self.crowded.insert(id);
     }
 
     /// Each answer to one of this gateway's commands says whether another gateway `is_full`.
