@@ -109,7 +109,7 @@ pub enum Error {
     /// A gateway never answers a stranger, so the causes cannot be told apart.
     #[error(
         "{0} does not answer. Check that a gateway listens there, that it has this keyring, and that it was started \
-         with seeds or a zone. A cluster that runs on a fixed list, as those before 0.3.0 do, takes no commands: start a \
+         with --cluster. A cluster that runs on a fixed list, as those before 0.3.0 do, takes no commands: start a \
          second cluster beside it, and drain the first"
     )]
     NoAnswer(SocketAddr),
