@@ -103,11 +103,9 @@ impl Ring {
         keep(self.move_into(take(room.max(CAPACITY_MIN).next_power_of_two())));
     }
 
-    /// Makes room for `more` bytes that may stay for long, and so have no use for the stock.
-    pub fn reserve_for_long(&mut self, more: usize) {
-        if self.len() + more > self.capacity() {
-            self.move_into(vec![0; (self.len() + more).max(2 * self.capacity())].into());
-        }
+    /// Makes room for bytes that may stay for long, and so have no use for the stock.
+    pub fn move_for_long(&mut self, capacity: usize) {
+        self.move_into(vec![0; capacity].into());
     }
 
     /// Returns the old buffer.
