@@ -56,11 +56,13 @@ impl Connection {
             self.streams.blocked_both_ways(from_ms..from_ms.saturating_add((period / MILLISECOND) as u32))
         {
             cx.metrics.count(Metric::BlockedBothWays);
-            tracing::warn!(
-                remote = %self.cold.path.route.remote,
-                stream = stream.0,
-                "both ends of a stream wait to send, and neither reads; read while you send"
-            );
+            let remote = self.cold.path.route.remote;
+            tracing::debug!(%remote, stream = stream.0, "both ends of a stream wait to send");
+            // Once, since each peer that does not read causes it.
+            static WARNED: std::sync::Once = std::sync::Once::new();
+            WARNED.call_once(|| {
+                tracing::warn!(%remote, "both ends of a stream wait to send, and neither reads; read while you send");
+            });
         }
     }
 
