@@ -2,6 +2,8 @@
 //!
 //! Metrics repeat some of this, but any program can write to those, so no decision reads them.
 
+use crate::memory::networks::LargeNetworks;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// A figure that one partition writes and any thread reads.
@@ -26,10 +28,11 @@ pub(crate) struct Usage {
     pub held: Gauge,
     /// The part of `held` that is counted more than once, as a fraction of 2^32.
     overlap: Gauge,
-    /// The part of `held` that has long been unread, beyond one stream window for each connection.
-    pub hoarded: Gauge,
-    /// The part of `held` that waits for the partition itself, and for which no stream is ended.
-    pub own_backlog: Gauge,
+    /// The part of `held` that was received beyond one stream window for each connection, and keeps no newcomer out.
+    pub beyond_windows: Gauge,
+    /// The part of `held` for which no stream is ended: floors, waiting datagrams, and sends that our lateness holds back.
+    pub spared: Gauge,
+    pub large_networks: Mutex<LargeNetworks>,
     /// How busy it is, in thousandths of its time. Work that waits takes this past 1,000.
     pub load_permille: Gauge,
     /// The instant at which its last stall ended.
@@ -48,7 +51,12 @@ impl Usage {
 
     /// Those for which streams may be ended.
     pub fn blamed(&self) -> u64 {
-        self.distinct().saturating_sub(self.own_backlog.get())
+        self.distinct().saturating_sub(self.spared.get())
+    }
+
+    /// Those for which newcomers may be refused.
+    pub fn in_places(&self) -> u64 {
+        self.held.get().saturating_sub(self.beyond_windows.get()).min(self.distinct())
     }
 
     /// The overlap is kept as a fraction of `held`, so that both shrink together until the next measurement.

@@ -1,7 +1,7 @@
 //! The marks of an endpoint's memory budget (Rule 3). `partition/upkeep/budget.rs` and groups act on them.
 
-/// A connection that holds no more than this is never slowed or reset for memory. It is about an initial congestion
-/// window, which is all that an ordinary phone on a lossy path has waiting.
+/// What comes with a connection's place. One that holds no more is never ended for memory, and has no other ended. It is
+/// about an initial congestion window, which is all that an ordinary phone on a lossy path has waiting.
 pub(crate) const FLOOR: u64 = 16 << 10;
 
 /// What an ordinary handshake takes until it is finished.
@@ -12,7 +12,9 @@ pub(crate) const HANDSHAKE_SIZE: u64 = 12 << 10;
 pub(crate) enum Mark {
     Pressure = 8,
     /// Senders share this much too. It is above `Pressure`, so that a lasting pressure does not switch on and off.
+    /// Beyond it the worker's own backlog stays with its senders.
     EvictStopped = 10,
+    /// Of what a connection has received, only one stream window counts towards this.
     Refuse = 12,
     /// A full log takes no message that it has not earned.
     LogsStop = 14,

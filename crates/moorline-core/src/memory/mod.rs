@@ -2,6 +2,7 @@
 
 pub(crate) mod budget;
 mod charge;
+pub(crate) mod networks;
 pub(crate) mod spares;
 
 pub use charge::Charge;

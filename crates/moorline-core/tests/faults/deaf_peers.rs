@@ -35,10 +35,13 @@ fn a_peer_that_stops_reading_cannot_keep_incoming_connections_out() {
 #[test]
 fn a_stream_evicted_at_its_reader_is_not_delivered_at_its_sender_when_the_stop_is_lost() {
     let (mut world, client, server) = World::connected(|config| config.memory_budget = 200_000);
-    let (stream, _charge) = (world.open(&client), world.turn(&server, |turn| turn.charge(120_000)));
+    let stream = world.open(&client);
     let is_lost = |frame: Frame<'_>| matches!(frame, Frame::StopSending { .. } | Frame::Stream { offset: 0, .. });
     world.lose(move |datagram| datagram.has(is_lost));
     world.write(&client, stream, pattern(20_000), false);
+    // Once memory is short, bytes behind a gap stay with their sender.
+    world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 20_000);
+    let _charge = world.turn(&server, |turn| turn.charge(120_000));
     world.expect(7 * SECOND, |_| server.read_end(stream) == Some(Err(ReadError::Overflow)));
 
     world.lose(|datagram| datagram.has(|frame| matches!(frame, Frame::StopSending { .. })));
@@ -67,7 +70,7 @@ fn a_peer_that_leaves_gaps_cannot_keep_incoming_connections_out() {
     let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
     (0..5).for_each(|index| send_behind_gap(&mut world, raw, index));
     world.run_for(SECOND / 2);
-    assert_eq!(world.stats(&server).held_bytes, 5 * 32_000);
+    assert!((120_000..140_000).contains(&world.stats(&server).held_bytes), "the rest stays with the peer");
 
     world.run_for(SECOND);
     let new_client = world.dial();
@@ -94,7 +97,7 @@ fn a_shared_message_waits_whole_for_a_reader_that_pauses() {
 
 #[test]
 fn a_fresh_gap_in_a_slow_stream_is_not_held_against_its_sender() {
-    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    let (mut world, raw, _) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
     let id = |index| StreamId::new(Side::Client, Bidirectional, index);
     let piece = |index, offset, data| [Frame::Stream { stream: id(index), offset, data, fin: false }];
     (0..5).for_each(|index| world[raw].send(&piece(index, 0, b"x")));
@@ -104,7 +107,7 @@ fn a_fresh_gap_in_a_slow_stream_is_not_held_against_its_sender() {
 
     world.run_for(SECOND / 2);
     assert!(!world[raw].has_received(is_stop), "a retransmission may still be on its way");
-    assert!(world.stats(&server).held_bytes > 200_000 / 8 * 5);
+    assert!(world[SERVER].count(Metric::HeldBytes) > 200_000 / 8 * 5);
 
     // A trickle into the gap buys no more time.
     (0..5).for_each(|index| world[raw].send(&piece(index, 1, b"x")));
@@ -160,7 +163,7 @@ fn a_peer_that_reconnects_before_it_is_judged_holds_only_what_it_has_just_sent()
             let stream = world.open(&dodger);
             world.write(&dodger, stream, pattern(32_000), false);
         }
-        world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 150_000);
+        world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 125_000);
         world.run_for(5 * RTT);
         let paid = world[SERVER].count(Metric::BytesReceived) - received;
         assert!(world[SERVER].count(Metric::HeldBytes) <= (paid + paid / 8).min(200_000));
@@ -247,12 +250,7 @@ fn with_unread_streams(budget: u64, window: u32, fin: bool) -> (World, App, App)
 #[test]
 fn a_peer_that_leaves_a_message_unfinished_on_every_stream_cannot_keep_incoming_connections_out() {
     let (mut world, client, _) = with_unread_streams(220_000, 32 << 10, false);
-    world.run_for(4 * SECOND);
-    let refused = world.dial();
-    world.quieten();
-    assert_eq!(refused.peer_failure(), Some(Code::CONNECTION_REFUSED), "the rest may still be on its way");
-
-    world.run_for(2 * SECOND);
+    world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 220_000 / 4 * 3);
     let new_client = world.dial();
     world.expect(5 * RTT, |_| new_client.log().confirmed);
     assert_eq!((world[SERVER].count(Metric::StreamOverflows), client.error()), (0, None));
@@ -331,7 +329,6 @@ fn uploads_to_a_paused_application_keep_newcomers_out_and_none_is_ended() {
 }
 
 #[test]
-#[should_panic(expected = "every newcomer was refused")]
 fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out() {
     let mut world = World::pair(|config| config.memory_budget = 200_000);
     let mut admitted = 0;
@@ -343,7 +340,7 @@ fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_o
             let stream = world.open(&dodger);
             world.write(&dodger, stream, pattern(32_000), false);
         }
-        world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 150_000);
+        world.expect(SECOND, |world| world[SERVER].count(Metric::HeldBytes) > 125_000);
         let newcomer = world.dial();
         world.run_for(5 * RTT);
         admitted += usize::from(newcomer.log().confirmed);
@@ -351,20 +348,45 @@ fn a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_o
         world.turn(&dodger, |turn| turn.abort(0, ""));
         world.run_for(RTT);
     }
-    assert!(admitted > 0, "every newcomer was refused");
+    assert_eq!(admitted, 10);
+}
+
+/// A host in a /24 of its own.
+fn add_network(world: &mut World) -> HostId {
+    (0..256).for_each(|_| _ = world.new_address());
+    world.add_client(|_| {})
+}
+
+/// Dials, and has so many bytes left unread if it is admitted.
+fn leave_unread(world: &mut World, host: HostId, len: usize) -> Option<App> {
+    let client = world.dial_with(host, world[SERVER].address, world.client_tls());
+    world.run_until(SECOND, |_| client.log().confirmed).then(|| {
+        world[SERVER].accepted().pop().unwrap().log().paused = true;
+        let stream = world.open(&client);
+        world.write(&client, stream, pattern(len), false);
+        world.run_for(SECOND / 4);
+        client
+    })
 }
 
 #[test]
-#[should_panic(expected = "the newcomer was refused")]
-fn small_half_messages_on_many_connections_cannot_keep_incoming_connections_out() {
-    let mut world = World::pair(|config| config.memory_budget = 200_000);
-    for _ in 0..20 {
-        let client = world.dial();
-        assert!(world.run_until(SECOND, |_| client.log().confirmed), "the newcomer was refused");
-        world[SERVER].accepted().pop().unwrap().log().paused = true;
-        let stream = world.open(&client);
-        world.write(&client, stream, pattern(12_000), false);
-        world.run_for(7 * SECOND);
+fn half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them() {
+    for (networks, len) in [(1, 12_000), (5, 12_000), (1, 32 << 10)] {
+        let mut world = World::pair(|config| config.memory_budget = 2 << 20);
+        let hosts = Vec::from_iter((0..networks).map(|_| add_network(&mut world)));
+        let mut admitted = Vec::new();
+        for _ in 0..100 {
+            admitted.extend(hosts.iter().filter_map(|&host| leave_unread(&mut world, host, len)));
+        }
+        assert!(hosts.iter().all(|&host| leave_unread(&mut world, host, len).is_none()));
+        let (strangers, held) = (admitted.len(), world[SERVER].count(Metric::HeldBytes));
+        assert!(held > 3 << 19, "{held} bytes");
+        for _ in 0..100 {
+            let elsewhere = add_network(&mut world);
+            admitted.extend(leave_unread(&mut world, elsewhere, len));
+        }
+        assert!((strangers + 10..strangers + 100).contains(&admitted.len()), "{strangers} of {}", admitted.len());
+        assert!(admitted.iter().all(|it| it.error().is_none()), "{networks} networks of {len} bytes");
     }
 }
 

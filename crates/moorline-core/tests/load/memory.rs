@@ -94,7 +94,6 @@ fn catching_up_after_a_surge_ends_no_connection() {
 }
 
 #[test]
-#[should_panic(expected = "its own backlog has ended some")]
 fn nor_does_it_with_a_receive_rate_of_twice_what_phones_send() {
     expect_catching_up_to_end_no_connection(Request::ReceiveRate(32_000));
 }
@@ -144,7 +143,7 @@ fn posts_that_pile_up_in_our_pause_reset_no_stream_and_end_no_paused_reader() {
 
 /// Their gaps could be our doing, but are not.
 #[test]
-fn peers_that_leave_gaps_on_a_late_worker_pass_the_budget_by_half_at_most_and_only_while_it_is_late() {
+fn peers_that_leave_gaps_on_a_late_worker_stay_within_the_budget() {
     const BUDGET: u64 = 2 << 20;
     let mut world = World::pair(|config| config.memory_budget = BUDGET);
     let (peers, mut most): (Vec<_>, _) = ((0..10).map(|_| world.connect_raw(|_| {})).collect(), 0);
@@ -162,9 +161,8 @@ fn peers_that_leave_gaps_on_a_late_worker_pass_the_budget_by_half_at_most_and_on
             most = most.max(world[SERVER].count(Metric::HeldBytes));
         }
     }
-    // Their floors, and what comes between two checks.
-    let slack = 10 * (16 << 10) + 5 * 33_000;
-    assert!((BUDGET + slack..=BUDGET / 2 * 3 + slack).contains(&most), "{most} bytes");
+    // Beside their floors.
+    assert!((BUDGET / 8 * 5..=BUDGET / 8 * 5 + 10 * (16 << 10)).contains(&most), "{most} bytes");
     world.expect(11 * SECOND, |world| world[SERVER].count(Metric::HeldBytes) <= BUDGET / 8 * 5);
 }
 

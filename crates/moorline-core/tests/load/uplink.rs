@@ -109,7 +109,6 @@ fn abandoned_handshakes_count_against_the_memory_budget() {
 
 /// The same bytes in the other order.
 #[test]
-#[should_panic(expected = "are not counted")]
 fn they_do_so_when_others_take_memory_after_them() {
     const BUDGET: u64 = 32 << 20;
     const HELD: u64 = 15 << 20;

@@ -120,3 +120,41 @@ fn a_gap_is_not_held_against_its_sender_while_our_own_socket_drops_packets() {
 
     world.expect(2 * SECOND, |world| world[SERVER].count(Metric::StreamOverflows) > 0);
 }
+
+#[test]
+fn lossy_uploads_keep_moving_and_keep_their_backlog_while_memory_is_short() {
+    const LEN: usize = 400_000;
+    for loss in [0.02, 0.1] {
+        let (mut world, client, server) =
+            World::connected(|config| (config.memory_budget, config.transport.stream_window) = (64 << 20, 1 << 20));
+        let _charge = world.turn(&server, |turn| turn.charge(41 << 20));
+        world.treat_at_random(loss, Fate::Lose);
+        let streams = [(); 3].map(|()| world.upload(&client, LEN));
+        let (mut read, mut moved_at) = (0, world.now);
+        while read < 3 * LEN {
+            world.run_for(MS);
+            let now_read = streams.iter().map(|&stream| server.read_len(stream)).sum();
+            if std::mem::replace(&mut read, now_read) < now_read {
+                moved_at = world.now;
+            }
+            assert!(world.now - moved_at < 3 * SECOND, "it stalled at {read} bytes");
+            let held = world[SERVER].count(Metric::HeldBytes) - (41 << 20);
+            assert!(held <= 3 * (16 << 10), "{held} bytes wait with {loss} lost");
+        }
+        assert!(world[SERVER].count(Metric::DroppedOverload) > 0);
+    }
+}
+
+#[test]
+fn a_copy_of_a_refused_packet_repeats_no_datagram() {
+    let (mut world, raw, server) = World::with_raw_client(|config| config.memory_budget = 200_000, |_| {});
+    let _charge = world.turn(&server, |turn| turn.charge(130_000));
+    world.set_link(|_| Fate::Duplicate);
+    for kb in 1..20 {
+        let piece = Frame::Stream { stream: client_stream(0), offset: kb * 1000, data: &[0; 1000], fin: false };
+        world[raw].send(&[Frame::Datagram(&[kb as u8]), piece]);
+    }
+    world.run_for(RTT);
+    assert!(world[SERVER].count(Metric::DroppedOverload) > 0);
+    assert_eq!(server.log().datagrams, Vec::from_iter((1..20).map(|kb| vec![kb])));
+}

@@ -106,8 +106,13 @@ impl Withheld {
     pub fn push(&mut self, packet: Packet) {
         self.packets.insert(self.packets.partition_point(|it| it.number < packet.number), packet);
         if self.packets.len() > PACKETS_MAX {
-            self.forgotten_below = self.forgotten_below.max(self.packets.remove(0).number + 1);
+            let oldest = self.packets.remove(0);
+            self.forget_through(oldest.number);
         }
+    }
+
+    pub fn forget_through(&mut self, number: u64) {
+        self.forgotten_below = self.forgotten_below.max(number + 1);
     }
 
     /// The first packet that ACKs stop short of.

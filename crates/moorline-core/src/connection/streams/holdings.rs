@@ -18,29 +18,35 @@ pub(crate) enum Held {
     /// One gap has been open for this long.
     BehindOldGap { for_ms: u32 },
     /// Slower admission does not shrink it: backlogs, and all that was received, less what waits for us.
-    BeyondAdmission(OwnLag),
-}
-
-/// In what this end may be keeping a connection waiting.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct OwnLag {
-    /// Nothing but its turns keeps bytes from being offered to the application.
-    pub in_offers: bool,
-    /// Its turns have lately been late, or datagrams dropped. That holds its sends back, and leaves gaps.
-    pub in_turns: bool,
+    BeyondAdmission { is_late: bool },
 }
 
 impl Stream {
-    /// The memory of its sending half and of its receiving half that waits for us.
-    fn held_for_us(&self, lag: OwnLag, has_connection_credit: bool) -> (u64, u64) {
+    /// Whether only our turns and the path keep it from sending.
+    fn waits_to_send(&self, has_connection_credit: bool) -> bool {
+        self.is_waiting() && has_connection_credit && !self.send.is_out_of_credit()
+    }
+
+    fn unoffered(&self) -> u64 {
+        let assembler = self.receive.assembler().filter(|_| self.receive.has_event());
+        assembler.map_or(0, |it| it.unoffered_before(u64::MAX))
+    }
+
+    /// The bytes that its handler has left until it can send their answer.
+    fn unanswered(&self, has_connection_credit: bool) -> u64 {
+        let waits = self.awaits_writable() && self.waits_to_send(has_connection_credit);
+        if waits { self.receive.unread().0.len() as u64 } else { 0 }
+    }
+
+    /// The memory of its sending half and of its receiving half that waits for us. A worker that `is_late` holds sends
+    /// back, and its drops leave gaps.
+    fn held_for_us(&self, is_late: bool, has_connection_credit: bool) -> (u64, u64) {
         let Self { send, receive, .. } = self;
         // An application that cannot send its answer leaves the next request unread.
-        if lag.in_turns && self.is_waiting() && has_connection_credit && !send.is_out_of_credit() {
+        if is_late && self.waits_to_send(has_connection_credit) {
             return (send.footprint(), receive.footprint());
         }
-        let is_due = lag.in_offers && receive.has_event();
-        let unoffered = receive.assembler().filter(|_| is_due).map_or(0, |it| it.unoffered_before(u64::MAX));
-        let waiting = unoffered + if lag.in_turns { receive.held_behind_gap() } else { 0 };
+        let waiting = self.unoffered() + if is_late { receive.held_behind_gap() } else { 0 };
         (0, receive.footprint() * waiting / receive.held().max(1))
     }
 
@@ -65,8 +71,8 @@ impl Stream {
             Held::BehindOldGap { for_ms } => {
                 (0, receive.stuck_since().filter(|&since| is_older(since, for_ms)).map_or(0, |_| receive.footprint()))
             }
-            Held::BeyondAdmission(lag) => {
-                let ours = self.held_for_us(lag, has_connection_credit);
+            Held::BeyondAdmission { is_late } => {
+                let ours = self.held_for_us(is_late, has_connection_credit);
                 (send.backlog().saturating_sub(ours.0), receive.footprint() - ours.1)
             }
         }
@@ -92,10 +98,32 @@ impl Streams {
     }
 
     /// The memory of the sending halves and of the receiving halves that waits for us.
-    pub fn held_for_us(&self, lag: OwnLag) -> (u64, u64) {
+    pub fn held_for_us(&self, is_late: bool) -> (u64, u64) {
         let has_credit = !self.is_short_of_credit();
-        let halves = self.table.streams().iter().map(|stream| stream.held_for_us(lag, has_credit));
+        let halves = self.table.streams().iter().map(|stream| stream.held_for_us(is_late, has_credit));
         halves.fold((0, 0), |sum, (send, receive)| (sum.0 + send, sum.1 + receive))
+    }
+
+    pub fn received_footprint(&self) -> u64 {
+        self.table.streams().iter().map(|stream| stream.receive.footprint()).sum()
+    }
+
+    /// The received bytes that wait for our turns, or for a gap's repair.
+    pub fn received_backlog(&self, is_late: bool) -> u64 {
+        let can_answer = is_late && !self.is_short_of_credit();
+        let of = |it: &Stream| it.unoffered().max(it.unanswered(can_answer)) + it.receive.held_behind_gap();
+        self.table.streams().iter().map(of).sum()
+    }
+
+    /// Whether a frame's bytes would be stored behind such bytes, or behind a gap.
+    pub fn adds_to_backlog(&mut self, id: StreamId, offset: u64, len: usize, is_late: bool) -> bool {
+        let Some(stream) = self.fetch(id).map(|position| &self.table.streams()[position]) else { return false };
+        let receive = &stream.receive;
+        let next = receive.consumed() + receive.unread().0.len() as u64;
+        let is_behind = (self.offers_pieces && stream.unoffered() > 0)
+            || stream.unanswered(is_late && !self.is_short_of_credit()) > 0;
+        let fills_hole = receive.assembler().is_some_and(|it| offset + len as u64 <= it.buffer_end());
+        len > 0 && receive.is_reading() && !fills_hole && (offset > next || is_behind)
     }
 
     /// Whether the peer has acknowledged all that was sent on the stream, and has given no more credit for `span`.

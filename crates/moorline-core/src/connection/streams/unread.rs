@@ -13,6 +13,12 @@ pub(crate) struct FullWindow {
     pub for_ms: u32,
 }
 
+impl Stream {
+    pub(super) fn awaits_writable(&self) -> bool {
+        self.send.feed == Feed::Handler && self.send.feed_waits.is_some()
+    }
+}
+
 impl Streams {
     fn find_full(&self, Stream { receive, .. }: &Stream) -> Option<FullWindow> {
         let for_ms = self.growth.now_ms.wrapping_sub(receive.left_since()?);
@@ -51,9 +57,7 @@ impl Streams {
 
     /// Whether the handler waits for `on_writable`, which an offer follows, or has credit of its own to return.
     pub fn will_resume(&self, id: StreamId) -> bool {
-        self.get(id).is_some_and(|Stream { send, receive, .. }| {
-            (send.feed == Feed::Handler && send.feed_waits.is_some()) || receive.withholds_credit()
-        })
+        self.get(id).is_some_and(|stream| stream.awaits_writable() || stream.receive.withholds_credit())
     }
 
     pub fn note_pause(&mut self, id: StreamId) {

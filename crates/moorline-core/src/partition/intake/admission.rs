@@ -101,8 +101,8 @@ impl Partition {
         }
         match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
-            Admission::Refuse if !self.refuses_all() => self.turn_away(route, &initial, Refused::Other.into(), out),
-            Admission::Refuse => self.turn_away(route, &initial, self.refusal(), out),
+            Admission::Refuse if !self.refuses(route) => self.turn_away(route, &initial, Refused::Other.into(), out),
+            Admission::Refuse => self.turn_away(route, &initial, self.refusal(route), out),
             Admission::Retry if !initial.validated => self.send_retry(route, &initial, out),
             _ => {
                 let owned = OwnedDatagram { bytes: datagram.bytes.to_vec(), route, ecn: datagram.ecn };
@@ -166,6 +166,17 @@ impl Partition {
         }
     }
 
+    /// Handshakes have only what is left of the budget, so the oldest make way when others take that.
+    pub(in crate::partition) fn shed_handshakes(&mut self) {
+        while self.cx.handshakes.len() > self.handshakes_that_fit()
+            && let Some(Begun { client, key, .. }) = self.intake.begun.pop_front()
+        {
+            if self.cx.handshakes.get(&client) == Some(&key) {
+                self.connections.with(&mut self.cx, key.slot, Connection::expire_handshake);
+            }
+        }
+    }
+
     /// At a take-over's commit: the predecessor's handshakes make way as this partition's own would.
     pub(in crate::partition) fn list_inherited_handshakes(&mut self) {
         let begun = |(&client, &key): (_, &Key)| {
@@ -214,9 +225,13 @@ impl Partition {
         self.intake.uplink.verdict(self.cx.now) == Admission::Refuse
     }
 
-    /// Whether it refuses everybody, whatever the service's `admit` would say.
-    fn refuses_all(&self) -> bool {
-        let strained = self.is_out_of_time() || self.memory_is_short() || self.has_no_free_place();
+    fn lacks_memory_for(&self, route: Route) -> bool {
+        self.endpoint.is_short_of_memory_from(route.remote.ip())
+    }
+
+    /// Whether it refuses a client, whatever the service's `admit` would say.
+    fn refuses(&self, route: Route) -> bool {
+        let strained = self.is_out_of_time() || self.lacks_memory_for(route) || self.has_no_free_place();
         let ask = |service: &dyn crate::Service| catch_unwind(AssertUnwindSafe(|| service.is_overloaded()));
         strained
             || self.is_uplink_full()
@@ -225,11 +240,11 @@ impl Partition {
     }
 
     /// What to tell a client that the partition itself refuses. The cause is counted.
-    fn refusal(&self) -> TransportError {
+    fn refusal(&self, route: Route) -> TransportError {
         let (refused, cause) = match () {
             () if !self.endpoint.is_accepting() => (Refused::Draining, Metric::RefusedDraining),
             () if self.has_no_free_place() => (Refused::Overloaded, Metric::RefusedForConnections),
-            () if self.memory_is_short() || self.cx.handshakes.len() >= self.handshakes_that_fit() => {
+            () if self.lacks_memory_for(route) || self.cx.handshakes.len() >= self.handshakes_that_fit() => {
                 (Refused::Overloaded, Metric::RefusedForMemory)
             }
             () if self.is_uplink_full() => (Refused::Overloaded, Metric::RefusedForUplink),
@@ -246,7 +261,7 @@ impl Partition {
     }
 
     fn decide(&self, route: Route, validated: bool) -> Admission {
-        if self.refuses_all() {
+        if self.refuses(route) {
             return Admission::Refuse;
         }
         let (waited, patience) = (self.expected_wait(), self.patience());
@@ -301,7 +316,7 @@ impl Partition {
             if let Some((initial, owned)) =
                 flight.first().filter(|it| !self.cx.handshakes.contains_key(&(it.1.route.remote, it.0.destination)))
             {
-                self.turn_away(owned.route, initial, self.refusal(), out);
+                self.turn_away(owned.route, initial, self.refusal(owned.route), out);
             }
             return true;
         }
@@ -327,7 +342,7 @@ impl Partition {
         let (has_room, cx) = (self.has_room() && !self.has_no_free_place(), &mut self.cx);
         let key = has_room.then(|| self.endpoint.directory().register(cx.rng.next_u64(), cx.partition)).flatten();
         let (Some(key), Some(tls)) = (key, &self.tls) else {
-            self.turn_away(route, initial, self.refusal(), out);
+            self.turn_away(route, initial, self.refusal(route), out);
             return None;
         };
         let InitialHeader { destination, source, before_retry, validated, .. } = *initial;

@@ -1,14 +1,13 @@
 //! Keeping to the endpoint's memory budget (Rule 3).
 //!
-//! First windows stop growing and senders are held to even shares. Then peers that have stopped lose their largest
-//! streams, then incoming connections are refused, and last the largest holders go, though not for our own backlog.
-//! Peers that have stopped go before the refusals, or they could keep everybody out for good. Bytes that an application
-//! could read are never discarded: if they must go, their connection ends, and that offers them once more.
+//! First windows stop growing and senders are held to even shares. Then our own backlog stays with its senders, and peers
+//! that have stopped lose their largest streams. Last the largest holders go. Bytes that an application could read are
+//! never discarded: if they must go, their connection ends, and that offers them once more.
 
-use super::own_backlog::OwnBacklog;
+use super::census::Lateness;
 use super::sharing;
 use super::slow_peers::{SlowPeers, patience};
-use crate::connection::{Connection, Held, OwnLag};
+use crate::connection::{Connection, Held};
 use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
 use std::collections::{BTreeSet, BinaryHeap};
@@ -58,9 +57,9 @@ struct Watch {
     is_still: bool,
     /// Whether the last check found the endpoint past [`Mark::EvictStopped`].
     evicts_stopped: bool,
-    /// Whether it left the endpoint past [`Mark::EvictAnyone`], without our own backlog.
+    /// Whether it left the endpoint past [`Mark::EvictAnyone`].
     evicts_anyone: bool,
-    own_backlog: OwnBacklog,
+    lateness: Lateness,
 }
 
 fn in_kib(share: u64) -> NonZeroU16 {
@@ -104,11 +103,6 @@ impl Partition {
         (self.cx.usage().held.get(), self.endpoint.held_by_each())
     }
 
-    /// It is read afresh, since memory may have been freed elsewhere while this partition slept.
-    pub(in crate::partition) fn memory_is_short(&self) -> bool {
-        self.endpoint.is_short_of_memory()
-    }
-
     pub(in crate::partition) fn keep_to_budget(&mut self) {
         if self.cx.now < self.upkeep.budget.next_check {
             return;
@@ -116,13 +110,14 @@ impl Partition {
         // A check makes up for those that it has slept through.
         let checks = ((self.cx.now - self.upkeep.budget.next_check) / CHECK_EVERY + 1).min(CHECKS_PER_REVIEW);
         self.upkeep.budget.next_check = self.cx.now + CHECK_EVERY;
+        self.shed_handshakes();
         let last = self.upkeep.budget.watch.take();
         if self.endpoint.held_by_each() > self.level(Mark::Pressure) {
             self.upkeep.budget.watch_until = self.cx.now + WATCH_AFTER_PRESSURE;
         } else if self.cx.now >= self.upkeep.budget.watch_until {
-            self.cx.usage().set_overlap(0);
-            self.cx.usage().hoarded.set(0);
-            self.cx.usage().own_backlog.set(0);
+            if last.is_some() {
+                self.drop_census();
+            }
             (self.cx.windows_may_grow, self.cx.send_max_kib) = (true, None);
             return;
         }
@@ -136,9 +131,9 @@ impl Partition {
             self.cx.usage().set_overlap(sharing::overlap(&sharers));
             watch.measured_at = charged;
         }
-        self.note_lateness(&mut watch.own_backlog);
+        self.note_lateness(&mut watch.lateness);
         if is_review || has_jumped || (!watch.evicts_anyone && self.must_evict_anyone()) {
-            self.apportion(&mut watch);
+            self.take_census(&mut watch.lateness, &watch.sharers);
         }
         self.refuse_long_handshakes(&watch.holders);
         self.cx.windows_may_grow = self.excess_over(Mark::Pressure) == 0;
@@ -152,24 +147,15 @@ impl Partition {
         if watch.evicts_stopped {
             (0..checks).for_each(|_| self.watch_some_groups());
         }
-        if is_review || self.must_evict_anyone() {
-            self.review_unread(&watch);
-        }
-        let (backlog, now) = (watch.own_backlog, self.cx.now);
+        self.evict_long_unread(&watch);
+        let (lateness, now) = (watch.lateness, self.cx.now);
         self.evict_above(Mark::EvictAnyone, &watch.holders, |connection| {
-            let lag = if backlog.is_too_large { OwnLag::default() } else { backlog.lag_of(connection, now) };
-            [Some(Held::BeyondAdmission(lag))]
+            [Some(Held::BeyondAdmission { is_late: lateness.affects(connection, now) && !lateness.has_too_many_posts })]
         });
         watch.evicts_anyone = self.must_evict_anyone();
         let held = self.holdings();
         watch.is_still = std::mem::replace(&mut watch.held, held) == held;
         self.upkeep.budget.watch = Some(watch);
-    }
-
-    /// Finds whose the memory is, once that may soon decide who is ended.
-    fn apportion(&self, watch: &mut Watch) {
-        let slots = if self.excess_over(Mark::Refuse) > 0 { &watch.sharers[..] } else { &[] };
-        self.measure_own_backlog(&mut watch.own_backlog, slots);
     }
 
     /// Anybody can begin them, so they go before anything of an established connection's.
@@ -268,11 +254,12 @@ impl Partition {
         });
     }
 
-    fn review_unread(&mut self, watch: &Watch) {
+    /// What has long been unread goes before anything that is in use.
+    fn evict_long_unread(&mut self, watch: &Watch) {
         let (endpoint, why) = (self.endpoint.clone(), Held::Unread);
         let now = self.cx.now;
         let waits_for_us = |it: &Connection| {
-            let (_, received) = it.streams.held_for_us(watch.own_backlog.lag_of(it, now));
+            let (_, received) = it.streams.held_for_us(watch.lateness.affects(it, now));
             it.streams.held_for(why, 0) <= received + FLOOR
         };
         // What a relay has left unread for want of room waits for us too.
@@ -280,9 +267,6 @@ impl Partition {
             watch.slow_peers.has_stopped(it, why) && !waits_for_us(it) && !endpoint.is_held_by_group(it.key)
         };
         self.evict_above(Mark::EvictAnyone, &watch.holders, |it| [has_stopped(it).then_some(why)]);
-        let left = watch.holders.iter().filter_map(|&slot| self.connections.get(slot)).filter(|it| has_stopped(it));
-        let window = self.cx.config.transport.stream_window.into();
-        self.cx.usage().hoarded.set(left.map(|it| it.streams.held_for(why, 0).saturating_sub(window)).sum());
     }
 
     /// If the endpoint is past `mark`, ends the largest streams of those `holders` that are above the floor for one of
