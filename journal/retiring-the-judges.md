@@ -82,3 +82,34 @@ The aim was 8,000 lines for the whole cluster. It has 15,255, where the old one 
 
 A process now has one identity, so terms and `Peer` went, with the events for entering and leaving, and the view's expiry. Moves lost the places that a home kept for a member on its way,
 and the searches that a 0.2.0 sibling could not answer. The simulator's checker lost its excuses for both: the order of a gateway's calls is now judged strictly in every mode.
+
+Not done: `endpoint/` still names `cluster/` in its setup, its mail and five calls. A trait beside `Spanning` would end that.
+
+## After the deletion
+
+Fresh seeds from 7,310,000,000, on a busy machine. All passed, but they are far fewer than the 10,000 of each mode that were wanted.
+
+| mode | seeds |
+|---|---|
+| `--cluster` | 200 |
+| `--moves` | 100 |
+| `--resume --cluster`, `--ferry` | 60 each |
+| `--groups` | 40 |
+| `--groups` with each of its six kinds of faults | 20 each |
+
+The planted bugs that are new or were rewritten were put in one build, each behind a switch, and not through `run.sh`. The others were only checked to apply.
+
+| planted bug | first seed that caught it | rule |
+|---|---|---|
+| `groups/close-passes-fin` | 0 | group FIN |
+| `groups/no-replay` | 0 | group order |
+| `groups/new-member-moves` | 0 | group stall |
+| `groups/publisher-not-woken` | 9 | group stall |
+| `groups/lost-message-confirmed` | 14 | confirmed lost |
+| `groups/gap-unnoticed` | 123 | group order |
+| `cluster/two-links` | 0 | one link |
+| `moves/inquiry-ignores-plans` | 0 | P2 hang |
+| `moves/second-move-drops-names` | 2 | needless end |
+| `moves/inquiry-skips-the-silent` | 3 | P2 reset |
+
+The old layer's bugs of repeats, resending and a single copy have their counterparts in `moorline-log/planted/`.
