@@ -86,11 +86,11 @@ fn a_steady_reader_does_not_trail_the_members_of_a_gateway_that_is_cut_off() {
 fn a_backlog_keeps_no_stranger_from_moving() {
     let moves = [0, 400].map(|count| {
         let mut stage = Stage::new();
-        let (_slow, stranger) = (reader(&mut stage, 1, 200_000), stage.connect(0));
+        let (_slow, stranger) = (reader(&mut stage, 1, 200_000), stage.connect(2));
         let mut publishers = Vec::from_iter((0..count).map(|number| stage.group(number % 2 * 2).publisher()));
         publishers.iter_mut().for_each(|it| it.publish(&[b'.'; 60 << 10]).unwrap());
         stage.run(3 * SECOND);
-        stranger.cue(|turn, _| turn.move_to_gateway(2));
+        stranger.cue(|turn, _| turn.move_to_gateway(0));
         stage.run(10 * SECOND);
         stage.count(moorline_core::Metric::ClusterMovesAdopted)
     });
