@@ -29,8 +29,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | ledgers-3 | The first second of a flood of abandoned handshakes … | `nor_do_they_behind_a_deep_queue` |
-| known-31 | Peers that leave bytes unread, or reconnect quickly, can … | `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out`, `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` |
-| known-37 | No budget counts handshakes once they are admitted, links' … | `they_do_so_when_others_take_memory_after_them`, for the handshakes |
+| known-31 | Tens of thousands of connections that leave bytes unread … | **None** is expected to fail. `half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them` shows the first. |
+| known-37 | No budget counts links' buffers or a move's pieces … | **None.** |
 
 ## Overload
 
@@ -39,7 +39,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-38 | With a quarter of the CPU that 12,000 phones … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
 |  | A very slow gateway that is short of memory … | `and_keeps_all_of_its_members_whenever_that_begins` |
-| known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`, `nor_does_it_with_a_receive_rate_of_twice_what_phones_send`. [A cure failed](waiting-for-memory.md). |
+| known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
@@ -48,7 +48,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
-| known-58 | In an overload the allocator can keep as much … | Case `memory` |
+| known-58 | In an overload the allocator can keep three quarters … | Case `memory` |
 
 ## Stalls and lost connections
 
@@ -65,7 +65,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |  | While a shard to which a gateway has published … | `and_its_connection_moves_all_the_same`, for slow links. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
-|  | With a `receive_limit` and a slow receive rate, a … | **None.** A simulated run showed it with a limit of 128 KiB, 1,000 bytes a second, and five streams of 20,000-byte messages. |
 | known-28 | Behind a balancer that rewrites addresses, a phone that … | `two_gateways_with_one_number_do_not_reset_each_others_phones`. None for the balancer. |
 
 ## Deploys and restarts

@@ -41,3 +41,21 @@ WebTransport forwards the question, and has the same test. The handles take ever
 The C interface reads by the handles, and has no call that waits without taking. `received_reset` does wait without reading, and says so.
 
 The tests are in `moorline-core/tests/streams/whole_messages.rs`.
+
+## Two regressions, found by a second reading
+
+**A handler of 0.2.1 that paused still compiled,** and was then taken for one that waits for a message. A released program may break only by an error.
+
+| Option | Verdict |
+|---|---|
+| Take a handler for paused unless it says otherwise | The silent stall again. |
+| Make `is_paused` a required method | Every handler breaks, of which this repository alone has 135, and few of them pause. |
+| **Rename `resume_reading` to `offer_again`** | Chosen. A pause with a full window ends by that call, so its program no longer compiles. |
+
+A pause can also end with the stream's own `on_writable`, which was known already, or its `on_send_ended`. A stream whose own half is finishing is now never stopped, though its window grows.
+A handler that leaves a stream for good, and calls none of these, still compiles. Its stream is stopped with an error at both ends.
+
+**With a `receive_limit` and a slow rate, a stream was stopped although its message fitted.** Only paused siblings counted as going on, and not those with bytes that wait for the rate or behind a gap.
+Of 14 simulated scenes, 6 had an `Overflow` before, and one after. In that one, eight messages of 20,000 bytes do not fit 128 KiB.
+
+A quarter of the simulator's seeds with ample memory now have readers that take nothing until five windows have come. 4,600 seeds passed. No planted bug shows that they would notice a window that fails to grow.

@@ -6,6 +6,8 @@
 
 **Cause.** Admission asked only how much was held, and not by whom.
 
-**Open.** [A cure by networks](../large-networks.md) was built, and taken back, since it let newcomers end established connections.
+**Fix.** [One window of each connection counts, and an eighth of the budget for each other network](../places-and-backlogs.md). [An earlier cure](../large-networks.md) had let newcomers end established connections.
 
-**Tests.** `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` and `small_half_messages_on_many_connections_cannot_keep_incoming_connections_out` are expected to fail.
+**Tests.** `a_peer_that_reconnects_before_it_is_judged_cannot_keep_incoming_connections_out` and `half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them`.
+
+**What is left.** A stranger with very many connections keeps out its own /24 or /48, and one with six networks everybody.

@@ -14,3 +14,5 @@ failed before. `peers_that_leave_gaps_on_a_late_worker_pass_the_budget_by_half_a
 **Cost.** An overloaded gateway can hold half a budget more, beside 16 KiB for each connection. Past three quarters, each review reads the streams of the connections that hold over 2 KiB. That was not timed.
 
 **Still open.** An application that leaves a budget's worth unread loses connections. `senders_wait_before_any_unread_byte_goes_for_memory` is expected to fail.
+
+**Since then.** [The backlog stays with its senders](../places-and-backlogs.md#our-own-backlog), and needs no half budget more.

@@ -30,3 +30,5 @@ So no setting that we tried keeps it within the budget. Buffers made of blocks o
 Evicting sooner would end streams for memory that is free.
 
 **Test.** The case `memory`.
+
+**Since then.** [Blocks of one size and eager purging](../places-and-backlogs.md#the-allocator) brought the growth to about 280 MiB. The case still shows it.
