@@ -70,8 +70,12 @@ impl Tape {
         }
     }
 
+    /// For queues and links. A flood passes through hundreds of those, so none keeps room for its largest burst.
     pub fn forget(&mut self, count: usize) {
         self.forget_before(self.start() + count as u64);
+        if self.bytes.is_empty() && self.bytes.capacity() > crate::wire::PIECE {
+            self.bytes = Vec::new();
+        }
     }
 
     /// Gives back what it has not needed since the last call, and returns `bytes_held`.

@@ -157,6 +157,12 @@ impl Link {
         lock(&self.0.outgoing).flight.map_or(0, |(_, rtt)| rtt)
     }
 
+    /// What waits in its channels, and what was on its way at the last look.
+    pub(crate) fn bytes_held(&self) -> usize {
+        let outgoing = lock(&self.0.outgoing);
+        outgoing.held as usize + outgoing.queues.values().map(|queue| queue.bytes.len()).sum::<usize>()
+    }
+
     /// How long so many bytes would wait for the congestion window behind all channels' others, if that did not grow.
     pub(super) fn wait_for(&self, len: usize) -> Micros {
         let outgoing = lock(&self.0.outgoing);

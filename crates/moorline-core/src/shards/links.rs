@@ -8,11 +8,11 @@ use super::exit::Status;
 use super::{STRIPES, Shards, Stripe};
 use crate::cluster::{Cluster, ClusterUser, Event, Link, Purpose};
 use crate::endpoint::lock;
-use crate::{Instant, Micros};
+use crate::{Charge, Endpoint, Instant, Micros};
 use moorline_log::{Id, Plan, State};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 const PURPOSE: Purpose = Purpose(18);
 const PING: u8 = 0xf0;
@@ -55,6 +55,8 @@ pub(super) struct Links {
     quiet: AtomicU32,
     /// The longest round trip of a link, at the last tick.
     rtt_max: AtomicU64,
+    /// For what they held then.
+    charge: Mutex<Option<Charge>>,
 }
 
 impl Links {
@@ -68,6 +70,7 @@ impl Links {
 
     pub fn clear(&self) {
         self.peers_mut().clear();
+        lock(&self.charge).take();
     }
 
     /// What slow links add to a command's way round, which has four hops.
@@ -192,7 +195,9 @@ impl Shards {
         self.0.links.quiet.load(Relaxed) >= CUT_OFF_TICKS + (self.0.links.slack() / super::stripe::TICK) as u32
     }
 
-    pub(super) fn measure_links(&self) {
+    pub(super) fn measure_links(&self, endpoint: &Endpoint) {
+        let held = self.0.links.peers().values().map(|peer| peer.link.bytes_held()).sum();
+        *lock(&self.0.links.charge) = (held > 0).then(|| endpoint.charge(held));
         let rtt_max = self.0.links.peers().values().map(|peer| peer.link.rtt()).max();
         self.0.links.rtt_max.store(rtt_max.unwrap_or(0), Relaxed);
     }

@@ -36,7 +36,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use stripe::Stripe;
+use stripe::{Share, Stripe};
 
 /// Node `i` speaks only with its siblings' node `i`, so this is part of the links' protocol. It gives each worker of a large
 /// machine about one.
@@ -78,13 +78,15 @@ struct Setup<'a> {
     endpoint: &'a Endpoint,
     shard_count: u16,
     by_connection: &'a Arc<Directory>,
+    share: Share,
 }
 
 impl Shards {
     /// With an `id` it is in a cluster, and waits for a plan of so many shards.
     pub fn new(endpoint: &Endpoint, id: Option<Id>, shard_count: u16, seed: [u8; 32]) -> Self {
         let (mut rng, by_connection) = (StdRng::from_seed(seed), Arc::default());
-        let setup = Setup { endpoint, shard_count, by_connection: &by_connection };
+        let share = Share::new(endpoint.config().memory_budget);
+        let setup = Setup { endpoint, shard_count, by_connection: &by_connection, share };
         let slot = |index| {
             let part = part(index, shard_count);
             let node = match id {

@@ -6,6 +6,7 @@ mod backlog;
 mod feed;
 mod lag;
 mod line;
+mod share;
 mod upkeep;
 
 use super::STRIPES;
@@ -22,7 +23,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 
+pub(super) use share::Share;
 pub(super) use upkeep::{Figures, TICK};
+
+/// Set in the tokens of rooms of players, so that they sort behind all of raw groups'. No move waits for them, since a player
+/// joins again and keeps its own order.
+const OF_PLAYERS: u64 = 1 << 62;
 
 /// A room that has seats here.
 pub(super) struct LocalRoom {
@@ -112,6 +118,7 @@ pub(super) struct Rooms {
     /// How many of them an exit would lose, and the cost of all.
     pub posts: usize,
     unconfirmed: usize,
+    share: Share,
     /// Turns that have ended for this gateway amid the node's events, and whose ledgers must be told.
     to_detach: Vec<SeatIndex>,
     /// Commands that came up amid the node's events, such as lags, a backlog's, and what a closed log had not taken.
@@ -162,15 +169,16 @@ impl Rooms {
         self.unique
     }
 
-    /// The token of the oldest command that has had no answer, or else the next.
+    /// The token of the oldest command of a raw group that has had no answer, or else the next.
     pub fn oldest_token(&self) -> u64 {
-        self.pending.first_key_value().map_or(self.next_token, |(&token, _)| token)
+        self.pending.first_key_value().map_or(self.next_token, |(&token, _)| token.min(self.next_token))
     }
 
     /// For how long its callers have seen the same command wait.
     pub fn oldest_wait(&mut self, now: Instant) -> Micros {
-        if self.pending.is_empty() || self.oldest_since.0 != self.oldest_token() {
-            self.oldest_since = (self.pending.first_key_value().map_or(u64::MAX, |it| *it.0), now);
+        let oldest = Some(self.oldest_token()).filter(|&token| token < self.next_token);
+        if oldest != Some(self.oldest_since.0) {
+            self.oldest_since = (oldest.unwrap_or(u64::MAX), now);
         }
         now - self.oldest_since.1
     }
@@ -234,6 +242,7 @@ impl Stripe {
             next_token: 0,
             posts: 0,
             unconfirmed: 0,
+            share: shared.share.clone(),
             to_detach: Vec::new(),
             to_submit: Vec::new(),
             backlog_cost: 0,
@@ -324,8 +333,9 @@ impl Stripe {
         let must_wait = room.format.is_none() && (!room.backlog.is_empty() || cost > 0 && !room.may_send());
         room.unconfirmed += cost;
         let (id, is_owed) = (seat.room, seat.is_last_holder(&kind));
-        let token = rooms.next_token;
-        (rooms.next_token, rooms.unconfirmed) = (token + 1, rooms.unconfirmed + cost);
+        let token = rooms.next_token | if matches!(id, RoomId::Players(_)) { OF_PLAYERS } else { 0 };
+        (rooms.next_token, rooms.unconfirmed) = (rooms.next_token + 1, rooms.unconfirmed + cost);
+        rooms.share.set(rooms.unconfirmed);
         rooms.posts += usize::from(is_owed);
         rooms.pending.insert(token, Pending { seat: index, kind });
         if must_wait {

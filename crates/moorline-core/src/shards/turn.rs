@@ -34,7 +34,7 @@ impl Shards {
             return;
         }
         self.publish_figures(cx);
-        self.measure_links();
+        self.measure_links(cx.endpoint());
         if let Some(cluster) = cx.endpoint().cluster().filter(|_| ticked & 1 != 0) {
             self.tend_links(cluster, cx.now);
             self.tend_exit(cx.endpoint(), cluster, cx.now);

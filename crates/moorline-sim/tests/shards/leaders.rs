@@ -186,9 +186,7 @@ fn flood_beside_a_paused_gateway() -> u64 {
     most
 }
 
-/// A known issue: nothing but each publisher's own bound slows a flood, and history yields only at a tick.
 #[test]
-#[should_panic(expected = "over the budget")]
 fn a_flood_beside_a_gateway_that_takes_nothing_stays_within_the_others_budgets() {
     let most = flood_beside_a_paused_gateway();
     assert!(most <= BUDGET, "{most} bytes are over the budget");

@@ -9,7 +9,7 @@ use moorline_sim::world::{Credentials, HostId, MS, SECOND, World};
 use std::sync::{Arc, Mutex};
 
 /// Others' messages as they are, and a dot for one's own.
-struct Text;
+pub struct Text;
 
 impl Format for Text {
     fn write(&self, entry: &Entry<'_>, out: &mut Vec<u8>) {

@@ -245,6 +245,7 @@ impl Rooms {
             Kind::Join | Kind::Say(_) => {}
         }
         (self.unconfirmed, self.posts) = (self.unconfirmed - cost, self.posts - usize::from(was_owed));
+        self.share.set(self.unconfirmed);
         self.figures.messages += u64::from(cost > 0 && is_logged);
         self.on_room_made(index);
         self.free_if_unused(index);

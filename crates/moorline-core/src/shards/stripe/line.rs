@@ -19,7 +19,9 @@ impl LocalRoom {
 impl Stripe {
     pub fn has_room(&mut self, index: SeatIndex) -> bool {
         let (seat, room) = self.rooms.seat_and_room(index);
-        seat.is_within_share() && (seat.is_let_in || room.line.is_empty() && !room.is_full())
+        let (is_within_share, is_let_in) = (seat.is_within_share(), seat.is_let_in);
+        let (is_open, len) = (room.line.is_empty() && !room.is_full(), room.unconfirmed + room.promised);
+        is_within_share && (is_let_in || is_open && !self.rooms.share.is_spent(len))
     }
 
     /// Returns whether the message is past the limit, which only a handler's last call may be. After [`Full`] the `task` is
@@ -71,7 +73,10 @@ impl Rooms {
             self.backlog_cost -= cost;
             self.to_submit.push(command);
         }
-        while let Some(index) = self.find(id).filter(|room| !room.is_full()).and_then(|room| room.line.pop_front()) {
+        while let Some(len) = self.find(id).filter(|room| !room.is_full()).map(|room| room.unconfirmed + room.promised)
+            && !self.share.is_spent(len)
+            && let Some(index) = self.find(id).and_then(|room| room.line.pop_front())
+        {
             let (seat, room) = self.seat_and_room(index);
             room.promised += seat.waiters.as_ref().map_or(0, |waiters| waiters.len);
             seat.is_let_in = true;

@@ -2,6 +2,7 @@
 
 use crate::stage::Stage;
 use moorline_core::Metric;
+use moorline_core::rooms::ledger::Command;
 use moorline_sim::world::{MS, SECOND};
 
 #[test]
@@ -54,4 +55,32 @@ fn a_member_may_be_told_to_move_as_its_gateway_returns_from_a_long_pause() {
     stage.run(3 * SECOND);
     assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
     assert_eq!((mover.heard().len(), mover.ending()), (20 * 30_000, None));
+}
+
+#[test]
+fn a_stalled_room_of_players_keeps_no_connection_from_moving() {
+    let mut stage = Stage::new();
+    let mover = stage.connect(1);
+    let room = stage.endpoint(1).room(stage.room, &crate::seats::Text);
+    // No row can change, and the copy on gateway 0 answers nothing.
+    stage.site.raft_mut().is_down = true;
+    stage.pause_home(true);
+    room.submit(Command::Post(b"stuck"), None, |is_logged| assert!(!is_logged)).unwrap();
+    stage.run(300 * MS);
+    mover.cue(|turn, _| turn.move_to_gateway(2));
+    stage.run(500 * MS);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+}
+
+#[test]
+fn what_waits_in_a_link_counts_against_the_budget() {
+    let mut stage = Stage::new();
+    stage.site.raft_mut().is_down = true;
+    stage.group(1).publish(b"dials").unwrap();
+    stage.run(SECOND);
+    stage.pause_home(true);
+    stage.group(1).publish(&[0; 1_000_000]).unwrap();
+    stage.run(1500 * MS);
+    let in_logs = stage.site.cluster(stage.gateways[1]).bytes_in_logs();
+    assert!(stage.endpoint(1).total(Metric::HeldBytes) > in_logs + 250_000);
 }
