@@ -1,7 +1,7 @@
 # Three limits of raw groups
 
 A stock phone keeps no position and no message, so three known issues have no cure for it. A model wrote these arguments, and they hold for any design.
-Each names the promises that conflict. [Sessions](resuming-rooms.md) have neither of the last two limits.
+Another model read and accepted them. Each names the promises that conflict. [Sessions](resuming-rooms.md) have neither of the last two limits.
 
 All three use one fact. A gateway G that is cut off from its siblings sees the same whatever they do, and they see the same whether G is cut off or dead.
 
@@ -50,12 +50,12 @@ The message is not lost in silence: it is in the order, and every member that mi
 
 These are promised:
 
-1. The wire is RFC 9000, whose section 13.2.1 has every packet that elicits an ACK acknowledged within `max_ack_delay`. That is under 16.4 s.
+1. A stock phone works. Its stack acknowledges and counts by packets, not by streams, so ACKs that are withheld for a whole cut fill its congestion window, and stall all its streams.
 2. A gateway that is cut off goes on serving its connections.
 
-Cut G off, and let a phone send M in a packet with other streams' data. By 2 G processes the packet, and by 1 it acknowledges it before any other machine can have M. Then destroy G, with its disk.
+Cut G off, and let a phone send M in a packet with other streams' data. By 1 and 2 G acknowledges that packet, or a later one with M, before any other machine can have M. Then destroy G, with its disk.
 The other machines see what they see in a run with no M. The phone has its ACK, and a stock stack has dropped M. So nobody has M, and nobody knows of it.
 
-The log changes none of this, since M never reached it. The sender is not deceived if it awaits the room's FIN, which never comes.
+A killed process on a living machine could leave its messages in shared memory, which would narrow the loss and not end it. The log changes nothing here, since M never reached it. The sender is not deceived if it awaits the room's FIN, which never comes.
 
 `a_killed_gateway_loses_nothing_that_it_has_acknowledged` is expected to fail.

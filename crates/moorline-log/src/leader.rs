@@ -5,9 +5,13 @@ use crate::feed::Feed;
 use crate::follower::Follower;
 use crate::reader::Reader;
 use crate::shard::Context;
+use crate::upkeep::PATIENCE_MAX;
 use crate::wire::{self, Entry, Frame, Record};
 use crate::{Id, Micros, Room, RoomId, Row, Source};
 use serde_bytes::Bytes;
+
+/// A feed this short is not dropped for memory. That would free little, and reset all of its gateway's raw members.
+const FEED_SPARED: u64 = 64 << 10;
 
 pub(crate) struct Leader {
     epoch: u64,
@@ -142,7 +146,11 @@ impl Leader {
             if owes_floors {
                 self.tell_floor(source, feed.floor(), cx);
             }
-            let patience = if cx.roster.has_ended(source) { 0 } else { patience };
+            let patience = match feed.end() - feed.start() {
+                _ if cx.roster.has_ended(source) => 0,
+                ..=FEED_SPARED => PATIENCE_MAX,
+                _ => patience,
+            };
             if let Some((count, _)) =
                 gateway.mark.take_if(|(count, at)| *count <= feed.floor() || *at + patience < cx.now)
             {

@@ -12,6 +12,8 @@ const CYCLE: Micros = 1_000_000;
 /// Above this, memory sets no limit on the age of history.
 const AGE_MAX: Millis = 128_000;
 
+pub(crate) const PATIENCE_MAX: Micros = 60 * CYCLE;
+
 pub(crate) struct Upkeep {
     /// How many shards' turns have passed since the clock's zero.
     turns: u64,
@@ -53,7 +55,7 @@ impl Upkeep {
     /// How long a feed may wait for a reader that has not ended. It is long, so that an overload ends nobody's feed.
     pub fn patience(&self) -> Micros {
         match (self.is_short, self.age_max) {
-            (false, _) => 60 * CYCLE,
+            (false, _) => PATIENCE_MAX,
             (true, 1..) => 10 * CYCLE,
             (true, 0) => 2 * CYCLE,
         }

@@ -406,6 +406,34 @@ fn history_yields_to_the_budget_and_grows_back() {
     assert!(cluster.heard[0].iter().all(|heard| matches!(heard, Heard::Item(..))));
 }
 
+/// Whether a gateway that is paused for 8 s hears all that was said meanwhile, ten times a second.
+fn outlasts_a_pause_with_no_memory(padding: usize) -> bool {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    cluster.nodes[0].set_budget(0);
+    cluster.run(&[0, 1], 10 * SECOND);
+    for id in 0..80 {
+        submit(&mut cluster.nodes[0], ROOM, id, Act::Say, padding);
+        cluster.run(&[0], 100_000);
+    }
+    // As the link of a paused gateway does.
+    (0..2).for_each(|number| cluster.nodes[number].link_reset(id(1 - number)));
+    cluster.settle(&[0, 1]);
+    cluster.heard[1].len() == 81 && !cluster.heard[1].contains(&Heard::Gap)
+}
+
+#[test]
+fn a_paused_gateway_misses_nothing_of_a_quiet_room_however_short_memory_is() {
+    assert!(outlasts_a_pause_with_no_memory(500));
+}
+
+/// The copy must drop that feed, or stop the room for all, or pass its budget.
+#[test]
+#[should_panic(expected = "it has a gap")]
+fn known_issue_it_misses_a_part_of_a_loud_one() {
+    assert!(outlasts_a_pause_with_no_memory(5000), "it has a gap");
+}
+
 #[test]
 fn another_version_or_part_is_a_clear_error_and_a_reset_mends_the_link() {
     let mut cluster = Cluster::new(2, 1, &[0]);
