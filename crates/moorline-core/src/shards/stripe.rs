@@ -121,8 +121,10 @@ pub(super) struct Rooms {
     share: Share,
     /// Turns that have ended for this gateway amid the node's events, and whose ledgers must be told.
     to_detach: Vec<SeatIndex>,
-    /// Commands that came up amid the node's events, such as lags, a backlog's, and what a closed log had not taken.
+    /// Commands that came up amid the node's events, such as lags and a backlog's.
     to_submit: Vec<Queued>,
+    /// What a closed log had not taken. It is older than all of those.
+    to_resend: Vec<Queued>,
     /// Of all rooms' backlogs.
     backlog_cost: usize,
     /// Seats that need a look at each tick: those that have finished, and the rooms' own.
@@ -245,6 +247,7 @@ impl Stripe {
             share: shared.share.clone(),
             to_detach: Vec::new(),
             to_submit: Vec::new(),
+            to_resend: Vec::new(),
             backlog_cost: 0,
             lingering: Vec::new(),
             postponed: BTreeSet::new(),
@@ -351,7 +354,7 @@ impl Stripe {
     }
 
     fn submit_queued(&mut self) {
-        for (room, token, command) in self.rooms.to_submit.drain(..) {
+        for (room, token, command) in self.rooms.to_resend.drain(..).chain(self.rooms.to_submit.drain(..)) {
             self.node.submit(room, token, |out| out.extend(command));
         }
     }

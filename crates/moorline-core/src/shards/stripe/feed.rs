@@ -19,7 +19,7 @@ impl Stripe {
             self.submit_queued();
             self.detach_lost_turns();
             self.node.flush(now.0, &mut |event| self.rooms.on_event(event));
-            if self.rooms.to_detach.is_empty() && self.rooms.to_submit.is_empty() {
+            if self.rooms.to_detach.is_empty() && self.rooms.to_submit.is_empty() && self.rooms.to_resend.is_empty() {
                 return;
             }
         }
@@ -54,7 +54,7 @@ impl Rooms {
             LogEvent::Unanswered { room, own, is_logged: Some(false) }
                 if self.pending.get(&own.token).is_some_and(|it| matches!(it.kind, Kind::Post(..))) =>
             {
-                self.to_submit.push((room, own.token, own.command.to_vec()));
+                self.to_resend.push((room, own.token, own.command.to_vec()));
             }
             LogEvent::Unanswered { room, own, is_logged } => {
                 let is_logged = is_logged == Some(true);

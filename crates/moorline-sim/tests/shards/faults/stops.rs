@@ -1,6 +1,7 @@
 //! All the others stop, while one gateway is cut off or dead.
 
 use super::*;
+use crate::stage::Stage;
 
 #[test]
 fn a_gateway_that_is_cut_off_loses_no_message_if_all_others_stop_and_it_outlasts_them() {
@@ -65,4 +66,30 @@ fn all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut()
     scene.site.wires.borrow_mut().faults.clear();
     assert_eq!(stop_together(&mut scene, &staying, 3, 5 * SECOND, true), []);
     heal_and_judge(&mut scene);
+}
+
+/// The log takes the first message, whose fate then lets the backlog go on.
+#[test]
+fn what_a_closed_log_had_not_taken_stays_ahead_of_its_rooms_backlog() {
+    let mut stage = Stage::new();
+    let [first, away, last] = stage.gateways;
+    stage.group(1).publish(b"dials").unwrap();
+    stage.run(SECOND);
+    stage.site.wires.borrow_mut().cut_one_way(&[first, last], &[away]);
+    stage.group(1).publish(&[b'.'; 5000]).unwrap();
+    stage.run(50 * MS);
+    stage.isolate(1);
+    let messages = Vec::from_iter((0..1200).map(|number| format!("{number:1000}")));
+    messages.iter().for_each(|it| stage.group(1).publisher().publish(it.as_bytes()).unwrap());
+    stage.run(SECOND);
+    [0, 2].into_iter().for_each(|it| stage.endpoint(it).evacuate(100, Duration::from_secs(30), 0));
+    stage.run(3 * SECOND);
+    assert!(stage.endpoint(0).may_exit() && stage.endpoint(2).may_exit());
+    [0, 2].into_iter().for_each(|it| stage.restart(it));
+    stage.run(3 * SECOND);
+    let listener = stage.member(0);
+    stage.heal();
+    stage.run(5 * SECOND);
+    assert_eq!(listener.heard().len(), 1_200_000);
+    assert!(listener.heard() == messages.concat(), "they are out of order");
 }
