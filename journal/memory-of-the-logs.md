@@ -1,0 +1,52 @@
+# What the logs may drop, and who waits
+
+## The problem
+
+A copy holds three things for others: the log that its followers have yet to acknowledge, each gateway's feed, and each room's history.
+Testers found that the first passed the budget, and that the other two were dropped when that freed nothing.
+
+With a small budget the tables of 2,048 shards are alone over the logs' share. So memory was always short, and the oldest history allowed decayed to zero.
+A move of 3 ms then gave code 3 (3 of 16 members), and so did a pause of 8 s (22 resets in three pauses).
+
+## History for a move
+
+| Try | Result |
+|---|---|
+| Keep 10 s, and longer once the mover's seat is detached | The source detaches only when the move is answered. A target that was paused for 18 s had a gap. |
+| The source submits a `Hold` as it saves the member, which keeps history for a minute | That passes. But memory still took everything. |
+| Also spare the last second, up to 16 KiB | Cured for quiet rooms. Bursts of 80 KB every 6 ms still reset 4 of 16. |
+| **Also spare all of the last 200 ms, or the last second while held** | Chosen. What is spared is bounded by the gateway's own throughput. |
+
+A gateway that returns from a long pause has positions that are older than any history. Our first guard kept a member from moving while its shard had a probe out.
+On slow links a probe is always out, so nothing moved. Now only the first probe after a pause of 5 s counts.
+
+## Feeds
+
+A silent gateway's raw members lost their turns after 10 s, although a phone waits 30 s for a paused gateway. They now keep them for 30 s.
+A feed of up to 64 KiB is not dropped for memory. A longer one is, since the copy must otherwise pass its budget or stop the room for everybody.
+
+## A flood
+
+48 publishers in 16 rooms flood beside a paused copy, on a budget of 4 MiB. Each row is one simulated run. The fourth and fifth also count links.
+
+| Try | The most held | Cost |
+|---|---|---|
+| Each publisher's own 64 KiB | 11.4 MB | |
+| Each of the sixteen nodes may have 1/512 of the budget unconfirmed | Within the budget | One room could no longer take a backlog of 6 MB, and waiting publishers got uneven turns. |
+| The gateway may have an eighth | 5.7 MB | |
+| A room waits once the *other* rooms have a 32nd | 4.25 MB | One room alone is as before. |
+| **And an emptied queue or link gives back a buffer of over 16 KiB** | Within the budget | Doing so for logs too made 1,532 allocations in 80,000 items, since a follower applies 16 KiB at a time. |
+
+We first blamed history, but those rooms had no members and so none. Much of it was spare capacity in over a hundred tapes.
+
+A node still weighs each shard only once a second, so a flood's history is charged up to a second late. Weighing after each 32 KiB was built and passed the log's tests.
+With the charge made at once too, it reset a listener behind a backlog in one scene, before publishers waited for members elsewhere. It has not been tried since.
+
+## Waits that are left
+
+- **A stalled shard of a raw group holds up all its gateway's moves.** Rooms of players no longer do. A cure on paper: the record carries that shard's queue, and the target
+  sends those bytes under the source's name ahead of its own. The log takes each offset once, so that needs no numbers. [The earlier note](moves-behind-a-barrier.md) missed that.
+- **copies-1.** We guessed that snapshots filled the links. Holding them back while any link was late changed the worst wait from 9.9 s to 9.8.
+- **A rolling restart** could not be timed: the machine's host took a fifth of the cores, and a calm p99 was 15 ms. With 1,500 phones on five gateways and three cores, the worst room waited 486 ms and the worst echo 338.
+  The control's thread took a fifth of the busy time then. Each plan also gives all 2,048 shards a turn, and each report visits them all. Those are the leads.
+- **An overload of all, and one kill,** was run once on real processes, with 12,500 phones on five gateways and two cores. Rooms waited up to 12 s, no member got code 3, and the checker found no loss.
