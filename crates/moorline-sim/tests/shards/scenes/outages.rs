@@ -64,7 +64,7 @@ fn a_stalled_room_of_players_keeps_no_connection_from_moving() {
     let room = stage.endpoint(1).room(stage.room, &crate::seats::Text);
     // No row can change, and the copy on gateway 0 answers nothing.
     stage.site.raft_mut().is_down = true;
-    stage.pause_home(true);
+    stage.pause_leader(true);
     room.submit(Command::Post(b"stuck"), None, |is_logged| assert!(!is_logged)).unwrap();
     stage.run(300 * MS);
     mover.cue(|turn, _| turn.move_to_gateway(2));
@@ -78,7 +78,7 @@ fn what_waits_in_a_link_counts_against_the_budget() {
     stage.site.raft_mut().is_down = true;
     stage.group(1).publish(b"dials").unwrap();
     stage.run(SECOND);
-    stage.pause_home(true);
+    stage.pause_leader(true);
     stage.group(1).publish(&[0; 1_000_000]).unwrap();
     stage.run(1500 * MS);
     let in_logs = stage.site.cluster(stage.gateways[1]).bytes_in_logs();
