@@ -30,7 +30,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | ledgers-3 | The first second of a flood of abandoned handshakes … | `nor_do_they_behind_a_deep_queue` |
 | known-31 | Tens of thousands of connections that leave bytes unread … | **None** is expected to fail. `half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them` shows the first. |
-| known-37 | No budget counts links' buffers or a move's pieces … | **None.** |
+| known-37 | No budget counts links' receive buffers or a move's … | **None.** |
 
 ## Overload
 
@@ -61,8 +61,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
 | rooms-8 | A long message holds up the other rooms of … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
-|  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`. **None** is expected to fail for the pause: a copy drops a silent gateway's feed after 10 s while memory is short, and after 2 s once no history is left. |
-|  | While a shard to which a gateway has published … | `and_its_connection_moves_all_the_same`, for slow links. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
+|  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`, `known_issue_it_misses_a_part_of_a_loud_one`. [Why](memory-of-the-logs.md). |
+|  | While the shard of a raw group that a … | `and_its_connection_moves_all_the_same`, for slow links. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
 | known-28 | Behind a balancer that rewrites addresses, a phone that … | `two_gateways_with_one_number_do_not_reset_each_others_phones`. None for the balancer. |
