@@ -13,7 +13,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Any network | [Routes](routes.md), [dialling a name](dialling-a-name.md), [the ferry](ferry.md), [its cost](ferry-cost.md), [a player's address](ferry-address.md), [why a player lags](why-a-player-lags.md) |
 | Overload | [A heavy sender's backlog](backlogs.md), [a player's rate](receive-rate.md), [newcomers in a surge](newcomers.md), [a restart's rush](restart-rush.md), [one eviction score](one-score.md) |
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [their tail](handles-tail.md), [the flat record](flat-record.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md), [the handles' memory](handles-memory.md), [their overlap](handles-overlap.md), [short backlogs](short-backlogs.md) |
-| Measurements | [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [what the cures since 0.2.0 cost](cost-of-the-bug-round.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
+| Measurements | [0.2.1's figures](figures-of-0.2.1.md), [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [what the cures since 0.2.0 cost](cost-of-the-bug-round.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | Starting points | [The prototypes](prototypes.md), [the changes before 0.1.0](changes-before-0.1.0.md) |
 | The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md), [how 0.1.0 shares](shares-in-0.1.0.md) |
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
@@ -25,9 +25,9 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | The second cures | [Both keepers away](both-keepers-away.md), [dead or cut off](dead-or-cut-off.md), [a cluster of two](a-cluster-of-two.md), [waiting for memory](waiting-for-memory.md), [places for a round](places-for-a-round.md), [handshakes on a full uplink](handshakes-on-a-full-uplink.md), [restored checks](restored-checks.md), [testers, costs and leads](checks-of-the-second-cures.md) |
 | The third cures | [Late calls in shared memory](late-calls-in-shared-memory.md), [our own backlog](our-own-backlog.md), [large networks](large-networks.md), [dials and long frames](dials-and-long-frames.md), [rooms on lossy links](rooms-on-lossy-links.md), [testers, costs and leads](checks-of-the-third-cures.md) |
 | The fourth cures | [What was mended, what failed, and what was checked](checks-of-the-fourth-cures.md), [a second reading of the checks](second-reading-of-the-checks.md) |
-| The cluster on Raft | [One Raft group](raft-group.md), [its traffic](control-traffic.md), [old disks](old-disks.md), [a second reading](reading-of-the-raft-group.md), [in-sync copies](in-sync-copies.md), [placing them](placing-the-copies.md), [the log's cost](cost-of-the-log.md), [checking it](checking-the-log.md), [driving the shards](driving-the-shards.md), [moves behind a barrier](moves-behind-a-barrier.md), [numbers and leases](numbers-and-leases.md), [where the time goes](where-the-time-goes.md), [the first record](first-record-of-shards.md), [retiring the judges](retiring-the-judges.md), [making it the only one](the-only-cluster.md) |
+| The cluster on Raft | [One Raft group](raft-group.md), [its traffic](control-traffic.md), [old disks](old-disks.md), [a second reading](reading-of-the-raft-group.md), [in-sync copies](in-sync-copies.md), [placing them](placing-the-copies.md), [the log's cost](cost-of-the-log.md), [checking it](checking-the-log.md), [driving the shards](driving-the-shards.md), [moves behind a barrier](moves-behind-a-barrier.md), [numbers and leases](numbers-and-leases.md), [where the time goes](where-the-time-goes.md), [the first record](first-record-of-shards.md), [retiring the judges](retiring-the-judges.md), [making it the only one](the-only-cluster.md), [readiness](readiness.md), [closing the logs](closing-the-logs.md), [the logs' memory](memory-of-the-logs.md), [waiting for members](waiting-for-members.md), limits of [control](limits-of-control.md) and of [raw groups](limits-of-raw-groups.md), [the labs](labs-on-the-new-cluster.md), the [second](second-record-of-raw-groups.md) and [third](third-record-of-rooms-and-groups.md) records |
 | Rooms that resume | [The prototype](resuming-rooms.md), [the ledger](ledger.md), [the server's layer](rooms-layer.md), [sessions](sessions.md), [confirmations](rooms-confirmations.md) |
-| Fixes since 0.2.1 | [The seal](the-seal.md), [whole messages](whole-messages.md), [places, backlogs and blocks](places-and-backlogs.md), [real hosts and files](real-hosts.md), [safe defaults](safe-defaults.md), those [in streams](safe-defaults-in-streams.md) and [in take-overs](safe-defaults-in-take-overs.md), limits of [endings](limits-of-endings.md) and of [take-overs](limits-of-take-overs.md), [a second reading](reading-of-the-direct-fixes.md) |
+| Fixes since 0.2.1 | [The seal](the-seal.md), [whole messages](whole-messages.md), [the bounded queue](bounded-queue.md), [places, backlogs and blocks](places-and-backlogs.md), [real hosts and files](real-hosts.md), [safe defaults](safe-defaults.md), those [in streams](safe-defaults-in-streams.md) and [in take-overs](safe-defaults-in-take-overs.md), limits of [endings](limits-of-endings.md) and of [take-overs](limits-of-take-overs.md), of [peers and hosts](limits-of-peers-and-hosts.md), [a second reading](reading-of-the-direct-fixes.md), and [another](second-reading-of-proofs-and-tests.md) |
 
 ## Bugs
 

@@ -71,6 +71,8 @@ short of memory, and it dropped the feed of a live reader, while the gateway was
 
 ## Slow members
 
+This was the first design. [Publishers now wait](waiting-for-members.md) for members on other gateways.
+
 No gateway slows another's publishers any more, short of a reader that is 4 MiB behind a shard. A member is judged beside those on its own gateway.
 
 We tried to judge it as if a member elsewhere always kept up, which is what "too slow" should mean once nobody waits. That reset a

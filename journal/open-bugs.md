@@ -1,6 +1,6 @@
 # What shows each open bug
 
-One row for each of the [known issues](../README.md#known-issues), in their order. A test is expected to fail (`#[should_panic]`), so a fix
+One row for each known issue, of [the README](../README.md#known-issues) and then of [the manual](../docs/known-issues.md), in their order. A test is expected to fail (`#[should_panic]`), so a fix
 makes itself known. A case is one of [`testbed/known`](../testbed/known/README.md), on real processes. **None** means that nothing
 in the repository is expected to fail for it, so nothing would notice a fix or a change for the worse. Where an ID's file in
 [bugs/](bugs/README.md) tells of a fix, the row is what that left.
@@ -38,13 +38,13 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-38 | With a quarter of the CPU that 12,000 phones … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
-|  | A very slow gateway that is short of memory … | `and_keeps_all_of_its_members_whenever_that_begins` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | copies-1, 2 | A cluster's rooms can wait … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
+|  | 100 gateways on one overloaded machine were not ready … | **None.** `testbed/cluster/idle.py PROGRAM 100` plays it. |
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
