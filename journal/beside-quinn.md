@@ -5,7 +5,7 @@
 Other people's programs, moved from quinn to the handles, were three times slower on a request. Now and then h3 hung and
 moq lost a group, because opening a stream was not ready at its first poll.
 
-`bench-handles` times nine shapes on both stacks. [Performance](../docs/performance.md#beside-quinn) has its table.
+`bench-handles` times nine shapes on both stacks. [Performance](figures-of-0.2.1.md#beside-quinn) has its table.
 
 ## What each change gave
 

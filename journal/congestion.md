@@ -252,7 +252,7 @@ On 40 paths drawn afterwards, from 4 to 50 Mbit/s with buffers to 500 ms, 120 ru
 
 ### On the referee
 
-[The performance page](../docs/performance.md#mobile-paths) has the table. Six drawn paths had 30 phones, each with two downloads. The peers were quinn, quiche, MsQuic and
+[The performance page](figures-of-0.2.1.md#mobile-paths) has the table. Six drawn paths had 30 phones, each with two downloads. The peers were quinn, quiche, MsQuic and
 s2n-quic, of which the best counts. The referee called some of their runs invalid. These paths were also used to choose slow start's pace.
 
 | Mbit/s, RTT, buffer | trouble | median download, s: Keel, best peer | slowest | tick p99, ms |

@@ -50,8 +50,10 @@ So one packet is taken in each probe timeout.
 | Ten peers leave gaps on a late worker, with 2 MiB | Over 2.4 MB held | Under 1.48 MB |
 | 60 phones with a receive rate catch up after 7 s, with 800 KiB | Connections ended | None |
 
-The simulator's checker demanded an ACK for every packet. Where a connection may already be ended for memory, it now allows a packet with stream data to go unacknowledged, or to be applied twice
-unless it has a datagram. That is wider than it should be: only a refused packet needs it, but a tap is not told of refusals.
+The simulator's checker demanded an ACK for every packet. It first excused every packet with stream data wherever a connection might be ended for memory, which a reader found far too wide.
+A tap is now told of each refusal, and only that packet may go unacknowledged, or be applied again if it has no datagram. A refusal with memory to spare fails the seed.
+Seeds 155, 6473, 6993 and 12011 had failed under the wider excuse too. In the first, a whole flight was refused and its sender waited for a probe timeout, on a path that the checker took to be working.
+A refusal now counts as a loss on that path, as a full socket's drop does. The other three had refusals too, and were not traced.
 
 12,000 quinn phones surged to 390,000 messages a second for 6 s, on one worker with 64 MiB. Both builds had the `dev` profile, and the scheduler of 0.2.1, so this is far over six times their capacity. Runs alternated on a busy machine, and the last was cut off by its time limit.
 

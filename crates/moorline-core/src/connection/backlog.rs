@@ -51,6 +51,7 @@ impl Connection {
         let is_refused = std::mem::take(&mut cx.verdict) == Verdict::Refused;
         if is_refused {
             cx.metrics.count(Metric::DroppedOverload);
+            self.tap.iter_mut().for_each(|tap| tap.on_refused(number));
             // A copy of the packet can be applied again, unless that would repeat a datagram (P3).
             if has_frame(frames, |frame| matches!(frame, Frame::Datagram(_))) {
                 self.space.received.forget_through(number);

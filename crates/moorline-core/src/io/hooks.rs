@@ -40,6 +40,8 @@ pub trait TapFactory: Send + Sync {
 pub trait Tap: Send {
     /// Called on the connection's thread.
     fn on_event(&mut self, now: Instant, event: TapEvent<'_>);
+    /// The packet that was just received will not be acknowledged, since memory is short and its stream data would have to wait.
+    fn on_refused(&mut self, _number: u64) {}
 }
 
 /// What a [`Tap`] sees.

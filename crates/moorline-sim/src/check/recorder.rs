@@ -124,4 +124,8 @@ impl Tap for WireTap {
         };
         self.0.note(Observation::Tapped { tap: self.1, reading, event: &event });
     }
+
+    fn on_refused(&mut self, number: u64) {
+        self.0.note(Observation::Refused { tap: self.1, number });
+    }
 }

@@ -13,6 +13,7 @@ pub(super) fn describe(checker: &Checker, observation: &Observation<'_>) -> Opti
             let who = checker.wires[*tap].end.map_or_else(|| format!("tap {tap}"), |end| end.to_string());
             format!("  {who} {}", describe_event(event))
         }
+        Observation::Refused { number, .. } => format!("    packet {number} is refused"),
         Observation::Emitted { fate: Fate::Clean, datagram, .. } if datagram.bytes.len() > 43 => return None,
         Observation::Emitted { datagram, fate, .. } => {
             format!("    network: {} bytes, {} to {}: {fate:?}", datagram.bytes.len(), datagram.from, datagram.to)
