@@ -51,9 +51,9 @@ So one packet is taken in each probe timeout.
 | 60 phones with a receive rate catch up after 7 s, with 800 KiB | Connections ended | None |
 
 The simulator's checker demanded an ACK for every packet. It first excused every packet with stream data wherever a connection might be ended for memory, which a reader found far too wide.
-A tap is now told of each refusal, and only that packet may go unacknowledged, or be applied again if it has no datagram. A refusal with memory to spare fails the seed.
+A tap is now told of each refusal, and only that packet may go unacknowledged, or be applied again if it has no datagram. A refusal on an ample budget fails the seed, but the checker does not see how much is held.
 Seeds 155, 6473, 6993 and 12011 had failed under the wider excuse too. In the first, a whole flight was refused and its sender waited for a probe timeout, on a path that the checker took to be working.
-A refusal now counts as a loss on that path, as a full socket's drop does. The other three had refusals too, and were not traced.
+A refusal now suspends the deadlines of a clean path. We first counted it as harm, until a reader saw that this would also excuse a stall or a timeout. The other three had refusals too, and were not traced.
 
 12,000 quinn phones surged to 390,000 messages a second for 6 s, on one worker with 64 MiB. Both builds had the `dev` profile, and the scheduler of 0.2.1, so this is far over six times their capacity. Runs alternated on a busy machine, and the last was cut off by its time limit.
 

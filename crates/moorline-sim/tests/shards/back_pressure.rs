@@ -51,6 +51,7 @@ fn a_full_gateway_that_is_cut_off_holds_publishers_up_for_under_two_seconds() {
     let mut stage = Stage::new();
     let _member = reader(&mut stage, 1, MIB);
     assert!(flood(&mut stage, 64 * MIB, 3000) < 24 * MIB);
+    assert!(stage.group(2).publish(b"early").is_err());
     stage.isolate(1);
     stage.run(2 * SECOND);
     assert!(stage.group(2).publish(b"again").is_ok());
