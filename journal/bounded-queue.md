@@ -111,3 +111,24 @@ So old and new ran side by side on one CPU, each with half of it, and met the sa
   Larger turns failed the simulated halls' bound. Next we would size a listener's turn by the measured cost of a byte.
 - In surges the prototype delivered 8 to 17% more than an almost final build beside it. That is the price of opening until the ACK, and of minimal turns.
 - Slow handlers and clusters were judged only in the simulator, where 51 fresh crowds passed. A quota and 41,700 phones were not run.
+
+## On a quiet machine
+
+Release builds of 0.2.1 and 7a6452d1, which also has [the memory changes](places-and-backlogs.md), took turns on a machine that ran nothing else. The first run of 0.2.1 was disturbed by its host.
+[The manual](../docs/performance.md) has the method.
+
+| Case | | Delivered, k/s | Longest wait, s | p99, s | Peak MiB | Faults |
+|---|---|---|---|---|---|---|
+| 12,000 phones, 6× | 0.2.1 | 215, 327, 317 | 8.9, 6.7, 7.6 | 7.7, 5.7, 6.1 | 451, 409, 419 | 0 |
+| | new | 442, 476, 468 | 4.4, 4.3, 4.1 | 5.4, 4.5, 4.6 | 312, 300, 298 | 0 |
+| The same on 64 MiB | 0.2.1 | 194, 299, 282 | 8.1, 6.5, 6.6 | 9.6, 8.3, 8.4 | 371, 359, 363 | 42, 82, 83 |
+| | new | 360, 369, 363 | 5.9, 5.7, 6.0 | 7.1, 6.7, 6.9 | 306, 301, 311 | 0 |
+| 29,000 phones | 0.2.1 | 299, 339, 324 | 15.0, 12.6, 14.6 | 13.6, 10.9, 11.8 | 451, 437, 450 | 0 |
+| | new | 427, 368, 502 | 6.4, 9.0, 3.4 | 9.4, 10.2, 6.8 | 384, 402, 352 | 0 |
+| Halls | 0.2.1 | 418, 451, 458 | 4.8, 4.0, 4.1 | 12.9, 11.9, 11.5 | 277, 253, 255 | 0 |
+| | new | **357, 337, 353** | 3.1, 3.3, 3.0 | **15.8, 16.3, 15.9** | 250, 252, 252 | 0 |
+
+The aims were 95% of the 720,000 owed, and 2 s. Both are missed. The surge's rate was the script's default, set on a faster processor, so it may be over six times this one's capacity.
+The gains of the queue and of the memory changes were not timed apart here.
+
+50,000 phones on 4 workers went through a take-over from 0.2.1 and back, with rotation, key updates and moves forced, and no promise was broken. p99 was 25, 14 and 32 ms, against 34, 30 and 30 with 0.2.1 throughout.

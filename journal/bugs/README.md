@@ -383,6 +383,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [Among 1,500 busy streams, one of another priority fills a core (mixes-4, open)](mixes-4-one-priority-fills-a-core.md)
 - [A tick that moved between machines followed their wall clocks](moved-ticks-and-wall-clocks.md)
 - [AF_XDP's frames overtook a download that went on in small batches](ring-overtakes-small-batches.md)
+- [The simulated phones could not hear the answer to their close](phones-deaf-to-their-closes-answer.md)
 - [Two tests of AF_XDP failed in CI, and had passed here](two-flaky-tests-of-af-xdp.md)
 - [Searches and dials that stuck on a dead route](routes-that-stick.md)
 - [seeds-11: hundreds of tiny sends missed their deadline](seeds-11-headers-of-tiny-sends.md)

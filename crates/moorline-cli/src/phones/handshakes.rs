@@ -134,6 +134,6 @@ impl Handler for Visitor {
 
     fn on_closed(&mut self, connection: &mut Turn<'_>, error: &ConnectionError) {
         self.conclude(connection, Err(error));
-        self.world.free(&mut self.source);
+        self.world.free_after_close(&mut self.source);
     }
 }

@@ -220,6 +220,12 @@ impl World {
         }
     }
 
+    pub fn free_after_close(&self, lease: &mut Option<Lease>) {
+        if let Some((addresses, lease)) = self.addresses.as_ref().zip(lease.take()) {
+            addresses.free_after_close(lease);
+        }
+    }
+
     pub fn free(&self, lease: &mut Option<Lease>) {
         if let Some((addresses, lease)) = self.addresses.as_ref().zip(lease.take()) {
             addresses.free(lease);

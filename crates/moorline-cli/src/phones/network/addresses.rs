@@ -12,7 +12,9 @@ const SPARE_MIN: usize = 1 << 10;
 const SPARE_MAX: usize = 1 << 20;
 
 const FREE: u32 = 0;
-const LEASED: u32 = 1;
+/// Free, but its last holder still hears the answer to its close, which it would otherwise repeat.
+const CLOSED: u32 = 1;
+const LEASED: u32 = 2;
 
 /// One address of the pool.
 #[derive(Clone, Copy)]
@@ -21,7 +23,7 @@ pub struct Lease(u32);
 pub struct Addresses {
     first: u32,
     origin: Micros,
-    /// `FREE`, or `LEASED` plus the milliseconds from `origin` until which it loses every packet.
+    /// `FREE`, `CLOSED`, or `LEASED` plus the milliseconds from `origin` until which it loses every packet.
     states: Box<[AtomicU32]>,
     /// The milliseconds from `origin` at which it first sent after a restart, or 0.
     first_sends: Box<[AtomicU32]>,
@@ -47,8 +49,8 @@ impl Addresses {
     /// `None` if no free address turned up.
     pub fn lease(&self) -> Option<Lease> {
         let candidates = (0..self.states.len()).map(|_| self.next.fetch_add(1, Relaxed) % self.states.len());
-        let mut won =
-            candidates.filter(|&index| self.states[index].compare_exchange(FREE, LEASED, Relaxed, Relaxed).is_ok());
+        let take = |state| (state < LEASED).then_some(LEASED);
+        let mut won = candidates.filter(|&index| self.states[index].fetch_update(Relaxed, Relaxed, take).is_ok());
         won.next().inspect(|&index| self.roles[index].store(0, Relaxed)).map(|index| Lease(index as u32))
     }
 
@@ -64,6 +66,15 @@ impl Addresses {
     pub fn free(&self, lease: Lease) {
         self.first_sends[lease.0 as usize].store(0, Relaxed);
         self.states[lease.0 as usize].store(FREE, Relaxed);
+    }
+
+    pub fn free_after_close(&self, lease: Lease) {
+        self.first_sends[lease.0 as usize].store(0, Relaxed);
+        self.states[lease.0 as usize].store(CLOSED, Relaxed);
+    }
+
+    pub fn has_closed(&self, address: Ipv4Addr) -> bool {
+        self.states.get(self.index(address)).is_some_and(|state| state.load(Relaxed) == CLOSED)
     }
 
     pub fn darken(&self, lease: Lease, until: Micros) {

@@ -239,7 +239,7 @@ impl Phone {
         // A failover's address outlasts its connections.
         match &self.world.matches {
             Some(matches) => matches.lock().on_left(self.part, None),
-            None => self.world.free(&mut self.source),
+            None => self.world.free_after_close(&mut self.source),
         }
         self.mark_drained();
         self.world.live.fetch_sub(1, SeqCst);
