@@ -30,4 +30,4 @@ Those of [streams, closes and drains](safe-defaults-in-streams.md) and of [take-
 | Default | What ends it |
 |---|---|
 | `close` and `delivered` are `Ok` before a gateway has relayed anything. | An ACK cannot say more. Rooms that resume confirm from the log. |
-| 32,768 connections for a worker break P5's 3 s. With no receive limit, peers can fill the budget. | Admission by measured cost, and a budget that is a true bound. |
+| Quiet phones that all turn busy break P5's 3 s. With no receive limit, peers can fill the budget. | [Admission by cost](bounded-queue.md) and [floors](places-and-backlogs.md) have narrowed both, and ended neither. |

@@ -105,3 +105,22 @@ The first three scenes ran side by side on ten cores each, with a namespace and 
 | | The worst, ms | 139, 225, 133 | 132, 100, 150 |
 
 So the new cluster holds no more phones than the old one yet. Its third copy costs 11% more CPU and nearly two fifths more memory, and its tail is longer under load.
+
+## As the only cluster
+
+The same first three scenes, on 5c980406 and b47dac23, which has the bounded queue, the memory changes and back-pressure between gateways. No run broke a promise. The host made the new build wait longer in its first two runs, and not in the third.
+
+| Scene | | 0.2.1 | b47dac23 |
+|---|---|---|---|
+| Lone, 15,000 phones | p99, ms | 14.2, 5.3, 13.0 | 7.7, 9.6, 4.7 |
+| | µs a message | 13.3, 13.1, 12.8 | 13.2, 13.2, 13.2 |
+| Cluster, 4,000 a core | p50, ms | 5.5, 5.3, 5.3 | 4.6, 4.5, 4.3 |
+| | p99, ms | 10.5, 10.5, 10.8 | 11.5, 10.9, 8.3 |
+| | µs a message | 27.2, 25.9, 25.7 | 29.8, 29.7, 29.4 |
+| | MiB in all | 317, 315, 322 | 447, 453, 455 |
+| Cluster, 10,000 a core | p50, ms | 9.7, 8.8, 8.7 | 12.1, 9.7, 10.8 |
+| | p99, ms | 26.6, 17.6, 17.7 | **48.0, 43.5, 53.9** |
+| | µs a message | 19.3, 18.6, 18.5 | 20.6, 20.3, 20.3 |
+| | MiB in all | 533, 537, 533 | 753, 756, 758 |
+
+The tail at 10,000 was 1.3 times 0.2.1's at df18cdbc, and is now 2.7 times. Which change did that is not traced. At 4,000 a publication takes 1.05 sends between gateways, for 0.55.
