@@ -15,3 +15,8 @@ The test now unwinds without the panic hook, as does its twin in the library.
 | On all CPUs, with one of them receiving for the router, and no inversion allowed at all | 0 of 40, at a load of 100 |
 
 A veth pair delivers on its sender's CPU, and the shaper sends from any, so the test's own link reordered. It now steers by RPS, and has lost its allowance.
+
+## Three more, not traced
+
+In one later run three of the library's take-overs failed together, two of them with "the other process did not answer in time", just after the builds had ended. Two passed 30 times when run alone.
+Three neighbours still printed a backtrace on purpose, and no longer do. We did not show that this was the cause: the disk was busy too.

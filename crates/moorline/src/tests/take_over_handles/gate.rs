@@ -87,7 +87,9 @@ async fn a_change_after_a_quiet_connection_was_copied_passes() {
     let mut parked = recv.park("");
     // Neither a stay nor a park queues an operation, and the busy one gives the copies a second to go stale.
     let mut last = 0u32;
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
     while let Ok(recv) = parked.resume().await {
+        assert!(std::time::Instant::now() < deadline, "the take-over has failed");
         last += 1;
         connection.stay().await.unwrap().save(last.to_be_bytes());
         parked = recv.park(last.to_be_bytes());
@@ -101,7 +103,7 @@ async fn a_change_after_a_quiet_connection_was_copied_passes() {
 #[tokio::test]
 async fn a_take_over_that_is_abandoned_costs_no_stream() {
     let (scene, connection) = Scene::new().await;
-    scene.in_freeze(|| panic!("no take-over gets past this"));
+    scene.in_freeze(|| std::panic::resume_unwind(Box::new("no take-over gets past this")));
     let [(mut upload, _answer), (send, mut recv)] = scene.stream(&connection, b"ab").await;
     let (parked, mut message) = (send.park(""), [0; 4]);
     {
@@ -138,7 +140,7 @@ async fn all_that_a_freeze_has_held_back_goes_on_if_the_take_over_fails() {
         let task = runtime.spawn(everything);
         std::thread::sleep(Duration::from_millis(20));
         _ = report.send((task.is_finished(), task));
-        panic!("no take-over gets past this");
+        std::panic::resume_unwind(Box::new("no take-over gets past this"));
     });
     scene.start_successor().await.unwrap().unwrap_err();
     let (has_finished_in_freeze, task) = reported.await.unwrap();

@@ -70,7 +70,7 @@ async fn such_a_drop_and_a_post_take_effect_here_if_the_take_over_fails() {
     scene.in_freeze(move || {
         poster.post("abcd".into()).unwrap();
         drop(dropped.take());
-        panic!("no take-over gets past this");
+        std::panic::resume_unwind(Box::new("no take-over gets past this"));
     });
     scene.start_successor().await.unwrap().unwrap_err();
     let mut heard = patiently(scene.phone.accept_uni()).await.unwrap();
