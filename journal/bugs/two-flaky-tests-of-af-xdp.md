@@ -20,3 +20,4 @@ A veth pair delivers on its sender's CPU, and the shaper sends from any, so the 
 
 In one later run three of the library's take-overs failed together, two of them with "the other process did not answer in time", just after the builds had ended. Two passed 30 times when run alone.
 Three neighbours still printed a backtrace on purpose, and no longer do. We did not show that this was the cause: the disk was busy too.
+The next run had 21 failures, most of them timeouts, and `vmstat` then showed the host taking 34 to 41% of the CPUs. So that is the likelier cause.
