@@ -22,7 +22,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | raft-reading-2 | Most voters that are restored from backups together elect … | `nor_do_they_while_all_that_know_better_are_away`. [A limit](limits-of-control.md): it looks like a power cut. |
 | raft-reading-3 | Someone on the path can carry a `moorline cluster` … | **None.** [Commands name no cluster.](limits-of-control.md) |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
-| known-12 | Just after a gateway's pause or cut, a close … | **None.** [One run of 0.2.0](outside-check-of-0.2.0.md#the-last-two-runs), untraced. |
 
 ## One stranger harms others
 

@@ -152,7 +152,7 @@ Both were `JOBS=4 testbed/cluster/run`, with the same rules. Neither had a wrong
 | `killed_amid_moves` on the handles, and `killed_in_evacuation`: 12 Chromium sessions ended | They reported data more than 1 s after a kill, so they count as a live gateway's. The page's lag would explain that, but it is not traced. |
 | `all_leave` on the handles | The renderer crashed again, at the same instruction. |
 
-**At 86d4ed22, 38 of 40 passed,** at a load of 24 to 89, with 19.6 million messages. Each of the 38 caught all its planted lies. These failures are open, and no rule was changed for them.
+**At 86d4ed22, 38 of 40 passed,** at a load of 24 to 89, with 19.6 million messages. Each of the 38 caught all its planted lies. No rule was changed for these failures. The last two were [looked into later](just-after-a-fault.md).
 
 | Failed | What the record shows |
 |---|---|

@@ -36,7 +36,7 @@ pub use cluster::groups::run_groups;
 pub use cluster::moves::run_moves;
 pub use cluster::run_cluster;
 pub use crowd::run_crowd;
-pub use ferry::run_ferry;
+pub use ferry::{run_ferry, run_ferry_closes};
 pub use knots::run_knot;
 pub use room::run_room;
 pub use run::{Report, run_seed};

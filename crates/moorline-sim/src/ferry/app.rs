@@ -21,6 +21,8 @@ pub(super) struct PhoneRecord {
     pub route: Option<Route>,
     pub sent: u64,
     pub echoed: u64,
+    /// What a gateway has published in its room, if it has one.
+    pub relayed: u64,
     /// When the gateway's last tick came.
     pub ticked_at: Instant,
     pub holder: Option<HostId>,
@@ -131,6 +133,11 @@ impl Handler for Phone {
         let is_right = at + data.len() as u64 <= sent && is_stream_content(sender(self.1), stream, at, data);
         record.demand(is_right, "P1 content", ("a wrong echo", self.1, at));
         data.len()
+    }
+
+    /// It talks on after a room's code 3, since a close does not answer for a stream that its own end has reset.
+    fn on_read_failed(&mut self, _: &mut Turn<'_>, _: StreamId, _: moorline_core::ReadError) {
+        self.0.open().reach("a reset stream");
     }
 
     fn on_datagram(&mut self, turn: &mut Turn<'_>, _: &[u8]) {

@@ -4,6 +4,7 @@
 //! addresses that gateways see, and on the choice of routes.
 
 mod app;
+mod closes;
 mod hardships;
 mod link;
 mod networks;
@@ -15,10 +16,11 @@ use crate::cluster::Site;
 use crate::run::panics;
 use crate::world::{Credentials, HostId, MS, SECOND};
 use app::{Gateway, Journal, Phone, PhoneRecord};
+pub use closes::run_ferry_closes;
 use link::{FLEET, FLEET_V6, PhoneTunnels, SharedLinks, Udp};
 use moorline_core::driver::EndpointSetup;
 use moorline_core::ferry::FerryKey;
-use moorline_core::{ConnectionError, ConnectionRef, Dial, Instant, Micros, Watch};
+use moorline_core::{ConnectionError, ConnectionRef, Dial, Instant, Micros, Service, Watch};
 use networks::{CELLULAR, Condition, WIFI};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -82,10 +84,7 @@ enum Fault {
 
 /// Runs one seed of ferries. The same seed always gives the same report.
 pub fn run_ferry(seed: u64) -> Report {
-    let mut run = Run::new(seed);
-    let (verdict, panic) = panics::watch(|| run.play());
-    let reached = std::mem::take(&mut run.journal.open().reached);
-    Report { violation: verdict.and_then(Result::err).or(panic), reached, trace: run.trace }
+    Run::new(seed).report(Run::play)
 }
 
 struct Run {
@@ -115,9 +114,19 @@ impl Run {
         Self { site, gateways, phones: Vec::new(), links, journal, rng, trace }
     }
 
+    fn report(mut self, play: fn(&mut Self) -> Verdict) -> Report {
+        let (verdict, panic) = panics::watch(|| play(&mut self));
+        let reached = std::mem::take(&mut self.journal.open().reached);
+        Report { violation: verdict.and_then(Result::err).or(panic), reached, trace: self.trace }
+    }
+
     fn restart(&mut self, host: HostId) {
+        self.restart_with(host, Arc::new(Gateway(self.journal.clone(), host)));
+    }
+
+    fn restart_with(&mut self, host: HostId, service: Arc<dyn Service>) {
         self.site.restart(host, |setup| {
-            setup.server.as_mut().expect("it is a server").1 = Arc::new(Gateway(self.journal.clone(), host));
+            setup.server.as_mut().expect("it is a server").1 = service;
             setup.cluster.as_mut().expect("it is in a cluster").shared_addresses = vec![FLEET.ip(), FLEET_V6.ip()];
             setup.config.ferry_keys = vec![FerryKey::new(&[1; 32])];
         });

@@ -1,6 +1,6 @@
 //! Phones that come through ferries.
 
-use moorline_sim::run_ferry;
+use moorline_sim::{run_ferry, run_ferry_closes};
 use rayon::prelude::*;
 
 #[test]
@@ -15,4 +15,11 @@ fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
         assert!(reports.iter().any(|report| report.reached.contains_key(event)), "no seed reached {event:?}");
     }
     assert_eq!(run_ferry(3), reports[3]);
+}
+
+#[test]
+fn a_members_close_over_tcp_is_delivered_in_and_just_after_a_gateways_pause_or_cut() {
+    let reports: Vec<_> = (0..24).into_par_iter().map(run_ferry_closes).collect();
+    reports.iter().for_each(|report| assert_eq!(report.violation, None, "{}", report.trace));
+    assert!(reports.iter().any(|report| report.reached.contains_key("a reset stream")), "no cut led to code 3");
 }

@@ -93,3 +93,52 @@ fn a_member_that_trails_one_on_another_gateway_is_reset_but_not_for_a_game_serve
         assert_eq!(slow.ending(), ending);
     }
 }
+
+/// The default `backlog_max`.
+const BOUND: usize = 256 << 10;
+
+/// Gateway 1 misses a flood, and has `held` bytes of its own for the room. A phone that reads nothing joins on `gateway`
+/// so long after it is back, beside one that reads at once. Returns whether the first was reset.
+fn join_after_a_fault(is_cut: bool, span: Micros, held: usize, gateway: usize, delay: Micros) -> bool {
+    let (mut stage, mut speaker) = (Stage::new(), Speaker::default());
+    let _old = [stage.member(0), stage.member(1)];
+    let (slow, quick) = (stage.connect(gateway), stage.connect(gateway));
+    slow.ends().pace = Some(0);
+    if is_cut {
+        stage.isolate(1);
+    }
+    stage.site.world[stage.gateways[1]].paused = !is_cut;
+    stage.group(1).publish(&vec![b'h'; held]).unwrap();
+    speaker.speak(&mut stage, 500_000, span);
+    stage.heal();
+    stage.site.world[stage.gateways[1]].paused = false;
+    stage.run(delay);
+    [&quick, &slow].iter().for_each(|it| it.join(stage.group(gateway)));
+    stage.run(MS);
+    // It is owed all of this, and stays within its bound for longer than its strikes would last.
+    for _ in 0..5 * SECOND / (50 * MS) {
+        stage.group(2).publish(&[b'+'; 2000]).unwrap();
+        stage.run(50 * MS);
+    }
+    slow.ends().pace = None;
+    stage.run(SECOND);
+    let (scene, heard) = (format!("{:?}", (is_cut, span, held, gateway, delay)), quick.heard());
+    assert!(heard.ends_with('+') && quick.ending().is_none(), "{scene}: {:?}", quick.ending());
+    assert!(!heard.contains('.'), "{scene}: it was owed what came before it joined");
+    match slow.ending() {
+        None => assert!(slow.heard() == heard, "{scene}: it heard {} of {}", slow.heard().len(), heard.len()),
+        ending => assert!(ending == TOO_SLOW && heard.len() > BOUND, "{scene}: {ending:?} for {}", heard.len()),
+    }
+    slow.ending().is_some()
+}
+
+#[test]
+fn a_member_that_joins_just_after_a_pause_or_a_cut_is_reset_only_past_its_bound() {
+    let faults = [(true, 1200 * MS), (true, 8500 * MS), (false, 1200 * MS), (false, 8500 * MS)];
+    let joins = [(0, 10 * MS), (0, 54 * MS), (1, 10 * MS), (1, 54 * MS), (1, 500 * MS)];
+    let scenes = Vec::from_iter(faults.into_iter().flat_map(|fault| joins.map(|join| (fault, join))));
+    for (held, are_any_reset) in [(50_000, false), (600_000, true)] {
+        let play = |&((is_cut, span), (gateway, delay)): &_| join_after_a_fault(is_cut, span, held, gateway, delay);
+        assert_eq!(scenes.par_iter().filter(|scene| play(scene)).count() > 0, are_any_reset, "{held}");
+    }
+}
