@@ -43,6 +43,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## Take-overs and deploys
 
+- [A successor that did not try again](a-successor-that-did-not-try-again.md)
 - [adapters-1: a task that was storing counted as waiting for more](adapters-1-stale-waker.md)
 - [adapters-2: any `save` of the sending half excused a reader that was still storing](adapters-2-ticks-excuse-a-reader.md)
 - [adapters-3: a successor that hung in the hold stalled new reads for 10 s](adapters-3-hung-successor-stalls-readers.md)

@@ -56,6 +56,8 @@ impl Site {
             it.cluster().unwrap().plan().is_some_and(|plan| plan.rows.iter().all(|row| row.copies.len() == copies))
         };
         let has_all = |it: &Endpoint| it.total(Metric::ClusterMembers) == self.list.len() as u64;
-        eventually(|| gateways.iter().all(|it| it.is_ready() && has_all(&it.endpoint) && has_all_copies(&it.endpoint)));
+        let is_founded = |it: &Health| it.is_ready() && has_all(&it.endpoint) && has_all_copies(&it.endpoint);
+        // It takes dozens of synced writes, and no connection can time out yet.
+        within(patience::LIMIT, || gateways.iter().all(is_founded));
     }
 }

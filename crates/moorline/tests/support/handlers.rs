@@ -144,10 +144,15 @@ impl Phone {
 }
 
 #[track_caller]
-pub fn eventually(mut holds: impl FnMut() -> bool) {
+pub fn eventually(holds: impl FnMut() -> bool) {
+    within(PATIENCE, holds);
+}
+
+#[track_caller]
+pub fn within(limit: Duration, mut holds: impl FnMut() -> bool) {
     let start = std::time::Instant::now();
     while !holds() {
-        assert!(start.elapsed() < PATIENCE, "it never happened");
+        assert!(start.elapsed() < limit, "it never happened");
         std::thread::sleep(Duration::from_millis(2));
     }
 }
