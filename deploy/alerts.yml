@@ -72,7 +72,7 @@ groups:
         expr: max(moorline_cluster_silent_members) > 0
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "A gateway of the cluster is silent. Start it, or `moorline cluster remove` it." }
+        annotations: { summary: "A gateway of the cluster is silent. Start it, or run `moorline cluster remove HOST:PORT NUMBER --cluster ID`." }
       - alert: MoorlineStateDirectoryFails
         expr: moorline_cluster_can_vote == 0
         for: 1m

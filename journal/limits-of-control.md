@@ -70,5 +70,16 @@ The cost today is time: stock phones end by their idle timeout. Sessions dial ag
 
 ## An order that is sent to the wrong gateway
 
-An order is now signed for one process, so it is served once at most. But someone on the path can still carry the whole exchange to another gateway that has the same keyring.
-The operator proves only the keyring, and address translation does the same thing legitimately. This is a choice, and no limit: `remove` and `recover` could take the cluster's ID from the operator, and sign it. Until they do, give each cluster its own keyring.
+An order is signed for one process, so it is served once at most. But someone on the path could still carry the whole exchange to another gateway that has the same keyring.
+The operator proves only the keyring, and address translation does the same thing legitimately. That was a choice, and no limit.
+
+| option | outcome |
+|---|---|
+| Sign the address that was dialled | Not built. `127.0.0.1`, a Service and a NAT all name a gateway by an address that it does not know, and two sites may use the same private ones. |
+| Have the program ask `status` for the ID first | No cure: that exchange can be carried too. |
+| **The operator gives the ID, and `remove` and `recover` sign it** | Built. The flag is required, and the refusal does not tell the answerer's ID, which would invite a paste. |
+
+Without the check, `an_order_that_reaches_another_cluster_with_the_same_keyring_is_refused` removes the other cluster's gateway.
+
+`status` changes nothing, and its signed answer has the ID and the addresses of the cluster that gave it. `init` has no cluster to name. If carried, it is refused by any gateway that has a cluster or a seed with one,
+so it can only found where nothing was. It used to print the address that was dialled, and now prints the one that the founder has signed.

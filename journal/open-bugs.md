@@ -20,7 +20,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-7 | A gateway whose clock stops can take a connection … | **None.** Moves [assume](numbers-and-leases.md) that clocks run. |
 | raft-reading-1 | A copy of a gateway's disk takes its place … | `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number`. [A limit](limits-of-control.md): it looks like a disk that has moved. |
 | raft-reading-2 | Most voters that are restored from backups together elect … | `nor_do_they_while_all_that_know_better_are_away`. [A limit](limits-of-control.md): it looks like a power cut. |
-| raft-reading-3 | Someone on the path can carry a `moorline cluster` … | **None.** [Commands name no cluster.](limits-of-control.md) |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
 
 ## One stranger harms others

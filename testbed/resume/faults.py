@@ -143,7 +143,8 @@ class Play:
         self.stop([each for each in self.all if each is not dead][:2], restarts=False)
 
     def order(self, verb: str, *more: str) -> None:
-        self.say(f"{verb} {' '.join(more)}: {self.lab.order(verb, 1, ' '.join(more))}")
+        words = " ".join([*more, "--cluster", self.lab.cluster_id])
+        self.say(f"{verb} {words}: {self.lab.order(verb, 1, words)}")
 
     def remove(self, seconds: float) -> None:
         self.kill(self.all, seconds, returning=len(self.all) - 2)

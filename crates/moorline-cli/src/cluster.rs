@@ -32,6 +32,8 @@ pub enum Arguments {
     Remove {
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        named: Named,
         /// The number of the gateway that has ended
         number: u16,
     },
@@ -39,6 +41,8 @@ pub enum Arguments {
     Recover {
         #[command(flatten)]
         target: Target,
+        #[command(flatten)]
+        named: Named,
         /// The numbers of the voters that will never run on their disks again. Without it, they are only listed
         #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
         lost: Vec<u16>,
@@ -53,6 +57,13 @@ pub struct Target {
     /// The gateways' keyring
     #[arg(long, value_name = "FILE")]
     secret_file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The cluster's ID, which `init` and `status` print. No other cluster obeys, even with the same keyring
+    #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
+    cluster: u64,
 }
 
 impl Target {
@@ -76,7 +87,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             for seed in &founded.silent_seeds {
                 tracing::warn!("the seed {seed} has not answered: make sure that it has no cluster already");
             }
-            print(&format!("founded cluster {:016x} at {gateway}\n", founded.status.cluster))?;
+            print(&format!("founded cluster {:016x} at {}\n", founded.status.cluster, founded.address))?;
         }
         Arguments::Status { target, json } => {
             let (gateway, keyring) = target.open()?;
@@ -84,14 +95,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             print(&if json { as_json(&status) } else { as_text(&status) })?;
             status.leader.ok_or(Refusal::NoLeader)?;
         }
-        Arguments::Remove { target, number } => {
+        Arguments::Remove { target, named, number } => {
             let (gateway, keyring) = target.open()?;
-            cluster::remove(gateway, &keyring, number)?;
+            cluster::remove(gateway, &keyring, named.cluster, number)?;
             print(&format!("removed gateway {number}\n"))?;
         }
-        Arguments::Recover { target, lost } => {
+        Arguments::Recover { target, named, lost } => {
             let (gateway, keyring) = target.open()?;
-            let status = cluster::recover(gateway, &keyring, &lost).map_err(|error| match &error {
+            let status = cluster::recover(gateway, &keyring, named.cluster, &lost).map_err(|error| match &error {
                 Error::Refused(Refusal::NameTheLost(silent)) => {
                     let numbers = Vec::from_iter(silent.iter().map(u16::to_string)).join(",");
                     anyhow::anyhow!("{error}. To go on, add --lost {numbers}")

@@ -7,6 +7,7 @@ use crate::state::{ClusterId, Count, DiskId, News, PROMISE, Process, State};
 use moorline_log::Report;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::net::SocketAddr;
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
@@ -145,8 +146,13 @@ pub enum Order {
         id: u64,
         first_number: u16,
     },
-    Remove(u16),
+    /// The orders that can do harm name their cluster, since another may have the same keyring.
+    Remove {
+        cluster: u64,
+        number: u16,
+    },
     Recover {
+        cluster: u64,
         lost: Vec<u16>,
     },
 }
@@ -157,6 +163,7 @@ pub enum Outcome {
     /// The gateway is founding this cluster.
     Begun {
         cluster: ClusterId,
+        address: SocketAddr,
         silent_seeds: Vec<String>,
     },
     Done,

@@ -25,7 +25,7 @@ const LEADER_LIMIT: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Status {
-    /// The cluster's random ID.
+    /// The cluster's random ID. [`remove`] and [`recover`] take it, and only this cluster obeys them.
     pub cluster: u64,
     /// How often it has been recovered.
     pub recoveries: u8,
@@ -97,6 +97,8 @@ pub enum Refusal {
     NothingKnown,
     #[error("the cluster has been recovered 127 times: found a new one")]
     TooManyRecoveries,
+    #[error("the gateway that answers, at {0}, is not of the cluster that was named")]
+    OtherCluster(SocketAddr),
 }
 
 /// Why an operator's call has failed.
@@ -127,6 +129,8 @@ pub enum Error {
 pub struct Founded {
     /// The cluster, once it has a leader. The other gateways join within a second.
     pub status: Status,
+    /// The gateway that has founded it, by its own word.
+    pub address: SocketAddr,
     /// Seeds that could not be asked whether they know a cluster.
     pub silent_seeds: Vec<String>,
 }
@@ -145,8 +149,8 @@ pub fn status(gateway: SocketAddr, keyring: &Keyring) -> Result<Status, Error> {
 /// Tells the cluster that the gateway with that number has ended for good. It is refused while that one is heard.
 ///
 /// Shards that had no other copy then begin new logs. If the gateway is only cut off, it shuts down when it hears of this.
-pub fn remove(gateway: SocketAddr, keyring: &Keyring, number: u16) -> Result<(), Error> {
-    call(gateway, keyring, async |it| it.remove(number).await)
+pub fn remove(gateway: SocketAddr, keyring: &Keyring, cluster: u64, number: u16) -> Result<(), Error> {
+    call(gateway, keyring, async |it| it.remove(cluster, number).await)
 }
 
 /// Makes that gateway the only voter of a cluster that has lost most of its voters' disks. **Every room begins again**,
@@ -154,8 +158,8 @@ pub fn remove(gateway: SocketAddr, keyring: &Keyring, number: u16) -> Result<(),
 ///
 /// It is refused while any gateway has a leader or most voters answer, and unless `lost` has exactly the voters that do
 /// not. The refusal lists them. If those are only cut off, there are two clusters until they are reached again.
-pub fn recover(gateway: SocketAddr, keyring: &Keyring, lost: &[u16]) -> Result<Status, Error> {
-    call(gateway, keyring, async |it| it.recover(lost).await)
+pub fn recover(gateway: SocketAddr, keyring: &Keyring, cluster: u64, lost: &[u16]) -> Result<Status, Error> {
+    call(gateway, keyring, async |it| it.recover(cluster, lost).await)
 }
 
 /// On a thread of its own, since the caller's may be inside a runtime.
@@ -212,24 +216,24 @@ impl Operator {
         self.found(Order::Init { id: rand::random(), first_number }).await
     }
 
-    pub async fn remove(&self, number: u16) -> Result<(), Error> {
-        self.order(Order::Remove(number)).await.map(drop)
+    pub async fn remove(&self, cluster: u64, number: u16) -> Result<(), Error> {
+        self.order(Order::Remove { cluster, number }).await.map(drop)
     }
 
-    pub async fn recover(&self, lost: &[u16]) -> Result<Status, Error> {
-        Ok(self.found(Order::Recover { lost: lost.to_vec() }).await?.status)
+    pub async fn recover(&self, cluster: u64, lost: &[u16]) -> Result<Status, Error> {
+        Ok(self.found(Order::Recover { cluster, lost: lost.to_vec() }).await?.status)
     }
 
     /// Only a leader shows that the gateway's disk has the new group.
     async fn found(&self, order: Order) -> Result<Founded, Error> {
-        let Outcome::Begun { cluster, silent_seeds } = self.order(order).await? else {
+        let Outcome::Begun { cluster, address, silent_seeds } = self.order(order).await? else {
             return Err(Error::OtherVersion);
         };
         let (ClusterId { id, recoveries, .. }, began) = (cluster, Instant::now());
         while began.elapsed() < LEADER_LIMIT {
             match self.status().await {
                 Ok(status) if (status.cluster, status.recoveries) == (id, recoveries) && status.leader.is_some() => {
-                    return Ok(Founded { status, silent_seeds });
+                    return Ok(Founded { status, address, silent_seeds });
                 }
                 _ => sleep(Duration::from_millis(20)).await,
             }

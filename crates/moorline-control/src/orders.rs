@@ -17,10 +17,15 @@ pub async fn obey(node: &Node, order: Order) -> Outcome {
     let outcome = match order {
         Order::Status => Ok(Outcome::Status(status(node))),
         Order::Init { id, first_number } => init(node, ClusterId { id, recoveries: 0, draw: 0 }, first_number).await,
-        Order::Remove(number) => remove(node, number).await.map(|()| Outcome::Done),
-        Order::Recover { lost } => recover(node, lost).await,
+        Order::Remove { cluster, number } => remove(node, cluster, number).await.map(|()| Outcome::Done),
+        Order::Recover { cluster, lost } => recover(node, cluster, lost).await,
     };
     outcome.unwrap_or_else(Outcome::Refused)
+}
+
+fn own_cluster(node: &Node, named: u64) -> Result<ClusterId, Refusal> {
+    let ours = node.peers.cluster.ok_or(Refusal::NoCluster)?;
+    if ours.id == named { Ok(ours) } else { Err(Refusal::OtherCluster(node.peers.me.address)) }
 }
 
 fn status(node: &Node) -> Option<Status> {
@@ -50,9 +55,10 @@ fn status(node: &Node) -> Option<Status> {
 }
 
 async fn init(node: &Node, cluster: ClusterId, first_number: u16) -> Result<Outcome, Refusal> {
+    let address = node.peers.me.address;
     match node.peers.cluster {
-        Some(ours) if ours == cluster => return Ok(Outcome::Begun { cluster, silent_seeds: Vec::new() }),
-        Some(_) => return Err(Refusal::AlreadyFounded(node.peers.me.address)),
+        Some(ours) if ours == cluster => return Ok(Outcome::Begun { cluster, address, silent_seeds: Vec::new() }),
+        Some(_) => return Err(Refusal::AlreadyFounded(address)),
         None => {}
     }
     // Of two gateways that are told at once and have each other as seeds, at least one sees this.
@@ -74,14 +80,14 @@ async fn init(node: &Node, cluster: ClusterId, first_number: u16) -> Result<Outc
         }
     }
     if !node.peers.turn(Turn::Found(cluster, State::new(moorline_log::SHARDS, first_number))) {
-        return Err(Refusal::AlreadyFounded(node.peers.me.address));
+        return Err(Refusal::AlreadyFounded(address));
     }
     tracing::info!("an operator has founded a cluster here");
-    Ok(Outcome::Begun { cluster, silent_seeds })
+    Ok(Outcome::Begun { cluster, address, silent_seeds })
 }
 
-async fn remove(node: &Node, number: u16) -> Result<(), Refusal> {
-    node.peers.cluster.ok_or(Refusal::NoCluster)?;
+async fn remove(node: &Node, cluster: u64, number: u16) -> Result<(), Refusal> {
+    own_cluster(node, cluster)?;
     if node.leads() {
         return leader::remove(node, number).await;
     }
@@ -94,8 +100,8 @@ async fn remove(node: &Node, number: u16) -> Result<(), Refusal> {
 
 /// Survivors that hear of a recovery drop their logs, even if they are a sound majority. So all that can be reached are
 /// asked first, and the operator must name each voter that cannot.
-async fn recover(node: &Node, lost: Vec<u16>) -> Result<Outcome, Refusal> {
-    let (old, me) = (node.peers.cluster.ok_or(Refusal::NoCluster)?, node.peers.me);
+async fn recover(node: &Node, cluster: u64, lost: Vec<u16>) -> Result<Outcome, Refusal> {
+    let (old, me) = (own_cluster(node, cluster)?, node.peers.me);
     let number = node.host.claim().number().ok_or(Refusal::NothingKnown)?;
     let (mut state, mut answered, mut asked) = (node.latest(), BTreeSet::from([me.disk]), BTreeSet::from([me.address]));
     loop {
@@ -140,5 +146,5 @@ async fn recover(node: &Node, lost: Vec<u16>) -> Result<Outcome, Refusal> {
         return Err(Refusal::Unconfirmed);
     }
     tracing::warn!("an operator has recovered the cluster here, so every room begins again");
-    Ok(Outcome::Begun { cluster, silent_seeds: Vec::new() })
+    Ok(Outcome::Begun { cluster, address: me.address, silent_seeds: Vec::new() })
 }

@@ -48,6 +48,13 @@ impl Cluster {
         format!("cluster {verb} {} --secret-file keyring", self.addresses[place])
     }
 
+    /// An order that names the cluster, which the gateway must be in.
+    pub fn named_order(&self, verb: &str, place: usize) -> String {
+        let status = self.site.run(&self.order("status --json", place), b"").stdout;
+        let status = serde_json::from_slice::<Value>(&status).unwrap();
+        format!("{} --cluster {}", self.order(verb, place), status["cluster"].as_str().unwrap())
+    }
+
     #[track_caller]
     pub fn await_status(&self, place: usize, holds: impl Fn(&Value) -> bool) {
         until("the status is as expected", || {

@@ -74,10 +74,11 @@ fn a_removed_gateway_and_one_with_anothers_number_exit_with_the_reason() {
     twin.await_log("error: a running gateway of the cluster already has this one's number");
     assert_eq!(twin.await_exit().code(), Some(1));
 
-    let remove = cluster.order("remove", 0) + " 2";
+    let remove = cluster.named_order("remove", 0) + " 2";
     assert!(cluster.site.fail(&remove).contains("gateway 2 is running"));
     third.signal(Signal::STOP);
     cluster.await_status(0, |it| it["gateways"][2]["state"] == "silent");
+    assert!(cluster.site.fail(&(cluster.order("remove", 0) + " 2 --cluster 1f")).contains("not of the cluster"));
     cluster.site.succeed(&remove);
     third.signal(Signal::CONT);
     third.await_log("error: an operator has removed this gateway");
@@ -92,18 +93,18 @@ fn after_a_power_cut_rooms_wait_for_a_gateway_that_stays_away_until_it_is_remove
     let gateways = [0, 1].map(|place| cluster.spawn(place, ""));
     gateways[0].await_log("wait for the silent gateways [2]");
     assert!(cluster.site.succeed(&cluster.order("status", 0)).contains("waiting  for gateways 2:"));
-    cluster.site.succeed(&(cluster.order("remove", 0) + " 2"));
+    cluster.site.succeed(&(cluster.named_order("remove", 0) + " 2"));
     cluster.await_status(1, |it| it["shards_by_copies_up"][2] == 2048);
 }
 
 #[test]
 fn a_recovery_names_the_lost_voters_first_and_rooms_work_after_it() {
     let (cluster, [survivor, second, third]) = Cluster::founded::<3>();
-    assert!(cluster.site.fail(&cluster.order("recover", 0)).contains("has had a leader"));
+    assert!(cluster.site.fail(&cluster.named_order("recover", 0)).contains("has had a leader"));
     drop((second, third));
-    until("it lists them", || cluster.site.fail(&cluster.order("recover", 0)).contains("add --lost 1,2"));
+    until("it lists them", || cluster.site.fail(&cluster.named_order("recover", 0)).contains("add --lost 1,2"));
     assert!(cluster.site.fail(&cluster.order("status", 0)).contains("hears no leader"));
-    cluster.site.succeed(&cluster.order("recover --lost 2,1", 0));
+    cluster.site.succeed(&cluster.named_order("recover --lost 2,1", 0));
     cluster.await_status(0, |it| it["recoveries"] == 1 && it["shards_by_copies_up"][1] == 2048);
     let client = cluster.site.client();
     block_on(async {

@@ -74,7 +74,7 @@ fn play(seed: u64) {
             13 if !is_running && world.running().contains(&rest[0]) => {
                 let number = world.machines[victim].process.as_ref().and_then(|it| it.id()).map_or(0, |it| it.number);
                 world.kill(victim);
-                world.order(rest[0], async move |it| it.remove(number).await).ok();
+                world.remove(rest[0], number).ok();
             }
             _ => revive(&mut world),
         }

@@ -157,7 +157,7 @@ fn recover_beside_a_bad_disk(sync_ms: u64) {
     world.machines[watcher].sync_ms.store(sync_ms, Relaxed);
     voters[..2].iter().for_each(|&it| world.kill(it));
     world.run(7000);
-    world.order(voters[2], async move |it| it.recover(&lost).await).unwrap();
+    world.recover(voters[2], lost).unwrap();
     world.run(5000);
     assert_eq!(world.state_of(world.id(watcher)), Some(State::Up));
     world.settle(5000);

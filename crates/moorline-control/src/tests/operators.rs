@@ -1,6 +1,6 @@
 use super::net::Datagram;
 use super::world::{World, keys};
-use crate::operator::{Error, Refusal, Status};
+use crate::operator::{Error, Refusal};
 use moorline_core::cluster::Expulsion;
 use moorline_core::keys::{Keyring, Secret, Stage};
 use moorline_log::State;
@@ -8,10 +8,6 @@ use moorline_log::State;
 fn refusal<T: std::fmt::Debug>(outcome: Result<T, Error>) -> Refusal {
     let Err(Error::Refused(refusal)) = outcome else { panic!("{outcome:?}") };
     refusal
-}
-
-fn recover(world: &mut World, machine: usize, lost: Vec<u16>) -> Result<Status, Error> {
-    world.order(machine, async move |it| it.recover(&lost).await)
 }
 
 #[test]
@@ -35,12 +31,12 @@ fn only_a_silent_gateway_can_be_removed_and_it_ends_if_it_was_only_cut_off() {
     let mut world = World::cluster(4);
     let (asked, victim) = (world.others(&world.voters())[0], world.voters()[1]);
     let id = world.id(victim);
-    assert_eq!(refusal(world.order(asked, async move |it| it.remove(id.number).await)), Refusal::IsUp(id.number));
-    assert_eq!(refusal(world.order(asked, async move |it| it.remove(9).await)), Refusal::NoSuchGateway(9));
+    assert_eq!(refusal(world.remove(asked, id.number)), Refusal::IsUp(id.number));
+    assert_eq!(refusal(world.remove(asked, 9)), Refusal::NoSuchGateway(9));
     world.cut(&[victim], &world.all());
     world.run(1500);
-    assert_eq!(refusal(world.order(victim, async move |it| it.remove(id.number).await)), Refusal::NoLeader);
-    world.order(asked, async move |it| it.remove(id.number).await).unwrap();
+    assert_eq!(refusal(world.remove(victim, id.number)), Refusal::NoLeader);
+    world.remove(asked, id.number).unwrap();
     world.until(1000, "another has its vote", |world| world.standing(asked).is_voter);
     assert_eq!(world.state_of(id), None);
     world.heal();
@@ -54,7 +50,7 @@ fn only_a_silent_gateway_can_be_removed_and_it_ends_if_it_was_only_cut_off() {
 fn recovery_is_refused_while_the_cluster_can_mend_itself() {
     let mut world = World::cluster(4);
     let (voters, watcher) = (world.voters(), world.others(&world.voters())[0]);
-    assert!(matches!(refusal(recover(&mut world, watcher, vec![])), Refusal::HasLeader(_)));
+    assert!(matches!(refusal(world.recover(watcher, vec![])), Refusal::HasLeader(_)));
 
     // One voter is cut off from the two others, but a gateway that it reaches has their leader.
     let (lonely, lost) = (voters[2], Vec::from_iter(voters[..2].iter().map(|&it| world.id(it).number)));
@@ -64,7 +60,8 @@ fn recovery_is_refused_while_the_cluster_can_mend_itself() {
     world.pause(lonely);
     world.cut(&[lonely], &voters);
     world.cut_one_way(&[watcher], &[lonely]);
-    let order = world.begin_order(lonely, async move |it| it.recover(&lost).await);
+    let cluster = world.cluster_id(lonely);
+    let order = world.begin_order(lonely, async move |it| it.recover(cluster, &lost).await);
     world.resume(lonely);
     world.run(20);
     world.heal();
@@ -77,7 +74,7 @@ fn recovery_is_refused_while_the_cluster_can_mend_itself() {
     let (voters, watcher) = (world.voters(), world.others(&world.voters())[0]);
     world.cut(&voters, &voters);
     world.run(7000);
-    assert_eq!(refusal(recover(&mut world, watcher, vec![])), Refusal::MostVotersAnswer);
+    assert_eq!(refusal(world.recover(watcher, vec![])), Refusal::MostVotersAnswer);
 }
 
 #[test]
@@ -93,8 +90,8 @@ fn one_recovery_brings_back_a_cluster_that_has_lost_most_or_all_of_its_voters() 
         world.start(lost[0]);
         world.run(6000);
 
-        assert_eq!(refusal(recover(&mut world, survivors[0], vec![])), Refusal::NameTheLost(numbers.clone()));
-        assert_eq!(recover(&mut world, survivors[0], numbers.clone()).unwrap().recoveries, 1);
+        assert_eq!(refusal(world.recover(survivors[0], vec![])), Refusal::NameTheLost(numbers.clone()));
+        assert_eq!(world.recover(survivors[0], numbers.clone()).unwrap().recoveries, 1);
         world.settle(10_000);
         assert!(ids.iter().all(|&id| world.state_of(id) == Some(State::Up)));
         assert!(numbers.iter().all(|number| world.plan().members[number].state != State::Up));
@@ -109,7 +106,7 @@ fn voters_that_were_wrongly_called_lost_join_the_recovered_cluster() {
     world.kill(1);
     world.kill(2);
     world.run(6000);
-    recover(&mut world, 0, numbers).unwrap();
+    world.recover(0, numbers).unwrap();
     world.start(1);
     world.start(2);
     world.settle(10_000);
@@ -145,7 +142,7 @@ fn a_recorded_order_does_nothing_later() {
     world.kill(victim);
     world.run(600);
     world.net.wires().recording = Some(Vec::new());
-    world.order(leader, async move |it| it.remove(number).await).unwrap();
+    world.remove(leader, number).unwrap();
     let recorded = world.net.wires().recording.take().unwrap();
 
     world.start(victim);
@@ -217,6 +214,22 @@ fn one_order_is_served_by_one_gateway() {
     assert!(world.standing(0).has_cluster && !world.standing(1).has_cluster);
 }
 
+/// To carry a whole exchange elsewhere is the same as to dial another address.
+#[test]
+fn an_order_that_reaches_another_cluster_with_the_same_keyring_is_refused() {
+    let (cluster, mut world) = (World::cluster(1).status(0).cluster, World::cluster(3));
+    let (numbers, refused) = ([1, 2].map(|it| world.id(it).number), Refusal::OtherCluster(world.address(0)));
+    world.kill(2);
+    world.run(2000);
+    assert_eq!(refusal(world.order(0, async move |it| it.remove(cluster, numbers[1]).await)), refused);
+    world.kill(1);
+    world.run(6000);
+    assert_eq!(refusal(world.order(0, async move |it| it.recover(cluster, &numbers).await)), refused);
+    let status = world.status(0);
+    assert_eq!((status.gateways.len(), status.recoveries), (3, 0));
+    world.recover(0, numbers.into()).unwrap();
+}
+
 #[test]
 fn of_two_recoveries_at_once_the_winner_has_the_later_plans() {
     let mut world = World::cluster(5);
@@ -225,8 +238,8 @@ fn of_two_recoveries_at_once_the_winner_has_the_later_plans() {
     world.cut(&[0], &[1]);
     world.run(6000);
     for machine in [0, 1] {
-        let Refusal::NameTheLost(lost) = refusal(recover(&mut world, machine, vec![])) else { panic!() };
-        recover(&mut world, machine, lost).unwrap();
+        let Refusal::NameTheLost(lost) = refusal(world.recover(machine, vec![])) else { panic!() };
+        world.recover(machine, lost).unwrap();
     }
     // The gateway's number decides, and no lot.
     let version = |world: &World, it| world.process(it).plan.as_ref().unwrap().version;

@@ -90,7 +90,7 @@ fn print_a_sample() {
         world.kill(machine);
         world.run(1000);
         if machine == 3 {
-            world.order(0, async |it| it.remove(1003).await).unwrap();
+            world.remove(0, 1003).unwrap();
         }
     }
     println!("{}", dump(&world.machines[0].disk));

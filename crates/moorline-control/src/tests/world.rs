@@ -4,7 +4,7 @@ use super::net::Net;
 use crate::disk::{Contents, Disk, FACTS, LOG};
 use crate::mailbox::{Mailbox, Port};
 use crate::node::Host;
-use crate::operator::{FIRST_NUMBER, Operator, Status};
+use crate::operator::{Error, FIRST_NUMBER, Operator, Status};
 use crate::transport::Rpc;
 use crate::{Settings, Standing};
 use moorline_core::Instant;
@@ -325,6 +325,24 @@ impl World {
 
     pub fn status(&mut self, machine: usize) -> Status {
         self.order(machine, async |it| it.status().await).unwrap()
+    }
+
+    /// Of the cluster that the machine's disk is in.
+    pub fn cluster_id(&self, machine: usize) -> u64 {
+        let facts = self.machines[machine].disk.begin_read().unwrap().open_table(FACTS).unwrap();
+        let stored = facts.get("identity").unwrap();
+        let identity = stored.map(|it| postcard::from_bytes::<crate::node::Identity>(it.value()).unwrap());
+        identity.and_then(|it| it.cluster).map_or(0, |it| it.id)
+    }
+
+    pub fn remove(&mut self, machine: usize, number: u16) -> Result<(), Error> {
+        let cluster = self.cluster_id(machine);
+        self.order(machine, async move |it| it.remove(cluster, number).await)
+    }
+
+    pub fn recover(&mut self, machine: usize, lost: Vec<u16>) -> Result<Status, Error> {
+        let cluster = self.cluster_id(machine);
+        self.order(machine, async move |it| it.recover(cluster, &lost).await)
     }
 
     pub fn begin_order<T: Send + 'static, F: Future<Output = T> + Send + 'static>(

@@ -1,7 +1,7 @@
 //! A cluster that runs itself: see [`ServerBuilder::join_cluster`], and docs/cluster.md.
 //!
 //! The functions here are an operator's. Each names one gateway by its usual address, proves the keyring, and blocks for
-//! a few seconds at most.
+//! a few seconds at most. [`remove`] and [`recover`] also name the cluster, since another may have the same keyring.
 
 mod control;
 
