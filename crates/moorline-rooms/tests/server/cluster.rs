@@ -66,7 +66,7 @@ async fn a_game_server_hears_and_kicks_players_of_other_gateways_and_an_evacuati
     let (front, control) = (fleet.balancer(&target), RoomControl::new(third.endpoint(), 1).unwrap());
     let mut rooms = Vec::new();
     for (player, at) in [("ada", front), ("bo", front), ("cy", fleet.addresses[1])] {
-        rooms.push(scene.member(at, player, 1).await);
+        rooms.push(entered(scene.steadfast(at, player).join(1)).await);
     }
     rooms.push(entered(control.join()).await);
 
@@ -92,7 +92,7 @@ async fn a_listeners_connection_moves_with_its_login_once_its_request_is_answere
         scene.rooms().beside(fleet.builder(&scene, place)).listen_with(fleet.addresses[place], options).unwrap()
     });
     fleet.found().await;
-    let session = scene.session(fleet.balancer(&target), "ada");
+    let session = scene.steadfast(fleet.balancer(&target), "ada");
     let (room, request) = (entered(session.join(1)).await, session.request("hold"));
     let connection = soon(listeners[0].accept()).await.unwrap();
     until(|| scene.rules.count("request") == 1).await;

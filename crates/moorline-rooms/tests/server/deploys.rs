@@ -46,7 +46,7 @@ mod take_overs {
         let mut server = start(&scene, ANY_PORT);
         let mut rooms = Vec::new();
         for player in ["ada", "bo", "cy", "di"] {
-            rooms.push(scene.member(server.local_addr(), player, 1).await);
+            rooms.push(entered(scene.steadfast(server.local_addr(), player).join(1)).await);
         }
         let talk = tokio::spawn(async move { converse(&rooms, 1000, 100, Duration::from_millis(1)).await });
         let mut take_overs = 0;
@@ -66,7 +66,7 @@ mod take_overs {
         let scene = Scene::new();
         let old = start(&scene, ANY_PORT);
         let referee = entered(RoomControl::new(old.endpoint(), 1).unwrap().join()).await;
-        let session = scene.session(old.local_addr(), "ada");
+        let session = scene.steadfast(old.local_addr(), "ada");
         let (room, request) = (entered(session.join(1)).await, session.request("hold"));
         until(|| scene.rules.count("request") == 1).await;
         let new = start(&scene, old.local_addr());

@@ -3,7 +3,8 @@
 use moorline::{Bytes, Client, ClientTls, Connection, RecvStream, SendStream, Server, ServerBuilder, ServerTls};
 use moorline_rooms::wire::{self, Down, MARK, Up};
 use moorline_rooms::{
-    Event, Fate, Limits, Refusal, Reply, RequestId, Room, RoomHandler, Rooms, Session, Start, Terms, Verdict,
+    Event, Fate, Limits, Refusal, Reply, RequestId, Room, RoomHandler, Rooms, Session, SessionConfig, Start, Terms,
+    Verdict,
 };
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::{Arc, Mutex};
@@ -115,6 +116,14 @@ impl Scene {
 
     pub fn session(&self, at: SocketAddr, player: &str) -> Session {
         Session::new(&self.client, &[at], "localhost", player.to_owned()).unwrap()
+    }
+
+    /// A session that stays on its first connection, where another would dial again after a stall of the host.
+    pub fn steadfast(&self, at: SocketAddr, player: &str) -> Session {
+        let (mut config, day) = (SessionConfig::default(), Duration::from_secs(86_400));
+        (config.patience, config.failover.backoff_min, config.failover.backoff_max) = (day, day, day);
+        let dials = self.client.dials(&[at], "localhost");
+        Session::builder(player.to_owned()).config(config).dial(self.client.endpoint(), dials).unwrap()
     }
 
     /// A new session's room, once it is in.
