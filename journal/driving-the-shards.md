@@ -60,7 +60,7 @@ pace queues for far longer than any multiple of the round trip. There were three
 
 | cause | cure |
 |---|---|
-| A slow shard was taken for a stalled one | Code 3 after 6 s needs evidence: one of the shard's copies has no link. A quiet shard's copies are pinged, so a dead link ends. With all links up it takes 60 s. |
+| A slow shard was taken for a stalled one | Code 3 after 6 s needs evidence: one of the shard's copies has no link, and [no repair is in prospect](bugs/annals-1-rooms-delay-the-beats.md#on-raft-and-shards). A quiet shard's copies are pinged, so a dead link ends. With all links up it takes 60 s. |
 | A mover's position had left the 10 s of history | A gateway whose links are slow keeps history for longer, by twelve round trips. |
 | The log dropped the feed of a reader that was 10 s behind | It keeps a feed while its gateway is heard. |
 

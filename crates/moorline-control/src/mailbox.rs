@@ -132,6 +132,11 @@ impl Control for Port {
         self.1.tell_thread(|mail| mail.asked = Some(asked));
     }
 
+    fn hears_most_voters(&self) -> bool {
+        let standing = self.1.open().standing;
+        2 * standing.voters_heard > standing.voters
+    }
+
     fn leave(&mut self) {
         self.1.set_has_workers(false);
         self.1.tell_thread(|mail| mail.has_ended = true);

@@ -22,6 +22,9 @@ pub trait Control: Send {
     /// later one, and returns `asked`. A request may be dropped.
     fn renew(&mut self, asked: Instant);
 
+    /// Whether most voters have lately answered this process. A fault is then repaired, however long an election takes.
+    fn hears_most_voters(&self) -> bool;
+
     /// This process has shut down, and has no connection and no copy. It is to leave the plan, if that can be done soon.
     fn leave(&mut self);
 

@@ -101,6 +101,10 @@ impl Cluster {
         self.0.shards.begin_leaving();
     }
 
+    pub(crate) fn hears_most_voters(&self) -> bool {
+        lock(&self.0.controlled.control).0.hears_most_voters()
+    }
+
     /// Whether a plan has given that gateway's address.
     pub(crate) fn has_planned(&self, gateway: u16) -> bool {
         lock(&self.0.links).address_of(gateway).is_some()

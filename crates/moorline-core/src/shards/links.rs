@@ -198,6 +198,10 @@ impl Shards {
     pub(super) fn measure_links(&self, endpoint: &Endpoint) {
         let held = self.0.links.peers().values().map(|peer| peer.link.bytes_held()).sum();
         *lock(&self.0.links.charge) = (held > 0).then(|| endpoint.charge(held));
+        if held > 0 {
+            // An idle gateway would have no later tick in which to take the charge back.
+            self.mark(0);
+        }
         let rtt_max = self.0.links.peers().values().map(|peer| peer.link.rtt()).max();
         self.0.links.rtt_max.store(rtt_max.unwrap_or(0), Relaxed);
     }

@@ -61,7 +61,7 @@ struct Shard {
     rooms: BTreeMap<RoomId, LocalRoom>,
     /// Ticks since its feed last brought anything. Counting them, a pause of this gateway's ends nothing.
     quiet: u32,
-    /// How many of the last of those found one of its copies with no link.
+    /// How many of the last of those found one of its copies with no link, and no repair in prospect.
     unlinked: u32,
     is_probed: bool,
     /// After a long pause this is 2, and 1 while the first probe since then is on its way.

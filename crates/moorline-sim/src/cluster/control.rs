@@ -16,6 +16,7 @@ pub(super) struct Queues {
     pub has_new_report: bool,
     pub renewals: Vec<Instant>,
     pub has_left: bool,
+    pub hears_most_voters: bool,
     events: VecDeque<ControlEvent>,
     waker: Option<Waker>,
 }
@@ -49,6 +50,10 @@ impl Control for Handle {
 
     fn renew(&mut self, asked: Instant) {
         self.queues().renewals.push(asked);
+    }
+
+    fn hears_most_voters(&self) -> bool {
+        self.queues().hears_most_voters
     }
 
     fn leave(&mut self) {

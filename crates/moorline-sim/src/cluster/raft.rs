@@ -290,6 +290,7 @@ impl Raft {
             let (renewals, report) = (std::mem::take(&mut queues.renewals), Arc::new(queues.report.clone()));
             let is_deaf = self.now - process.reached_at >= DEAF_AFTER;
             let beat = Beat { from, member: process.member, report, has_left: queues.has_left, is_deaf };
+            queues.hears_most_voters = ways.quorum(from, &self.voters).is_some();
             drop(queues);
             process.next_beat = self.now + BEAT_EVERY;
             for to in self.voters.clone() {

@@ -138,6 +138,30 @@ fn a_log_whose_copies_have_all_restarted_is_lost_and_its_members_are_told() {
     scene.settle().unwrap();
 }
 
+/// Voters that are short of CPU answer, and yet elect nobody.
+#[test]
+fn a_death_resets_nobody_elsewhere_although_the_election_takes_long() {
+    [(3, 0), (3, 2), (5, 0)].into_par_iter().for_each(|(gateways, dead)| {
+        let (mut scene, copies, _) = room_of(gateways);
+        all_but(&scene, &[copies[dead]]).into_iter().for_each(|it| join_on(&mut scene, it));
+        scene.site.raft_mut().is_down = true;
+        scene.kill(copies[dead]);
+        scene.run_for(12 * SECOND).unwrap();
+        scene.site.mend_raft();
+        heal_and_judge(&mut scene);
+        assert_eq!(members_lost(&scene), 0);
+    });
+}
+
+#[test]
+fn members_are_told_within_seven_seconds_if_a_copy_has_died_with_most_voters() {
+    let (mut scene, copies, _) = room_of(5);
+    join_on(&mut scene, copies[1]);
+    all_but(&scene, &copies[1..]).into_iter().for_each(|it| scene.kill(it));
+    scene.run_for(7 * SECOND).unwrap();
+    assert_eq!(members_lost(&scene), 1);
+}
+
 /// How long a publisher on each of those gateways waits at most, in any of 24 rooms, over `span`.
 fn longest_wait(scene: &mut Scene, gateways: &[HostId], span: Micros) -> Micros {
     let groups = gateways.iter().flat_map(|&it| (0..24).map(move |room| (it, room)));
@@ -280,6 +304,8 @@ fn a_fixed_set_of_seeds_of_each_mode_keeps_every_rule() {
     let mut seeds = Vec::from_iter(modes.into_iter().flat_map(|mode| [2, 3].map(|seed| (mode, seed))));
     // With one copy of each log, it lost a living gateway's message.
     seeds.push((Mode::Mixed, 1_799_544_283_500_124));
+    // An idle gateway stayed charged for a ping that had long left its link.
+    seeds.push((Mode::Mixed, 293_194_377_009));
     let failure = |(mode, seed)| Some((mode, seed, run_groups(mode, seed).violation?));
     assert_eq!(seeds.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }

@@ -169,25 +169,6 @@ def pause(seconds, *gws):
     note("pause", began, gws=gws)
 
 
-def cpu_ms(process):
-    """Its clock's number is that of clock_getcpuclockid."""
-    with contextlib.suppress(OSError):
-        return time.clock_gettime(~process.pid << 3 | 2) * 1000
-    return 0
-
-
-def throttle(n, ms):
-    """Like a CPU quota, it stops the gateway once that has used so much in a period of 100 ms. A debt is carried over."""
-    allowed = cpu_ms(procs[n])
-    while not is_over:
-        it, end = procs[n], time.monotonic() + 0.1
-        allowed = min(allowed, cpu_ms(it)) + ms
-        it.send_signal(signal.SIGCONT)
-        while cpu_ms(it) < allowed and time.monotonic() < end:
-            sleep(0.001)
-        it.send_signal(signal.SIGSTOP), sleep(max(0, end - time.monotonic()))
-
-
 def cut(seconds, near, far, ways="both"):
     """0 is the phones' side."""
     pairs = [(a, b) for a in near for b in far if ways != "in"] + [(b, a) for a in near for b in far if ways != "out"]
@@ -337,12 +318,6 @@ try:
         stderr=open("phones.log", "w"),
     )
     sleep(4)
-    # Only once the members have joined, since that rush would put the gateways out by itself.
-    if env("QUOTA"):
-        sleep(2)
-        for n in ALL:
-            threading.Thread(target=throttle, args=[n, float(env("QUOTA"))], daemon=True).start()
-        note("quota"), sleep(6)
     # All gateways share one CPU with so many busy loops.
     for _ in range(int(env("SQUEEZE", 0))):
         spawn(["taskset", "-c", str(max(os.sched_getaffinity(0))), "sh", "-c", "while :; do :; done"])

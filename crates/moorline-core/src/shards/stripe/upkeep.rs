@@ -9,8 +9,8 @@ use crate::shards::links::ping;
 use crate::shards::rooms::Loss;
 use crate::shards::seat::{Handle, Turn};
 use crate::{Endpoint, Instant, MILLISECOND, Member, Micros, SECOND};
-use moorline_log::RoomId;
 use moorline_log::ledger::{Command, HistoryLimits};
+use moorline_log::{Id, RoomId};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -20,12 +20,12 @@ pub(super) const PROBE: u64 = u64::MAX;
 /// Silence does not show that a room is quiet: its leader may have been replaced unseen. So a shard with seats here is probed
 /// after so many ticks with no item.
 const PROBE_TICKS: u32 = 20;
-/// Its members get code 3 after so many if it is stranded, or one of its copies has no link. That leaves a second of the 7 that
-/// are promised.
+/// Its members get code 3 after so many if it is stranded, or a copy has no link and no repair is in prospect. That leaves a
+/// second of the 7 that are promised.
 const STALL_TICKS: u32 = 60;
 /// A link that an overload has ended is dialled again within so many.
 const UNLINKED_TICKS: u32 = 10;
-/// If all have links, it is probably only slow, and an overload must reset nobody.
+/// Otherwise it is probably only slow, and an overload must reset nobody.
 const SLOW_TICKS: u32 = 600;
 /// A link that carries nothing is not found dead, so a quiet shard's copies are pinged this often.
 const PING_TICKS: u32 = 5;
@@ -105,8 +105,11 @@ impl Stripe {
             let copies = &self.node.row(self.node.shard_of(room)).copies;
             let others = || copies.iter().copied().filter(|&copy| copy != cluster.id());
             doubted.extend(others().filter(|_| shard.quiet > PROBE_TICKS && shard.quiet % PING_TICKS == 1));
-            let lacks_link = copies.is_empty() || others().any(|copy| !self.links.contains_key(&copy));
-            shard.unlinked = if lacks_link { shard.unlinked + 1 } else { 0 };
+            let is_linked = |copy: Id| self.links.contains_key(&copy);
+            let has_copy = others().any(is_linked) || copies.contains(&cluster.id()) && !self.links.is_empty();
+            // Any one copy can lead next. But voters that are short of CPU may take many seconds to say which.
+            let is_hopeful = !copies.is_empty() && others().all(is_linked) || has_copy && cluster.hears_most_voters();
+            shard.unlinked = if is_hopeful { 0 } else { shard.unlinked + 1 };
             let patience = if shard.is_stranded || shard.unlinked >= UNLINKED_TICKS { STALL_TICKS } else { SLOW_TICKS };
             if shard.quiet >= patience + slack {
                 shard.quiet = PROBE_TICKS;
