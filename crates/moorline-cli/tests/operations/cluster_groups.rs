@@ -78,7 +78,8 @@ fn a_gateway_that_has_lost_its_majority_exits_on_the_operators_word() {
     let (cluster, mut kept, lost) = stop_with_a_message("--drain-timeout 1s");
     drop(lost);
     assert!(kept.metric("cluster_unconfirmed_bytes") > 0);
-    until("it is recovered", || cluster.site.run(&cluster.order("recover --lost 1,2", 0), b"").status.success());
+    let recover = cluster.named_order("recover --lost 1,2", 0);
+    until("it is recovered", || cluster.site.run(&recover, b"").status.success());
     assert_eq!(kept.await_exit().code(), Some(0));
 }
 
