@@ -32,7 +32,7 @@ Of control:
 - **C4.** A member becomes `Lapsed` only after the committed plan has had it `Silent` for all of its `lease_s`, by one leader's clock. Each new leader counts afresh.
 - **C5.** `Renewed(t)` follows a plan that was current at some time after `t`. That is a Raft read. The leader remembers nothing of it.
 
-Of the world: clocks' rates differ by under an eighth, no clock stops while its machine is suspended, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
+Of the world: clocks' rates differ by under an eighth, but for [one stop](#a-clock-that-stops) of any length between a renewal and a move, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
 
 An operator's word can be wrong. The process that was taken for ended then goes on serving behind its cut, and its successor may reset its phones. It shuts down as soon as it hears a plan without itself.
 The same holds after a `recover` that has lost a member's admission. No design can do better and also keep a gateway's own connections independent of the cluster.
@@ -43,15 +43,17 @@ That lasts 2 s with a leader, until the newcomer is refused, and without limit i
 ## The rules
 
 - **R1.** A process sends no reset before a plan lists it.
-- **R2.** Its lease runs to `t` + 8/9 `lease_s`, if the plan that came with `Renewed(t)` has it `Up`.
+- **R2.** It counts each member's lease to `t` + 8/9 `lease_s`, less a name's lifetime, if the plan that came with `Renewed(t)` has that member `Up`.
 - **R3.** It adopts a record only if every name in it is due before the lease ends. A connection is closed if it keeps a name that is due, as before.
+  It sends a record only if the same holds for the target's lease, and `t` is later than the connection's coming.
 - **R4.** A record must bear the target's present *pass*. That changes with each answer to an inquiry, and when a lease follows one that had run out.
 - **R5.** A gateway remembers each name that it has had, with where that went, until well after it is due.
 - **R6.** A process that starts sends no reset before all the *holders* of one plan have told it what they remember of its number's names. Holders are the members that are not `Lapsed`.
   The plan must be one that was current after the inquiry began. If a holder leaves that set without an answer, the inquiry begins again with the plan that shows it. It also ends when every earlier name must have been forgotten, and the longest `lease_s` of its first plan has passed, since an earlier process may have had a longer idle timeout.
 - **R7.** A source uses a record's keys again only after the target's refusal. It gives the record back to its application only once the target has left the plan, or as it exits itself.
 
-`lease_s` is 9/8 of a name's lifetime and 30 s, which is 113 s by default. A gateway renews every 5 s. So moves go on for 25 to 30 s without a majority, and then connections stay where they are.
+`lease_s` is 9/8 of two names' lifetimes and 30 s, which is 192 s by default. A gateway renews every 0.6 s, and at once for a newer connection that is to move.
+So without a majority each connection can move once more, within 30 s, and then stays where it is.
 
 ## The proofs
 
@@ -80,6 +82,26 @@ A lapse does not end the wait, since a target behind a cut may be serving the co
 
 **A cut between two gateways costs only time.** Any member that is not `Lapsed` may be a [detour's](detours.md) relay, and only an echo chooses it. So detours need no fresh plan. With no relay, the link ends and is dialled again.
 Records are then recalled, and an inquiry waits. No rule above takes silence for an answer before a lease has passed.
+
+## A clock that stops
+
+The clock was `CLOCK_BOOTTIME` already, which counts a suspend. But a hypervisor can pause a machine so that none of its clocks sees it. Such a gateway woke `Lapsed` with a lease that looked good,
+adopted a connection from a source whose plan was as old, and the source's next process reset it. The simulator showed that at the first try, with one clock stopped and with both.
+
+| option | verdict |
+|---|---|
+| The source counts the target's lease too | Built. It cures a target's stop, but not two machines that are paused with one host. |
+| **And that lease must be younger than the connection's stay** | Built. The phone is then the stopwatch: it ends the connection after two idle timeouts of silence. So a stop that it has outlived was shorter than a name's lifetime, which the lease now has to spare. |
+| Hold each sealed record until a Raft read that began after the seal | Not built. It needs no gateway's clock. But every move would silence its phone for a read, or for an election, and nothing could leave without a majority. |
+| No lapse | As [above](#options): a machine that dies for good would hold back resets until an operator removed it. |
+
+A stop of the target's after the record has left is harmless in the same way: the phone hears the target and retires its IDs, or times out. A leader's stop only makes a lapse later.
+The price: the lease grew from 113 s to 192 s, which is how long a restart beside a dead gateway sends no reset, and renewals from one in 5 s to one in 0.6 s.
+With renewals only on demand, 28 scripted tests failed, since a new connection could not move once the majority had gone.
+
+**What is left is a limit.** Let two gateways lose the majority. In one run 20 s pass. In another both machines are paused together several times, each for less than the idle timeout, until the lease has run out, and their clocks count 20 s.
+A stock phone tells no time, and one that is in a tunnel during the pauses sends them the same packets in both. So they act alike. If the connection moves in the first run, it moves in the second, to a gateway that the
+majority cannot tell from a dead one. The restart must then either reset it or never reset beside a dead machine. So only the last two options are safe against such clocks, and each makes every cluster wait for it.
 
 ## One link for each pair
 

@@ -2,8 +2,9 @@
 //!
 //! A gateway is in from the first plan that lists it until it shuts down. Nothing here ends for want of a majority.
 
-use super::lease::Lease;
+use super::lease::Leases;
 use super::link::Request;
+use super::moves::name_lifetime;
 use super::probe::Probe;
 use super::{Cluster, Control, ControlEvent, Event, Expulsion, View, lock};
 use crate::connection::Context;
@@ -18,7 +19,8 @@ use std::task::{Wake, Waker};
 
 /// For the dials' pace, the probes, and a renewal that has had no answer.
 const TICK: Micros = 300 * MILLISECOND;
-const RENEW_EVERY: Micros = 5 * SECOND;
+/// A connection moves only after a renewal, so most have had one by then, even if the majority has just gone.
+const RENEW_EVERY: Micros = 2 * TICK;
 /// How often the log says that a gateway of the earlier cluster is calling.
 const REMIND_EVERY: Micros = 5 * SECOND;
 
@@ -120,7 +122,7 @@ impl Cluster {
     }
 
     /// Has the lease renewed until the view is no older than `since`.
-    pub(super) fn want_view_since(&self, since: Instant) {
+    pub(crate) fn want_view_since(&self, since: Instant) {
         let controlled = &self.0.controlled;
         let mut wanted = lock(&controlled.wanted);
         if *wanted < since {
@@ -136,7 +138,7 @@ pub(super) struct Membership {
     waker: Waker,
     /// The latest, which may be from before this process was admitted.
     plan: Option<Arc<Plan>>,
-    lease: Lease,
+    leases: Leases,
     /// When it last asked for a renewal.
     asked: Instant,
     /// Siblings that are dialled unasked. One that is heard again may still be sending on a link that this end has given
@@ -154,7 +156,7 @@ impl Membership {
             waker: cluster.0.controlled.bell.clone().into(),
             cluster,
             plan: None,
-            lease: Lease::default(),
+            leases: Leases::default(),
             asked: Instant::default(),
             sought: BTreeSet::new(),
             is_retired: false,
@@ -199,7 +201,8 @@ impl Membership {
     }
 
     fn follow(&mut self, cx: &Context, events: Vec<ControlEvent>, now: Instant) {
-        let (id, last, lease) = (self.cluster.id(), self.plan.clone(), self.lease);
+        let (id, last) = (self.cluster.id(), self.plan.clone());
+        let (was_leased_until, mut is_renewed) = (self.leases.until(id), false);
         for event in events {
             match event {
                 ControlEvent::Plan(plan) if plan.member(id).is_none() && self.own().is_some() => {
@@ -207,7 +210,11 @@ impl Membership {
                     return self.expel(cx, if is_replaced { Expulsion::Replaced } else { Expulsion::Removed });
                 }
                 ControlEvent::Plan(plan) => self.plan = Some(plan),
-                ControlEvent::Renewed(asked) => self.own().into_iter().for_each(|own| self.lease.renew(&own, asked)),
+                ControlEvent::Renewed(asked) => {
+                    let Some(plan) = self.plan.as_ref().filter(|plan| plan.member(id).is_some()) else { continue };
+                    self.leases.renew(plan, asked, name_lifetime(cx.transport.idle_timeout));
+                    is_renewed = true;
+                }
                 ControlEvent::Expelled(reason) => return self.expel(cx, reason),
             }
         }
@@ -223,12 +230,12 @@ impl Membership {
         if is_new {
             *lock(&self.cluster.0.controlled.plan) = Some(plan.clone());
         }
-        if lease.until <= now && lease.until < self.lease.until {
+        if was_leased_until <= now && was_leased_until < self.leases.until(id) {
             // An inquiry may have passed this process over, so no record from before may be adopted.
             self.cluster.moves().into_iter().for_each(|moves| moves.ledger().change_pass());
         }
-        if is_new || lease != self.lease {
-            self.publish(cx, Some(View::new(&plan, id, self.lease)));
+        if is_new || is_renewed {
+            self.publish(cx, Some(View::new(&plan, id, self.leases.clone())));
         }
         if is_new {
             self.cluster.tell(&Event::Plan);
@@ -276,7 +283,8 @@ impl Membership {
     fn renew(&mut self, now: Instant) {
         let controlled = &self.cluster.0.controlled;
         let wanted = *lock(&controlled.wanted);
-        let is_due = self.lease.asked < wanted || self.lease.asked + RENEW_EVERY <= now || self.lease.until <= now;
+        let (asked, until) = (self.leases.asked, self.leases.until(self.cluster.id()));
+        let is_due = asked < wanted || asked + RENEW_EVERY <= now || until <= now;
         let needs_lease = self.cluster.moves().is_some() && self.own().is_some();
         if needs_lease && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
             self.asked = now;

@@ -1,6 +1,6 @@
 //! One partition's share of the cluster: some of the links, and perhaps the membership.
 
-use super::lease::Lease;
+use super::lease::Leases;
 use super::link_handler::{DIAL_TIMEOUT, LinkHandler};
 use super::membership::{Controlled, Membership};
 use super::moves::{Courier, Moves};
@@ -79,7 +79,7 @@ impl Default for ClusterSetup {
 impl ClusterSetup {
     /// The `lease_s` that a process with this idle timeout must ask to be admitted with. It is whole seconds.
     pub fn lease_for(idle_timeout: Duration) -> Duration {
-        Duration::from_secs(Lease::seconds_for(idle_timeout).into())
+        Duration::from_secs(Leases::seconds_for(idle_timeout).into())
     }
 
     /// Makes the cluster of the players' `endpoint`, and a part for each of its partitions.

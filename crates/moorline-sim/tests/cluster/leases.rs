@@ -8,7 +8,7 @@ use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
 use moorline_sim::world::{HostId, MS, SECOND};
 use std::time::Duration;
 
-fn lease() -> Micros {
+pub fn lease() -> Micros {
     ClusterSetup::lease_for(Duration::from_micros(IDLE_TIMEOUT)).as_micros() as Micros
 }
 
@@ -16,12 +16,17 @@ fn state_of(scene: &Scene, host: HostId) -> State {
     scene.site.raft().plan().members[&host.0.into()].state
 }
 
-/// Five gateways, and a phone on the first.
-fn five() -> (Scene, [HostId; 5], HostId) {
+fn five_with_no_phone() -> (Scene, [HostId; 5]) {
     let mut scene = Scene::new(1, 5, 2);
     let gateways: [HostId; 5] = scene.gateways[..].try_into().unwrap();
     scene.balancer.borrow_mut().pool = vec![gateways[0]];
     run(&mut scene, 2 * SECOND);
+    (scene, gateways)
+}
+
+/// Five gateways, and a phone on the first.
+fn five() -> (Scene, [HostId; 5], HostId) {
+    let (mut scene, gateways) = five_with_no_phone();
     let phone = scene.dial();
     run(&mut scene, SECOND);
     (scene, gateways, phone)
@@ -130,4 +135,65 @@ fn a_record_that_waits_for_its_target_through_a_lapse_is_refused_with_the_old_le
         let answers = [Metric::ClusterMovesAdopted, Metric::ClusterMovesRefused].map(|it| scene.count(it));
         assert_eq!(answers, [0, 1], "after {wait} µs");
     }
+}
+
+/// As a hypervisor may pause a machine: none of its clocks counts the time.
+fn stop_clocks(scene: &mut Scene, hosts: &[HostId], span: Micros) {
+    hosts.iter().for_each(|&host| scene.site.world[host].paused = true);
+    run(scene, span);
+    for &host in hosts {
+        scene.site.world[host].clock_lag += span;
+        scene.site.world[host].paused = false;
+    }
+}
+
+/// Asks for the phone's move to the `exile` while it hears nothing, and restarts the `issuer` where only the exile is cut off.
+fn assert_not_reset(scene: &mut Scene, phone: HostId, [issuer, exile]: [HostId; 2]) {
+    assert_eq!((state_of(scene, exile), scene.holder(phone)), (State::Lapsed, Some(issuer)));
+    enter_tunnel(scene, phone);
+    ask_for(scene, exile);
+    let has_moved = scene.holder(phone) == Some(exile);
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.site.wires.borrow_mut().cut(&[exile], &scene.gateways);
+    scene.restart(issuer, |_| {});
+    run(scene, 2 * SECOND);
+    scene.balancer.borrow_mut().tunnels.clear();
+    run(scene, 3 * SECOND);
+    assert!(!has_moved || scene.record().phone(phone).end.is_none(), "a live connection was reset");
+}
+
+#[test]
+fn a_connection_is_not_reset_although_its_target_has_slept_through_its_lease() {
+    let (mut scene, [issuer, exile, others @ ..], phone) = five();
+    scene.site.wires.borrow_mut().cut(&[issuer, exile], &others);
+    stop_clocks(&mut scene, &[exile], lease() + 2 * SECOND);
+    run(&mut scene, 3 * SECOND);
+    assert_not_reset(&mut scene, phone, [issuer, exile]);
+}
+
+#[test]
+fn nor_if_its_source_has_slept_as_long() {
+    let (mut scene, [issuer, exile, others @ ..]) = five_with_no_phone();
+    scene.site.wires.borrow_mut().cut(&[issuer, exile], &others);
+    stop_clocks(&mut scene, &[issuer, exile], lease() + 2 * SECOND);
+    let phone = scene.dial();
+    run(&mut scene, SECOND);
+    assert_not_reset(&mut scene, phone, [issuer, exile]);
+}
+
+/// The limit in journal/numbers-and-leases.md: together the stops are a clock that runs far too slowly.
+#[test]
+#[should_panic = "P2 reset"]
+fn nor_if_both_stop_again_and_again_and_the_phone_outlives_each_stop() {
+    let (mut scene, [issuer, exile, others @ ..], phone) = five();
+    scene.site.wires.borrow_mut().cut(&[issuer, exile], &others);
+    while state_of(&scene, exile) != State::Lapsed {
+        // A packet in flight would seem too quick.
+        enter_tunnel(&mut scene, phone);
+        stop_clocks(&mut scene, &[issuer, exile], IDLE_TIMEOUT / 2);
+        run(&mut scene, 30 * MS);
+        scene.balancer.borrow_mut().tunnels.clear();
+        run(&mut scene, SECOND);
+    }
+    assert_not_reset(&mut scene, phone, [issuer, exile]);
 }

@@ -362,7 +362,7 @@ fn old_names_are_forgotten_and_a_gateway_that_cannot_ask_resets_in_the_end() {
             scene.site.wires.borrow_mut().cut(&[source], &[target]);
             scene.restart(source, |_| {});
         }
-        run(&mut scene, 6 * IDLE_TIMEOUT);
+        run(&mut scene, if restarts_alone { super::leases::lease() - 3 * IDLE_TIMEOUT / 4 } else { 6 * IDLE_TIMEOUT });
         assert_eq!(scene.count(Metric::ResetsSent), 0);
         run(&mut scene, IDLE_TIMEOUT);
         assert!(scene.count(Metric::ResetsSent) > 0);

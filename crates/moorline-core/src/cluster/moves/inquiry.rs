@@ -43,7 +43,7 @@ impl Inquiry {
         let began = *self.began.get_or_insert(now);
         cluster.want_view_since(began);
         // An older one may lack a gateway that has one of the names.
-        let view = view.filter(|view| began <= view.lease.asked);
+        let view = view.filter(|view| began <= view.leases.asked);
         let mut unreviewed = if view.is_some() { std::mem::take(&mut self.unreviewed) } else { BTreeSet::new() };
         let is_unreviewed = |peer: &Id| unreviewed.contains(&peer.number);
         let has_lost_one =

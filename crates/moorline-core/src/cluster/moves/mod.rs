@@ -448,7 +448,8 @@ impl Ledger {
 
     /// Whether that record may be adopted now. The lease must outlast its names, so none is ever closed for it.
     pub fn admits(&self, cluster: &Cluster, record: &Record<'_>, now: Instant) -> bool {
-        let is_covered = |view: &View| record.names.iter().all(|old| view.is_leased_until(now + old.left));
+        let is_covered =
+            |view: &View| record.names.iter().all(|old| view.is_leased_until(cluster.id(), now + old.left));
         record.pass == self.pass && cluster.view().is_some_and(|view| is_covered(&view))
     }
 

@@ -18,8 +18,9 @@ impl Partition {
         if !self.endpoint.is_accepting() || self.endpoint.is_short_of_memory() || !moves.holds_any(self.cx.now) {
             return 0;
         }
-        let view = self.endpoint.cluster().and_then(Cluster::view);
-        if view.is_some_and(|view| !view.is_leased_until(self.cx.now + self.name_lifetime())) {
+        let names_due = self.cx.now + self.name_lifetime();
+        let lacks_lease = |it: &Cluster| it.view().is_some_and(|view| !view.is_leased_until(it.id(), names_due));
+        if self.endpoint.cluster().is_some_and(lacks_lease) {
             return 0;
         }
         let free = self.places().saturating_sub(self.endpoint.directory().connections());

@@ -7,6 +7,7 @@ use crate::connection::{Connection, Consent, Key, Passage};
 use crate::group::LastCall;
 use crate::snapshot::VERSION;
 use crate::{Code, ConnectionError, Handler, Incoming, Instant, Metric, Micros, Partition, StreamId, Turn, micros};
+use moorline_log::Id;
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
@@ -66,13 +67,25 @@ impl Partition {
         may_leave
     }
 
+    /// Whether the cluster will ask the `target` about this connection's names for as long as they last.
+    ///
+    /// The target's clock may have stopped, so this gateway counts its lease too. So may this one's, so the lease must be
+    /// younger than the connection's stay: a phone that has outlived the stop shows that it was short.
+    fn is_lease_sure(&self, cluster: &Cluster, key: Key, target: Id) -> bool {
+        let (Some(connection), Some(view)) = (self.connections.get(key.slot), cluster.view()) else { return false };
+        let since = connection.stay.since(self.cx.now);
+        cluster.want_view_since(since);
+        view.is_leased_since(target, since) && view.is_leased_until(target, self.cx.now + self.name_lifetime())
+    }
+
     /// `None` if the connection stays.
     pub(super) fn depart(&mut self, cluster: &Cluster, moves: &Moves, name: Name, attempt: Attempt<'_>) -> Option<()> {
         let Attempt { cause, link, pass, has_read } = attempt;
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
         let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
         let shards = cluster.shards();
-        (!is_ending && self.connections.holds(key) && cluster.view().is_some()).then(|| shards.barrier(now))??;
+        (!is_ending && self.connections.holds(key) && self.is_lease_sure(cluster, key, link.peer()))
+            .then(|| shards.barrier(now))??;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
         let mut consent = Consent::NotYet;
