@@ -34,7 +34,10 @@ impl Shards {
             return;
         }
         self.publish_figures(cx);
-        self.measure_links(cx.endpoint());
+        // Only a later tick takes that charge back, and every stripe may have come to rest.
+        if self.measure_links(cx.endpoint()) {
+            self.mark(0);
+        }
         if let Some(cluster) = cx.endpoint().cluster().filter(|_| ticked & 1 != 0) {
             self.tend_links(cluster, cx.now);
             self.tend_exit(cx.endpoint(), cluster, cx.now);
