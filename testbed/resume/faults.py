@@ -81,6 +81,7 @@ class Play:
         self.harm(f"pause for {seconds} s", victims)
         for sign in signal.SIGSTOP, signal.SIGCONT:
             for gateway in victims:
+                gateway.is_paused = sign == signal.SIGSTOP
                 gateway.process.send_signal(sign)
             time.sleep(seconds * (sign == signal.SIGSTOP))
 
@@ -236,6 +237,10 @@ def record(lab: Lab, options: argparse.Namespace) -> list[str]:
     programs = {"sessions": options.recorder, "record": options.beside}
     recorders = [lab.spawn(network.PHONES, [str(it.resolve()), *words], name) for name, it in programs.items() if it]
     time.sleep(CALM_S)
+    if options.cpu_percent:
+        ended = threading.Event()
+        threading.Thread(target=lab.ration, args=(options.cpu_percent, ended), daemon=True).start()
+        threading.Timer(options.seconds - CALM_S, ended.set).start()
     play = Play(lab, options)
     FAULTS[options.fault](play, options.for_s)
     (lab.directory / "fault.json").write_text(json.dumps(asdict(play.fault)))
@@ -257,6 +262,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=18)
     parser.add_argument("--for-s", type=float, default=5, help="how long the fault lasts")
     parser.add_argument("--rough", action="store_true", help="long and brief messages, bursts and slow readers")
+    parser.add_argument("--cpu-percent", type=float, help="overloads the gateways: they run for this part of the time")
     parser.add_argument("--no-ids", action="store_true", help="the cluster gives the gateways their numbers")
     parser.add_argument("--seed", type=int, default=1, help="for mixed")
     parser.add_argument("--kinds", default="kill,wipe,stop,pause,cut,mute,pair,loss,old-disk", help="for mixed")
