@@ -36,6 +36,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-38 | With a quarter of the CPU that 12,000 phones … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
+|  | While memory is short, phones that send faster than … | `uploads_that_wait_for_a_receive_rate_lose_no_stream`. [Find 1](record-under-overload.md#finds). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
@@ -59,6 +60,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | rooms-8 | A long message holds up the other rooms of … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
 |  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`, `known_issue_it_misses_a_part_of_a_loud_one`. [Why](memory-of-the-logs.md). |
+|  | While a room's copies are short of memory, a … | `a_dead_gateways_player_misses_nothing_while_the_copies_are_short_of_memory`, `a_member_moves_over_a_slow_link_while_the_leader_is_short_of_memory`. [Finds 2 and 3](record-under-overload.md#finds). |
 |  | While the shard of a raw group that a … | `and_its_connection_moves_all_the_same`, for slow links. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |

@@ -158,3 +158,20 @@ fn a_copy_of_a_refused_packet_repeats_no_datagram() {
     assert!(world[SERVER].count(Metric::DroppedOverload) > 0);
     assert_eq!(server.log().datagrams, Vec::from_iter((1..20).map(|kb| vec![kb])));
 }
+
+/// A known issue. The path loses nothing and the reader takes all, so every gap is one that a refusal has left.
+#[test]
+#[should_panic(expected = "its own backlog has ended some")]
+fn uploads_that_wait_for_a_receive_rate_lose_no_stream() {
+    let overflows = [(200_000, 1, 8), (1 << 20, 40, 4)].map(|(budget, connections, streams)| {
+        let mut world = World::pair(|config| config.memory_budget = budget);
+        for (client, server) in Vec::from_iter((0..connections).map(|_| world.connect())) {
+            world.turn(&server, |turn| turn.set_receive_rate(Some(10_000)));
+            (0..streams).for_each(|_| _ = world.upload(&client, 60_000));
+        }
+        world.run_for(40 * SECOND);
+        assert!(world[SERVER].count(Metric::DroppedOverload) > 0);
+        world[SERVER].count(Metric::StreamOverflows)
+    });
+    assert_eq!(overflows, [0, 0], "its own backlog has ended some");
+}

@@ -10,7 +10,7 @@ use moorline_sim::world::{Bottleneck, Credentials, MS, SECOND};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const BEAT: Micros = 5 * MS;
@@ -353,4 +353,35 @@ fn a_session_that_has_ended_does_not_replace_its_successor() {
         let last = scene.record().stays[stay].events.pop().unwrap().1;
         assert!(!matches!(last, Event::Ended(_)), "a dead session's join has ended the living one: {last:?}");
     }
+}
+
+/// A known issue: nothing keeps a room's history for a player that is away, as it is kept for a raw member that moves.
+#[test]
+#[should_panic(expected = "it has a gap")]
+fn a_dead_gateways_player_misses_nothing_while_the_copies_are_short_of_memory() {
+    const BUDGET: usize = 2 << 20;
+    let gaps = [0, 55].map(|percent| {
+        let (mut scene, rng) = (Scene::new(0, 4, 1, false), &mut StdRng::seed_from_u64(0));
+        let machines = scene.machines();
+        machines.iter().for_each(|&it| scene.start_process(it, |setup| setup.config.memory_budget = BUDGET as u64));
+        scene.await_whole().unwrap();
+        for number in 0..4 {
+            let phone = scene.add_phone(&format!("player {number}"), number, SessionConfig::default());
+            scene.join(phone, 0, Start::Now);
+        }
+        scene.run_for(SECOND).unwrap();
+        let held = Arc::new(Mutex::new(Vec::new()));
+        for connection in scene.connections() {
+            let held = held.clone();
+            connection.run(move |turn| held.lock().unwrap().push(turn.charge(BUDGET * percent / 100))).unwrap();
+        }
+        let say = |scene: &Scene, stay| assert!(scene.say(stay, 4000));
+        chat(&mut scene, rng, 4, 15.0, 11 * SECOND, say);
+        scene.site.kill(machines[0]);
+        chat(&mut scene, rng, 4, 15.0, 4 * SECOND, say);
+        assert_eq!(count(&scene, 0, |it| *it == Event::Back), 1);
+        count(&scene, 0, |it| matches!(it, Event::Gap { .. }))
+    });
+    assert_eq!(gaps[0], 0);
+    assert_eq!(gaps[1], 0, "it has a gap");
 }

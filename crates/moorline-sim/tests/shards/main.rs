@@ -4,6 +4,7 @@ mod back_pressure;
 mod closes;
 mod faults;
 mod full_uplink;
+mod held_rooms;
 mod kept_messages;
 mod leaders;
 mod long_messages;

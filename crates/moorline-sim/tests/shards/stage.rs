@@ -189,35 +189,40 @@ pub struct Stage {
     /// Its leader is gateway 0.
     pub room: u64,
     cast: Arc<Cast>,
+    budget: usize,
 }
 
 impl Stage {
     pub const BUDGET: usize = 64 << 20;
 
     pub fn new() -> Self {
+        Self::with_budget(Self::BUDGET)
+    }
+
+    pub fn with_budget(budget: usize) -> Self {
         let (mut site, cast) = (Site::new(1), Arc::new(Cast::default()));
         site.workers = 2;
         site.world.set_network(Balancer(cast.clone(), site.wires.clone()));
         let gateways = [0, 1, 2].map(|number| site.add(number));
         for host in gateways {
-            Self::start(&mut site, host, &cast);
+            Self::start(&mut site, host, &cast, budget);
         }
         assert!(site.run_until(20 * SECOND, |site| site.are_the_cluster(&gateways)).unwrap());
         site.run_for(SECOND).unwrap();
         let room = (0..).find(|&room| Self::leader(&site, room) == 0).unwrap();
-        Self { site, gateways, room, cast }
+        Self { site, gateways, room, cast, budget }
     }
 
-    fn start(site: &mut Site, host: HostId, cast: &Arc<Cast>) {
+    fn start(site: &mut Site, host: HostId, cast: &Arc<Cast>, budget: usize) {
         site.restart(host, |setup| {
             setup.server.as_mut().unwrap().1 = cast.clone();
             setup.cluster.as_mut().unwrap().shared_addresses = vec![FLEET.ip()];
-            setup.config.memory_budget = Self::BUDGET as u64;
+            setup.config.memory_budget = budget as u64;
         });
     }
 
     pub fn restart(&mut self, gateway: usize) {
-        Self::start(&mut self.site, self.gateways[gateway], &self.cast);
+        Self::start(&mut self.site, self.gateways[gateway], &self.cast, self.budget);
     }
 
     #[track_caller]
@@ -270,7 +275,8 @@ impl Stage {
 
     /// Holds that share of a gateway's memory budget.
     pub fn occupy(&mut self, gateway: usize, percent: usize) {
-        self.connect(gateway).cue(move |turn, ends| ends.charge = Some(turn.charge(Self::BUDGET * percent / 100)));
+        let len = self.budget * percent / 100;
+        self.connect(gateway).cue(move |turn, ends| ends.charge = Some(turn.charge(len)));
         self.run(10 * MS);
     }
 
