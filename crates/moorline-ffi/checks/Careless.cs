@@ -3,6 +3,7 @@ using System;
 using System.IO;
 using System.Threading;
 using Moorline;
+using Moorline.Rooms;
 
 static class Careless
 {
@@ -23,6 +24,42 @@ static class Careless
         QuicEvent next;
         while (!client.Poll(out next) || next.Kind != kind) Thread.Sleep(1);
         return next;
+    }
+
+    static void Sessions(Client client)
+    {
+        var gateways = new[] { "localhost:4433" };
+        Throws<ArgumentNullException>("addresses", () => Session.Create(client, null));
+        var denied = Session.Create(client, gateways, new SessionSettings { Token = new byte[0] });
+        Expect(Await(client, EventKind.SessionEnded).Status == Status.LoginDenied, "an empty token has passed");
+        Expect(Library.LastReason.StartsWith("the token is"), "the server's reason is lost");
+        Room room;
+        Expect(denied.Join(7, out room) == Status.LoginDenied, "an ended session has joined");
+
+        var session = Session.Create(client, gateways, new SessionSettings { Token = new byte[] { 0xff, 0, 65 } });
+        Throws<ArgumentOutOfRangeException>("OutboxMax", () => session.Join(7, out room, new RoomSettings { OutboxMax = -1 }));
+        session.Join(7, out room);
+        var buffer = new byte[Room.MessageMax + 1];
+        ulong ticket;
+        Throws<ArgumentException>("", () => room.Publish(buffer, 1, buffer.Length, out ticket));
+        Expect(room.Publish(buffer, 0, buffer.Length, out ticket) == Status.TooLarge, "too much was taken");
+        Expect(room.Publish(new byte[0], 0, 0, out ticket) == Status.Ok && ticket == 0, "an empty message was refused");
+        Request request;
+        session.Request(buffer, 0, 0, out request);
+        Expect(Await(client, EventKind.Answered).Request == request, "another request was answered");
+        byte[] answer;
+        Expect(request.Answer(out answer) == Status.Ok && answer.Length == 0, "an empty answer is wrong");
+        session.Close();
+        Expect(Await(client, EventKind.SessionEnded).Status == Status.Ok, "the close has failed");
+        Expect(room.Publish(buffer, 0, 1, out ticket) == Status.NotOpen, "a message was taken after the close");
+        RoomEvent heard;
+        var hasOwnName = false;
+        while (room.Receive(out heard, buffer) == Status.Ok)
+            hasOwnName |= heard.PlayerName == "\ufffd\0A" && heard.CopyPlayer(buffer) == 3 && buffer[0] == 0xff;
+        Expect(hasOwnName, "a name that is not UTF-8 is lost");
+        session.Dispose();
+        Throws<MoorlineException>("freed", () => room.Hurry());
+        foreach (var handle in new IDisposable[] { room, request, session, denied }) handle.Dispose();
     }
 
     static void Main()
@@ -48,6 +85,7 @@ static class Careless
             connected.Connection.Dispose();
             Expect(Await(client, EventKind.FailoverEnded).Status == Status.Closed, "the failover has another cause");
             Throws<MoorlineException>("freed", () => stream.Finish());
+            Sessions(client);
             client.Dispose();
             foreach (var handle in new IDisposable[] { stream, connected.Connection, failover, client }) handle.Dispose();
         }

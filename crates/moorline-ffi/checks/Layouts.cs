@@ -4,6 +4,7 @@ using System.Runtime.InteropServices;
 using System.Reflection;
 using System.Text.RegularExpressions;
 using Moorline;
+using Moorline.Rooms;
 
 static class Layouts
 {
@@ -14,10 +15,11 @@ static class Layouts
     static void Main()
     {
         Console.WriteLine("#include \"moorline.h\"");
-        foreach (var type in new[] { typeof(Status), typeof(EventKind) })
+        foreach (var type in new[] { typeof(Status), typeof(EventKind), typeof(RoomEventKind), typeof(Fate), typeof(Gap) })
             foreach (var value in Enum.GetValues(type))
                 Assert(Snake($"Moorline{type.Name}{value}").ToUpperInvariant(), (int)value);
-        foreach (var type in new[] { typeof(QuicEvent), typeof(QuicNetwork), typeof(Stats), typeof(Config) })
+        foreach (var type in new[] { typeof(QuicEvent), typeof(QuicNetwork), typeof(Stats), typeof(Config),
+                     typeof(SessionConfig), typeof(RoomConfig), typeof(RoomEvent), typeof(Position) })
         {
             var name = "Moorline" + type.Name.Replace("Quic", "");
             Assert($"sizeof({name})", Marshal.SizeOf(type));

@@ -5,6 +5,7 @@ use crate::edge;
 use crate::events::{Event, Woken};
 use crate::failover::FailoverEntry;
 use crate::registry::{self, Client, Object, Registry, call};
+use crate::session::SessionEntry;
 use crate::stack::SpareStack;
 use crate::status::{Result, Status, WOULD_BLOCK};
 use moorline::{ClientBuilder, ClientTls, ClientTlsBuilder, Driver, EndpointConfig, FailoverConfig, Next};
@@ -61,11 +62,17 @@ impl Config {
     /// cbindgen:ignore
     pub(crate) const SIZE_MIN: usize = size_of::<Self>();
 
+    fn failover_waits(&self) -> FailoverWaits {
+        FailoverWaits {
+            dial_timeout: edge::span(self.failover_dial_timeout_ms),
+            backoff_min: edge::span(self.failover_backoff_min_ms),
+            backoff_max: edge::span(self.failover_backoff_max_ms),
+        }
+    }
+
     fn failover(&self) -> Result<FailoverConfig> {
         let mut config = FailoverConfig::default();
-        config.dial_timeout = edge::span(self.failover_dial_timeout_ms).unwrap_or(config.dial_timeout);
-        config.backoff_min = edge::span(self.failover_backoff_min_ms).unwrap_or(config.backoff_min);
-        config.backoff_max = edge::span(self.failover_backoff_max_ms).unwrap_or(config.backoff_max);
+        self.failover_waits().apply(&mut config);
         config.replaced_code = self.failover_replaced_code;
         config.validate()?;
         Ok(config)
@@ -83,10 +90,26 @@ impl Config {
     }
 }
 
+/// Those that the host has set. A session has other defaults than a failover.
+pub struct FailoverWaits {
+    dial_timeout: Option<Duration>,
+    backoff_min: Option<Duration>,
+    backoff_max: Option<Duration>,
+}
+
+impl FailoverWaits {
+    pub fn apply(&self, config: &mut FailoverConfig) {
+        config.dial_timeout = self.dial_timeout.unwrap_or(config.dial_timeout);
+        config.backoff_min = self.backoff_min.unwrap_or(config.backoff_min);
+        config.backoff_max = self.backoff_max.unwrap_or(config.backoff_max);
+    }
+}
+
 pub struct ClientEntry {
     pub client: moorline::Client,
     pub woken: Woken,
     pub failover_config: FailoverConfig,
+    pub failover_waits: FailoverWaits,
     /// Empty if the client has its own thread.
     drivers: Vec<Driver>,
     stack: SpareStack,
@@ -152,7 +175,8 @@ pub unsafe extern "C" fn moorline_client_new(config: *const Config, client: *mut
         let mut stack = SpareStack::new(config.has_collector != 0);
         // SAFETY: the header's rule for pointers.
         let (failover_config, (client, drivers)) = (config.failover()?, stack.run(|| unsafe { start(&config) })?);
-        let entry = Box::new(ClientEntry { client, woken: Woken::default(), failover_config, drivers, stack });
+        let (woken, failover_waits) = (Woken::default(), config.failover_waits());
+        let entry = Box::new(ClientEntry { client, woken, failover_config, failover_waits, drivers, stack });
         handle.write(registry::lock().insert(0, |_| Object::Client(entry)));
         Ok(())
     })
@@ -189,6 +213,9 @@ fn next_event(registry: &mut Registry, woken: &Woken) -> Option<Event> {
     std::iter::from_fn(|| woken.pop()).find_map(|handle| match registry.get(handle)? {
         Object::Stream(stream) => stream.next_event(handle),
         Object::Failover(_) => FailoverEntry::next_event(registry, handle),
+        Object::Session(_) => SessionEntry::next_event(registry, handle),
+        Object::Room(room) => room.next_event(handle),
+        Object::Request(request) => request.next_event(handle),
         _ => ConnectionEntry::next_event(registry, handle),
     })
 }
@@ -225,7 +252,7 @@ pub unsafe extern "C" fn moorline_client_rebind_socket(client: Client, socket: u
     call(|registry| Ok(registry.client(client)?.client.rebind_to(unsafe { edge::socket(socket) }?)?))
 }
 
-/// Ends its connections at once, and frees them and their streams. It returns when the closes have been sent and the
+/// Ends its connections and sessions at once, and frees all below it. It returns when the closes have been sent and the
 /// client's thread has ended: at once, or within 250 ms if the socket is blocked.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_client_free(client: Client) -> Status {

@@ -2,7 +2,7 @@
 
 use crate::edge;
 use crate::events::{Event, EventKind, Woken};
-use crate::registry::{Client, Connection, Failover, Object, Registry, Stream, call};
+use crate::registry::{Client, Connection, Object, Registry, Stream, call};
 use crate::status::{Failure, Result, Status, WOULD_BLOCK};
 use crate::stream::{Halves, StreamEntry};
 use futures_util::future::{BoxFuture, FutureExt, ready};
@@ -21,8 +21,8 @@ pub struct ConnectionEntry {
     pub woken: Woken,
     waker: Waker,
     dialling: Option<Dialling>,
-    /// The failover that gave it, until that has been woken to go on.
-    failover: Option<(Failover, Waker)>,
+    /// The failover or the session that gave it, until that has been woken to go on.
+    dialler: Option<(u64, Waker)>,
     established: Option<moorline::Connection>,
     /// What the host has set during the dial.
     unapplied: Settings,
@@ -113,17 +113,17 @@ fn silences(connection: &moorline::Connection) -> BoxStream<'static, News> {
 impl ConnectionEntry {
     pub fn insert(
         registry: &mut Registry,
-        client: Client,
+        parent: u64,
         woken: Woken,
-        failover: Option<(Failover, Waker)>,
+        dialler: Option<(u64, Waker)>,
         dialling: Dialling,
     ) -> Connection {
-        registry.insert(client, |handle| {
+        registry.insert(parent, |handle| {
             Object::Connection(Box::new(Self {
                 waker: woken.waker(handle),
                 woken,
                 dialling: Some(dialling),
-                failover,
+                dialler,
                 established: None,
                 unapplied: Settings::default(),
                 news: SelectAll::new(),
@@ -243,12 +243,12 @@ impl ConnectionEntry {
 
     fn last_event(&mut self, handle: Connection) -> Event {
         self.stage = Stage::Told;
-        self.wake_failover();
+        self.wake_dialler();
         EventKind::Closed.on(handle, 0)
     }
 
-    fn wake_failover(&mut self) {
-        self.failover.take().into_iter().for_each(|(_, waker)| waker.wake());
+    fn wake_dialler(&mut self) {
+        self.dialler.take().into_iter().for_each(|(_, waker)| waker.wake());
     }
 
     fn announces_datagram(&mut self) -> bool {
@@ -267,7 +267,7 @@ impl ConnectionEntry {
                     let route = connection.route();
                     (self.news, self.established) = (all_news(&connection), Some(connection));
                     self.apply_settings();
-                    News::Routed(EventKind::Connected, self.failover.as_ref().map_or(0, |failover| failover.0), route)
+                    News::Routed(EventKind::Connected, self.dialler.as_ref().map_or(0, |dialler| dialler.0), route)
                 }
                 Err(error) => News::DialFailed(error.into()),
             });
@@ -295,7 +295,7 @@ impl ConnectionEntry {
 
 impl Drop for ConnectionEntry {
     fn drop(&mut self) {
-        self.wake_failover();
+        self.wake_dialler();
     }
 }
 
@@ -357,7 +357,7 @@ pub unsafe extern "C" fn moorline_connection_close(
         // SAFETY: the header's rule for pointers.
         let reason = unsafe { edge::text(reason) }?.unwrap_or_default();
         // The connection may have ended since the last poll, and its failover would then never hear of this close.
-        if let ConnectionEntry { stage: Stage::Live, failover: Some((failover, _)), .. } =
+        if let ConnectionEntry { stage: Stage::Live, dialler: Some((failover, _)), .. } =
             *registry.connection(connection)?
             && let Ok(failover) = registry.failover(failover)
         {
@@ -389,7 +389,7 @@ pub extern "C" fn moorline_connection_set_keep_alive(connection: Connection, int
     })
 }
 
-/// Frees its streams too. If it is still open, it is closed gracefully with code 0.
+/// Frees its streams too. If it is still open and not a session's, it is closed gracefully with code 0.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_connection_free(connection: Connection) -> Status {
     call(|registry| {
@@ -454,10 +454,7 @@ pub unsafe extern "C" fn moorline_datagram_recv(
         connection.awaits_datagram = connection.fetch_datagram().is_err();
         let datagram = connection.fetch_datagram()?;
         *length = datagram.len();
-        buffer
-            .get_mut(..*length)
-            .ok_or(Status::TooLarge.because("the buffer is too small"))?
-            .write_copy_of_slice(datagram);
+        edge::fill(buffer, datagram)?;
         connection.datagram = None;
         Ok(())
     })

@@ -12,7 +12,7 @@ use std::{ptr, slice};
 const NULL: Failure = Status::BadArgument.because("a pointer is null");
 
 thread_local! {
-    static LAST_FAILURE: RefCell<(CString, u64)> = RefCell::default();
+    static LAST_FAILURE: RefCell<(CString, u64, CString)> = RefCell::default();
 }
 
 /// The body of every exported function.
@@ -21,11 +21,11 @@ pub fn call(body: impl FnOnce() -> Result) -> Status {
     outcome.err().map_or(Status::Ok, remember)
 }
 
-pub fn remember(Failure { status, code, text }: Failure) -> Status {
+pub fn remember(Failure { status, code, text, reason }: Failure) -> Status {
     if (status as i32) < 0 {
-        let text = CString::new(text.replace('\0', "")).unwrap_or_default();
+        let [text, reason] = [text, reason].map(|text| CString::new(text.replace('\0', "")).unwrap_or_default());
         // A finaliser may call while its thread is ending.
-        LAST_FAILURE.try_with(|last| last.replace((text, code))).ok();
+        LAST_FAILURE.try_with(|last| last.replace((text, code, reason))).ok();
     }
     status
 }
@@ -40,6 +40,13 @@ pub extern "C" fn moorline_last_error() -> *const c_char {
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_last_code() -> u64 {
     LAST_FAILURE.try_with(|last| last.borrow().1).unwrap_or(0)
+}
+
+/// The reason that the server's application gave with it, for DENIED, LOGIN_DENIED, KICKED and FULL. Otherwise empty.
+/// It is not escaped.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorline_last_reason() -> *const c_char {
+    LAST_FAILURE.try_with(|last| last.borrow().2.as_ptr()).unwrap_or(c"".as_ptr())
 }
 
 /// # Safety
@@ -61,6 +68,27 @@ pub unsafe fn array<'a, T>(data: *const T, length: usize) -> Result<&'a [T]> {
         // SAFETY: as the caller promises.
         _ => Ok(unsafe { slice::from_raw_parts(data, length) }),
     }
+}
+
+/// Refuses a length above `max` before any byte is touched.
+///
+/// # Safety
+/// As for [`array()`].
+pub unsafe fn bounded<'a>(data: *const u8, length: usize, max: usize) -> Result<&'a [u8]> {
+    if length > max {
+        return Err(Status::TooLarge.of(format_args!("{length} bytes are more than the limit of {max}")));
+    }
+    // SAFETY: as the caller promises.
+    unsafe { array(data, length) }
+}
+
+/// Copies all of `bytes`, or none.
+pub fn fill(buffer: &mut [MaybeUninit<u8>], bytes: &[u8]) -> Result {
+    buffer
+        .get_mut(..bytes.len())
+        .ok_or(Status::TooLarge.because("the buffer is too small"))?
+        .write_copy_of_slice(bytes);
+    Ok(())
 }
 
 /// # Safety
@@ -98,9 +126,17 @@ pub fn span(ms: u32) -> Option<Duration> {
     (ms != 0).then(|| Duration::from_millis(ms.into()))
 }
 
+/// `None` for 0.
+pub fn limit(count: u32) -> Option<usize> {
+    (count != 0).then_some(count as usize)
+}
+
 /// A structure that begins with its size, as the host's header had it. Returns how much both ends know.
 /// `size_min` is its size in the last release's header.
-unsafe fn shared_size<T>(pointer: *const T, size_min: usize) -> Result<usize> {
+///
+/// # Safety
+/// `pointer` is null, or leads to that size.
+pub unsafe fn shared_size<T>(pointer: *const T, size_min: usize) -> Result<usize> {
     // SAFETY: the callers' promise covers the size.
     match *unsafe { pointer.cast::<u32>().as_ref() }.ok_or(NULL)? as usize {
         size if size < size_min => Err(Status::BadArgument.because("set the structure's `size` to its sizeof")),
@@ -117,6 +153,15 @@ pub unsafe fn read_sized<T>(pointer: *const T, size_min: usize) -> Result<T> {
         ptr::copy_nonoverlapping(pointer.cast::<u8>(), value.as_mut_ptr().cast(), shared_size(pointer, size_min)?);
         Ok(value.assume_init())
     }
+}
+
+/// Null reads as zeros.
+///
+/// # Safety
+/// As for [`read_sized`].
+pub unsafe fn read_optional<T>(pointer: *const T, size_min: usize) -> Result<T> {
+    // SAFETY: as the caller promises.
+    unsafe { if pointer.is_null() { Ok(std::mem::zeroed()) } else { read_sized(pointer, size_min) } }
 }
 
 /// # Safety

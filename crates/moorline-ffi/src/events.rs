@@ -1,7 +1,7 @@
 //! Events, and the wakers that say which handle may have one.
 
 use crate::edge;
-use crate::registry::{Connection, Stream};
+use crate::registry::{Connection, Request, Room, Session, Stream};
 use crate::status::{Failure, Status};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -47,6 +47,17 @@ pub enum EventKind {
     /// One of a failover's dials has failed, for the cause in `status`, and `moorline_last_error` names the server.
     /// `value` is the failover. It goes on dialling unless FAILOVER_ENDED follows.
     DialFailed = 15,
+    /// A new connection of `session` needs a token. Give it by `moorline_session_log_in`.
+    TokenWanted = 16,
+    /// A gateway has accepted the login of `session`. It comes again after each loss.
+    LoggedIn = 17,
+    /// Call `moorline_room_recv` on `room` until it says something other than OK.
+    RoomReadable = 18,
+    /// `request` has an answer of `value` bytes, or has failed as `status` says. Free it once you have read that.
+    Answered = 19,
+    /// The last event of `session` and all below it. Its rooms can still be read. Free it afterwards. `status` is OK only
+    /// after this end's own close, if no message of its life has an unknown fate and none was given up unsent.
+    SessionEnded = 20,
 }
 
 /// Later releases only add fields at the end.
@@ -65,17 +76,36 @@ pub struct Event {
     pub network: u64,
     /// For those two, 1 if the route goes by TCP.
     pub is_tcp: u64,
+    /// These three are 0 unless the event is a session's, a room's or a request's.
+    pub session: Session,
+    pub room: Room,
+    pub request: Request,
 }
 
 impl EventKind {
     pub fn on(self, connection: Connection, stream: Stream) -> Event {
-        Event { kind: self, status: Status::Ok, connection, stream, value: 0, network: 0, is_tcp: 0 }
+        Event { connection, stream, ..self.of(0) }
+    }
+
+    pub fn of(self, session: Session) -> Event {
+        Event {
+            kind: self,
+            status: Status::Ok,
+            connection: 0,
+            stream: 0,
+            value: 0,
+            network: 0,
+            is_tcp: 0,
+            session,
+            room: 0,
+            request: 0,
+        }
     }
 }
 
 impl Event {
     /// cbindgen:ignore
-    pub const SIZE_MIN: usize = size_of::<Self>();
+    pub const SIZE_MIN: usize = std::mem::offset_of!(Self, session);
 
     pub fn by(self, route: moorline::Route) -> Self {
         Self { network: route.network().unwrap_or_default().id(), is_tcp: route.is_tcp().into(), ..self }

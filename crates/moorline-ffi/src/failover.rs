@@ -32,15 +32,6 @@ impl From<FailoverEnded> for Failure {
     }
 }
 
-impl From<HandshakeFailure> for Failure {
-    fn from(dial: HandshakeFailure) -> Self {
-        let cause = Self::from(dial.error);
-        // The cause names a host that has no address.
-        let is_named = dial.remote.ip().is_unspecified();
-        if is_named { cause } else { Self { text: format!("{}: {}", dial.remote, cause.text).into(), ..cause } }
-    }
-}
-
 impl FailoverEntry {
     /// Dials no more, and gives its last event after its connection's.
     pub fn leave(&mut self) {
@@ -56,7 +47,10 @@ impl FailoverEntry {
         let FailoverEntry { failures, waker, .. } = registry.failover(handle).ok()?;
         if let Poll::Ready(Some(dial)) = failures.poll_next_unpin(&mut Context::from_waker(waker)) {
             waker.wake_by_ref();
-            return Some(Event { value: handle, ..EventKind::DialFailed.on(0, 0).failing(dial.into()) });
+            return Some(Event {
+                value: handle,
+                ..EventKind::DialFailed.on(0, 0).failing(Failure::at(dial.remote, dial.error))
+            });
         }
         // That connection wakes it, with its last event or when it is freed.
         let latest = registry.failover(handle).ok()?.latest;
@@ -90,7 +84,11 @@ impl FailoverEntry {
 
 /// # Safety
 /// The header's rule for pointers.
-unsafe fn dials(client: &moorline::Client, addresses: *const c_char, server_name: *const c_char) -> Result<Vec<Dial>> {
+pub unsafe fn dials(
+    client: &moorline::Client,
+    addresses: *const c_char,
+    server_name: *const c_char,
+) -> Result<Vec<Dial>> {
     // SAFETY: as the caller promises.
     let (addresses, name) = unsafe { (edge::required_text(addresses)?, edge::text(server_name)?) };
     let dial = |text: &str| {

@@ -4,6 +4,9 @@ use crate::client::ClientEntry;
 use crate::connection::ConnectionEntry;
 use crate::edge;
 use crate::failover::FailoverEntry;
+use crate::request::RequestEntry;
+use crate::room::RoomEntry;
+use crate::session::SessionEntry;
 use crate::status::{Failure, Result, Status};
 use crate::stream::StreamEntry;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
@@ -15,6 +18,11 @@ pub type Connection = u64;
 pub type Stream = u64;
 /// The dialling of a list of servers.
 pub type Failover = u64;
+/// A player's tie to whichever gateway works.
+pub type Session = u64;
+/// A member's place in a room, which outlives connections.
+pub type Room = u64;
+pub type Request = u64;
 
 const BAD_HANDLE: Failure = Status::BadHandle.because("the handle is 0, was freed, or is of another kind");
 
@@ -23,6 +31,9 @@ pub enum Object {
     Connection(Box<ConnectionEntry>),
     Stream(StreamEntry),
     Failover(FailoverEntry),
+    Session(Box<SessionEntry>),
+    Room(Box<RoomEntry>),
+    Request(RequestEntry),
 }
 
 /// Each object with its parent's handle.
@@ -68,6 +79,18 @@ impl Registry {
         if let Some(Object::Failover(failover)) = self.get(handle) { Ok(failover) } else { Err(BAD_HANDLE) }
     }
 
+    pub fn session(&mut self, handle: Session) -> Result<&mut SessionEntry> {
+        if let Some(Object::Session(session)) = self.get(handle) { Ok(session) } else { Err(BAD_HANDLE) }
+    }
+
+    pub fn room(&mut self, handle: Room) -> Result<&mut RoomEntry> {
+        if let Some(Object::Room(room)) = self.get(handle) { Ok(room) } else { Err(BAD_HANDLE) }
+    }
+
+    pub fn request(&mut self, handle: Request) -> Result<&mut RequestEntry> {
+        if let Some(Object::Request(request)) = self.get(handle) { Ok(request) } else { Err(BAD_HANDLE) }
+    }
+
     pub fn children(&self, parent: u64) -> Vec<u64> {
         self.0.iter().filter(|(_, entry)| entry.0 == parent).map(|(key, _)| key.data().as_ffi()).collect()
     }
@@ -75,7 +98,7 @@ impl Registry {
     /// Drops the object's descendants, and returns the object.
     pub fn remove(&mut self, handle: u64) -> Option<Object> {
         let (_, object) = self.0.remove(KeyData::from_ffi(handle).into())?;
-        if !matches!(object, Object::Stream(_)) {
+        if !matches!(object, Object::Stream(_) | Object::Room(_) | Object::Request(_)) {
             self.children(handle).into_iter().for_each(|child| drop(self.remove(child)));
         }
         Some(object)

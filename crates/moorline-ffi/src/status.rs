@@ -3,10 +3,12 @@
 use moorline::{
     BindError, ConfigError, ConnectError, ConnectionError, DatagramError, DialError, ReadError, Refused, SendError,
 };
+use moorline_rooms::{End, PublishError, RequestError};
 use std::borrow::Cow;
 use std::ffi::c_char;
 use std::fmt::Display;
 use std::io;
+use std::net::SocketAddr;
 
 /// The outcome of a call, or of a connection. A number never changes its meaning, and later releases may add more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,11 +28,11 @@ pub enum Status {
     System = -3,
     /// A bug in the library.
     Internal = -4,
-    /// The datagram does not fit the path or the buffer.
+    /// The datagram or the message does not fit the path, its limit or the buffer.
     TooLarge = -5,
     /// The peer accepts no datagrams.
     Unsupported = -6,
-    /// This end closed the connection. In the event of its end: before all that was sent had arrived.
+    /// This end closed the connection or the session. In the event of its end: before all that was sent had arrived.
     Closed = -10,
     /// The peer's application closed the connection, with a code.
     PeerClosed = -11,
@@ -52,8 +54,27 @@ pub enum Status {
     StreamStopped = -21,
     /// The stream was ended for holding too much.
     StreamOverflow = -22,
-    /// The connection is not yet established, or the stream has no such half, or that half has been ended.
+    /// The connection is not yet established, or the stream has no such half, or that half has been ended, or the
+    /// member has left its room.
     NotOpen = -23,
+    /// The server's application turned the room or the request down. `moorline_last_reason` has its words.
+    Denied = -30,
+    /// It turned the login down.
+    LoginDenied = -31,
+    /// The same player has joined the room from another session.
+    Replaced = -32,
+    /// The server's application removed the player, or closed the room.
+    Kicked = -33,
+    /// It would pass a limit of the session's or the server's.
+    Full = -34,
+    /// The session is in this room already.
+    AlreadyJoined = -35,
+    /// The gateway does not speak this version of the rooms protocol.
+    Version = -36,
+    /// The gateway broke that protocol, or serves no rooms.
+    Broken = -37,
+    /// The session was closed, and a message has an unknown fate or was never sent. Each room's events say which.
+    Undelivered = -38,
 }
 
 /// A few fixed words for a status. `moorline_last_error` has the particulars.
@@ -82,6 +103,15 @@ pub extern "C" fn moorline_status_text(status: i32) -> *const c_char {
         (StreamStopped, c"stream stopped"),
         (StreamOverflow, c"stream overflow"),
         (NotOpen, c"not open"),
+        (Denied, c"denied"),
+        (LoginDenied, c"login denied"),
+        (Replaced, c"replaced"),
+        (Kicked, c"kicked"),
+        (Full, c"full"),
+        (AlreadyJoined, c"already joined"),
+        (Version, c"version not spoken"),
+        (Broken, c"broken protocol"),
+        (Undelivered, c"undelivered"),
     ];
     texts.into_iter().find(|&(known, _)| known as i32 == status).map_or(c"unknown status", |(_, text)| text).as_ptr()
 }
@@ -92,13 +122,15 @@ pub struct Failure {
     /// The peer's or the transport's code, where there is one.
     pub code: u64,
     pub text: Cow<'static, str>,
+    /// What the server's application said.
+    pub reason: Cow<'static, str>,
 }
 
 pub type Result<T = ()> = std::result::Result<T, Failure>;
 
 impl Status {
     pub const fn because(self, text: &'static str) -> Failure {
-        Failure { status: self, code: 0, text: Cow::Borrowed(text) }
+        Failure { status: self, code: 0, text: Cow::Borrowed(text), reason: Cow::Borrowed("") }
     }
 
     pub fn of(self, error: impl Display) -> Failure {
@@ -106,7 +138,17 @@ impl Status {
     }
 
     fn with_code(self, code: u64, error: impl Display) -> Failure {
-        Failure { status: self, code, text: error.to_string().into() }
+        Failure { code, text: error.to_string().into(), ..self.because("") }
+    }
+}
+
+impl Failure {
+    /// A dial or a connection to `remote` has failed.
+    pub fn at(remote: SocketAddr, error: ConnectionError) -> Self {
+        let cause = Self::from(error);
+        // The cause names a host that has no address.
+        let is_named = remote.ip().is_unspecified();
+        if is_named { cause } else { Self { text: format!("{remote}: {}", cause.text).into(), ..cause } }
     }
 }
 
@@ -175,6 +217,49 @@ impl From<DatagramError> for Failure {
             DatagramError::TooLarge { .. } => Status::TooLarge.of(error),
             DatagramError::Closed => Status::Closed.of(error),
             _ => WOULD_BLOCK,
+        }
+    }
+}
+
+impl From<End> for Failure {
+    fn from(end: End) -> Self {
+        let (text, with) = (end.to_string().into(), |status: Status, reason: String| Self {
+            reason: reason.into(),
+            ..status.because("")
+        });
+        let cause = match end {
+            End::Left => Status::NotOpen.because(""),
+            End::Closed => Status::Closed.because(""),
+            End::Denied(reason) => with(Status::Denied, reason),
+            End::LoginDenied(reason) => with(Status::LoginDenied, reason),
+            End::Replaced => Status::Replaced.because(""),
+            End::Kicked(reason) => with(Status::Kicked, reason),
+            End::Full(reason) => with(Status::Full, reason),
+            End::AlreadyJoined => Status::AlreadyJoined.because(""),
+            End::Version => Status::Version.because(""),
+            End::Disconnected(error) => error.into(),
+            _ => Status::Broken.because(""),
+        };
+        Self { text, ..cause }
+    }
+}
+
+impl From<PublishError> for Failure {
+    fn from(error: PublishError) -> Self {
+        match error {
+            PublishError::Ended(end) => end.into(),
+            PublishError::TooLong => Status::TooLarge.of(error),
+            _ => Status::Full.of(error),
+        }
+    }
+}
+
+impl From<RequestError> for Failure {
+    fn from(error: RequestError) -> Self {
+        match error {
+            RequestError::Ended(end) => end.into(),
+            RequestError::TooLong => Status::TooLarge.of(error),
+            _ => Status::Full.of(error),
         }
     }
 }

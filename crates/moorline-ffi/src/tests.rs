@@ -6,6 +6,7 @@ mod dialling;
 mod event_order;
 #[cfg(unix)]
 mod fibers;
+mod sessions;
 
 use crate::client::*;
 use crate::connection::*;

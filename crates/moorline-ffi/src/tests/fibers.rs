@@ -27,6 +27,19 @@ fn calls_take_under_32_kib_of_a_fiber_that_lies_within_its_threads_stack() {
             let client = new_client(&Config { host_thread, ..scene.config() });
             scene.dial(client, c"localhost");
             wait_for(client, EventKind::Connected);
+            let (mut session, mut room) = (0, 0);
+            let address = CString::new(scene.listener.local_addr().to_string()).unwrap();
+            unsafe {
+                crate::session::moorline_session_new(
+                    client,
+                    address.as_ptr(),
+                    c"localhost".as_ptr(),
+                    null(),
+                    &mut session,
+                );
+                assert_eq!(crate::room::moorline_room_join(session, 7, null(), &mut room), Status::Ok);
+            }
+            wait_for(client, EventKind::TokenWanted);
             assert_eq!(moorline_client_free(client), Status::Ok);
         });
         let used = size_of::<u128>() * std::hint::black_box(&array).iter().skip_while(|&&word| word == PAINT).count();

@@ -39,3 +39,33 @@ namespace Moorline
         public static bool operator !=(QuicStream one, QuicStream other) => !one.Equals(other);
     }
 }
+
+namespace Moorline.Rooms
+{
+    partial struct Session : IEquatable<Session>
+    {
+        public bool Equals(Session other) => Handle == other.Handle;
+        public override bool Equals(object other) => other is Session && Equals((Session)other);
+        public override int GetHashCode() => Handle.GetHashCode();
+        public static bool operator ==(Session one, Session other) => one.Equals(other);
+        public static bool operator !=(Session one, Session other) => !one.Equals(other);
+    }
+
+    partial struct Room : IEquatable<Room>
+    {
+        public bool Equals(Room other) => Handle == other.Handle;
+        public override bool Equals(object other) => other is Room && Equals((Room)other);
+        public override int GetHashCode() => Handle.GetHashCode();
+        public static bool operator ==(Room one, Room other) => one.Equals(other);
+        public static bool operator !=(Room one, Room other) => !one.Equals(other);
+    }
+
+    partial struct Request : IEquatable<Request>
+    {
+        public bool Equals(Request other) => Handle == other.Handle;
+        public override bool Equals(object other) => other is Request && Equals((Request)other);
+        public override int GetHashCode() => Handle.GetHashCode();
+        public static bool operator ==(Request one, Request other) => one.Equals(other);
+        public static bool operator !=(Request one, Request other) => !one.Equals(other);
+    }
+}

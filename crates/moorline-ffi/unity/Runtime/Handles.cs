@@ -13,6 +13,9 @@ namespace Moorline
         /// <summary>The code that came with it, for a close, a reset or a stop.</summary>
         public static ulong LastCode => moorline_last_code();
 
+        /// <summary>The reason that the server's application gave with it, for Denied, LoginDenied, Kicked and Full.</summary>
+        public static string LastReason => Marshal.PtrToStringUTF8(moorline_last_reason());
+
         /// <summary>Frees every client and ends every thread. It also runs by itself when scripts are unloaded.</summary>
         public static void Shutdown() => moorline_shutdown();
 
@@ -82,7 +85,7 @@ namespace Moorline
         public Failover ConnectAny(string[] addresses, string serverName = null)
         {
             Failover failover;
-            fixed (byte* where = Text(string.Join(",", addresses)), name = Optional(serverName))
+            fixed (byte* where = List(addresses), name = Optional(serverName))
                 Check(moorline_connect_any(Handle, where, name, &failover));
             return failover;
         }
@@ -109,7 +112,7 @@ namespace Moorline
         /// <summary>The same, with a bound UDP socket of yours. It is duplicated.</summary>
         public void Rebind(IntPtr socket) => Check(moorline_client_rebind_socket(Handle, (ulong)socket));
 
-        /// <summary>Ends its connections at once, and frees them.</summary>
+        /// <summary>Ends its connections and sessions at once, and frees them.</summary>
         public void Dispose() => moorline_client_free(Handle);
     }
 
@@ -120,7 +123,7 @@ namespace Moorline
         /// <summary>Replaces the list, as for a new match. The connection in use stays.</summary>
         public unsafe void SetAddresses(string[] addresses, string serverName = null)
         {
-            fixed (byte* where = Text(string.Join(",", addresses)), name = Optional(serverName))
+            fixed (byte* where = List(addresses), name = Optional(serverName))
                 Check(moorline_failover_set_addresses(Handle, where, name));
         }
 

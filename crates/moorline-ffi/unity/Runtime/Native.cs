@@ -2,6 +2,7 @@
 using System;
 using System.Runtime.InteropServices;
 using System.Text;
+using Moorline.Rooms;
 
 namespace Moorline
 {
@@ -16,6 +17,7 @@ namespace Moorline
 
         [DllImport(Name, CallingConvention = C)] public static extern IntPtr moorline_last_error();
         [DllImport(Name, CallingConvention = C)] public static extern ulong moorline_last_code();
+        [DllImport(Name, CallingConvention = C)] public static extern IntPtr moorline_last_reason();
         [DllImport(Name, CallingConvention = C)] public static extern void moorline_shutdown();
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_new(Config* config, Client* client);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_client_poll_sized(ulong client, QuicEvent* next, UIntPtr size);
@@ -46,11 +48,47 @@ namespace Moorline
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_discard(ulong stream);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_set_priority(ulong stream, int priority);
         [DllImport(Name, CallingConvention = C)] public static extern Status moorline_stream_free(ulong stream);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_new(ulong client, byte* addresses, byte* serverName, SessionConfig* config, Session* session);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_log_in(ulong session, byte* token, UIntPtr length);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_set_addresses(ulong session, byte* addresses, byte* serverName);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_last_failure(ulong session);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_hurry(ulong session);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_close(ulong session, byte graceful);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_session_free(ulong session);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_room_join(ulong session, ulong number, RoomConfig* config, Room* room);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_room_publish(ulong room, byte* data, UIntPtr length, uint lifetimeMs, ulong* ticket);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_room_recv(ulong room, RoomEvent* next, byte* buffer, UIntPtr capacity);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_room_hurry(ulong room);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_room_leave(ulong room);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_room_free(ulong room);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_request_send(ulong session, byte* data, UIntPtr length, Request* request);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_request_id(ulong request, ulong* instance, ulong* number);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_request_answer(ulong request, byte* buffer, UIntPtr capacity, UIntPtr* length);
+        [DllImport(Name, CallingConvention = C)] public static extern Status moorline_request_free(ulong request);
 
         public static Status Check(Status status)
         {
             if (status <= Status.BadHandle && status >= Status.Internal) throw new MoorlineException(status);
             return status;
+        }
+
+        /// <summary>For a call that only misuse can fail.</summary>
+        public static Status Require(Status status)
+        {
+            if (status < Status.Ok) throw new MoorlineException(status);
+            return status;
+        }
+
+        public static byte[] List(string[] addresses)
+        {
+            if (addresses == null) throw new ArgumentNullException(nameof(addresses));
+            return Text(string.Join(",", addresses));
+        }
+
+        public static uint Limit(int count, string name)
+        {
+            if (count < 0) throw new ArgumentOutOfRangeException(name);
+            return (uint)count;
         }
 
         public static byte[] Text(string text)

@@ -1,6 +1,7 @@
 // The values and structures of moorline.h, which says what each means.
 using System;
 using System.Runtime.InteropServices;
+using Moorline.Rooms;
 
 namespace Moorline
 {
@@ -28,6 +29,15 @@ namespace Moorline
         StreamStopped = -21,
         StreamOverflow = -22,
         NotOpen = -23,
+        Denied = -30,
+        LoginDenied = -31,
+        Replaced = -32,
+        Kicked = -33,
+        Full = -34,
+        AlreadyJoined = -35,
+        Version = -36,
+        Broken = -37,
+        Undelivered = -38,
     }
 
     public enum EventKind
@@ -47,6 +57,11 @@ namespace Moorline
         SendFailed = 13,
         Draining = 14,
         DialFailed = 15,
+        TokenWanted = 16,
+        LoggedIn = 17,
+        RoomReadable = 18,
+        Answered = 19,
+        SessionEnded = 20,
     }
 
     [StructLayout(LayoutKind.Sequential)]
@@ -59,6 +74,9 @@ namespace Moorline
         public ulong Value;
         public ulong Network;
         public ulong IsTcp;
+        public Session Session;
+        public Room Room;
+        public Request Request;
     }
 
     [StructLayout(LayoutKind.Sequential)]
