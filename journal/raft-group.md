@@ -77,6 +77,22 @@ The prototype took one, three or five of those that it heard. That went wrong in
 
 A gateway that advertised a wrong address was admitted, and logged nothing. A process is now admitted only once a plan has reached it, and says so if none does.
 
+## Leaving on a slow disk
+
+An exit waited 2 s for the cluster to record it, and 1 s without a leader. To pass the only vote on takes about twenty syncs and an election, so on a slow disk a clean exit left the other gateway with no majority.
+It now waits while most voters answer, for 20 s at most. That showed two more faults, on virtual time, with 12 runs of each:
+
+| every sync takes | the sole voter has left, s | with deference | a killed leader of five is out, s |
+|---|---|---|---|
+| 100 ms | 1.7 | 1.6 to 2.3 | 1.1 to 1.3 |
+| 200 ms | 3.6 to 5.6 | 3.5 to 5.6 | 2.4 to 4.3 |
+| 300 ms | 5.2 to 5.5, and **never** in 7 runs | 5.5 to 8.8 | 3.5 to 7.6 |
+| 500 ms | 9.2 to 19, and never in 1 | 9.2 to 17 | 5.3 to 7.3 |
+| 1 s | 17, and never in 7 | 17, and never in 3 | 11 to 25 |
+
+- A sync that outlasts the leader's lease of 300 ms lets a follower unseat it. We take it that the leaver won the lead back, and passed it on again, for ever. One that has passed the lead on now keeps out of elections four times as long as the others.
+- A vote may wait for two syncs, so a call's limit of 2 s left no margin for syncs of 1 s. It is 4 s, in all of the table.
+
 ## Recovery
 
 `recover` empties every row, so all rooms begin again. Keeping the rows looked kinder. But the lost voters may have dropped a copy and gone on confirming, and that copy would then continue the log with messages missing.

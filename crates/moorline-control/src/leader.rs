@@ -149,7 +149,12 @@ async fn choose_voters(node: &Node, group: &Group) {
         match voters::next_change(&lead, &aim.0, &heirs, me) {
             Some(VoterChange::SetVoters(new))
                 if lead.voters.iter().all(|old| new.len() < old.len()) && now < aim.1 + SHRINK_AFTER => {}
-            Some(change) => group.change_voters(change).await,
+            Some(change) => {
+                if matches!(change, VoterChange::PassLead(_)) {
+                    node.store.note_lead_passed();
+                }
+                group.change_voters(change).await;
+            }
             None => {}
         }
     }

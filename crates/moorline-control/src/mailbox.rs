@@ -59,6 +59,7 @@ pub struct Mailbox {
     mail: Mutex<Mail>,
     /// There is something to beat about.
     pub for_thread: Notify,
+    pub on_leave: Notify,
     for_starter: Condvar,
     relay: Option<Arc<Relay>>,
 }
@@ -140,6 +141,7 @@ impl Control for Port {
     fn leave(&mut self) {
         self.1.set_has_workers(false);
         self.1.tell_thread(|mail| mail.has_ended = true);
+        self.1.on_leave.notify_one();
     }
 
     fn poll(&mut self, waker: &Waker) -> Option<ControlEvent> {

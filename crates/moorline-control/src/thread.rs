@@ -15,8 +15,6 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
-/// How long a leave may hold up an exit. One that is not recorded looks like a crash, which loses nothing.
-const LEAVE_MAX: Duration = Duration::from_secs(2);
 /// For a write in hand, since a disk may be frozen.
 const LAST_WRITE_MAX: Duration = Duration::from_secs(1);
 const ZONE_LEN_MAX: usize = 64;
@@ -38,7 +36,7 @@ pub struct Settings {
     pub lease_s: u32,
 }
 
-/// A running control thread. Dropping it ends the thread, after a short wait for a [leave](Control::leave).
+/// A running control thread. Dropping it ends the thread, once a [leave](Control::leave) is recorded or given up.
 pub struct ControlThread {
     mailbox: Arc<Mailbox>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
@@ -83,8 +81,7 @@ impl ControlThread {
             let stopping = async {
                 stopped.await.ok();
                 if its_mailbox.open().has_ended {
-                    tokio::time::sleep(LEAVE_MAX).await;
-                    tracing::warn!("the cluster has not recorded this gateway's exit, and will take it for a crash");
+                    std::future::pending().await
                 }
             };
             let outcome = runtime.block_on(async {

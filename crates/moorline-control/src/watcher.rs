@@ -113,7 +113,7 @@ impl Watcher {
         });
     }
 
-    /// Ends only if the process has ended, and there is no leader to tell.
+    /// Ends only if the process has ended, and there is no leader to tell and no majority to elect one.
     async fn beat(&self, node: &Arc<Node>) {
         let (host, peers) = (&node.host, &node.peers);
         let (mut due, mut last_voters) = (Instant::now(), BTreeSet::new());
@@ -131,7 +131,8 @@ impl Watcher {
                 host.rpc.set_keys(keys());
                 host.mailbox.open().keys.get_or_insert(keys);
             }
-            if has_ended && (self.leaderless_for() > LATELY || peers.cluster.is_none()) {
+            let may_elect = 2 * standing.voters_heard > standing.voters && !lock(&self.heard).has_lost_raft;
+            if has_ended && (self.leaderless_for() > LATELY && !may_elect || peers.cluster.is_none()) {
                 return;
             }
             report.ready.truncate(READY_MAX);

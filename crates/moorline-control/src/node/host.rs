@@ -19,6 +19,11 @@ use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// How long a leave may hold up an exit while most voters answer. To pass a vote on takes about twenty syncs. A leave that is not
+/// recorded looks like a crash, which loses no message but may leave the others without a majority.
+const LEAVE_MAX: Duration = Duration::from_secs(20);
 
 /// What a disk knows of itself.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -91,9 +96,15 @@ impl Host {
     }
 
     async fn run(self: Arc<Self>, store: raft::Store) -> io::Result<()> {
+        let leaving = async {
+            self.mailbox.on_leave.notified().await;
+            tokio::time::sleep(LEAVE_MAX).await;
+            tracing::warn!("the cluster has not recorded this gateway's exit, and will take it for a crash");
+        };
         let running = async {
             tokio::select! {
                 outcome = self.live(store) => outcome,
+                () = leaving => Ok(()),
                 never = self.seeds.look_up(&self) => never,
             }
         };

@@ -17,8 +17,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// openraft's own limit for an append is one heartbeat, which a sync on a busy disk overruns.
-const LIMIT: Duration = Duration::from_secs(2);
+/// openraft's own limit for an append is one heartbeat, which a sync on a busy disk overruns. A call may wait for two syncs.
+const LIMIT: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {

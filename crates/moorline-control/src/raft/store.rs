@@ -18,6 +18,8 @@ use tokio::time::Instant;
 /// An election takes several syncs and openraft never backs off, so with 100 ms syncs nobody led for 25 s.
 const QUIET_SYNCS: u32 = 4;
 const QUIET_MAX: Duration = Duration::from_secs(3);
+/// A sync that outlasts the leader's lease lets a follower unseat it. One that has passed the lead on would then pass it again.
+const DEFERENCE: u32 = 4;
 
 pub type Saved = (SnapshotMetaOf<Types>, State);
 
@@ -32,6 +34,7 @@ struct Contents {
     purged: Option<LogIdOf<Types>>,
     snapshot: Option<Saved>,
     quiet_until: Instant,
+    has_passed_lead: bool,
 }
 
 /// What leaves a disk with no part in Raft.
@@ -56,11 +59,23 @@ impl Store {
         let entries = saved.entries::<EntryOf<Types>>()?.into_iter().map(|it| (it.log_id.index, it)).collect();
         let (vote, purged, snapshot) = (saved.fact("vote")?, saved.fact("purged")?, saved.fact("snapshot")?);
         let (disk, quiet_until) = (Some(disk.clone()), Instant::now());
-        Ok(Self(Arc::new(Mutex::new(Contents { disk, entries, vote, purged, snapshot, quiet_until }))))
+        Ok(Self(Arc::new(Mutex::new(Contents {
+            disk,
+            entries,
+            vote,
+            purged,
+            snapshot,
+            quiet_until,
+            has_passed_lead: false,
+        }))))
     }
 
     pub fn close(&self) {
         lock(&self.0).disk = None;
+    }
+
+    pub fn note_lead_passed(&self) {
+        lock(&self.0).has_passed_lead = true;
     }
 
     /// Whether an election may still be under way, so that none should begin here.
@@ -135,7 +150,8 @@ impl RaftLogStorage<Types> for Store {
         self.write(vec![fact("vote", vote), Write::Promise]).await?;
         let mut contents = lock(&self.0);
         contents.vote = Some(*vote);
-        contents.quiet_until = Instant::now() + QUIET_MAX.min(began.elapsed() * QUIET_SYNCS);
+        let quiet = QUIET_MAX.min(began.elapsed() * QUIET_SYNCS);
+        contents.quiet_until = Instant::now() + if contents.has_passed_lead { quiet * DEFERENCE } else { quiet };
         Ok(())
     }
 

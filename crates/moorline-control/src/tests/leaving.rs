@@ -1,4 +1,5 @@
 use super::world::World;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// As an evacuation does: the copies move, and then the process ends.
 fn stop(world: &mut World, machines: &[usize]) {
@@ -45,6 +46,29 @@ fn a_leader_that_ends_with_no_warning_passes_its_vote_on() {
     world.until(1500, "it has left", |world| world.process(leader).has_ended());
     world.settle(1000);
     assert_eq!(world.plan().members.len(), 1);
+}
+
+#[test]
+fn a_sole_voter_passes_its_vote_on_although_syncs_outlast_a_leaders_lease() {
+    for sync_ms in [100, 300, 300, 300, 300] {
+        let mut world = World::cluster(2);
+        let leader = world.leader();
+        world.machines.iter().for_each(|it| it.sync_ms.store(sync_ms, Relaxed));
+        world.leave(leader);
+        world.until(20_000, "it has left", |world| world.process(leader).has_ended());
+        world.settle(20_000);
+        assert_eq!(world.plan().members.len(), 1);
+    }
+}
+
+#[test]
+fn a_leave_that_cannot_be_recorded_is_given_up() {
+    let mut world = World::cluster(4);
+    let (voters, watcher) = (world.voters(), world.others(&world.voters())[0]);
+    world.cut(&voters, &voters);
+    world.run(1200);
+    world.leave(watcher);
+    world.until(20_100, "it has ended", |world| world.process(watcher).has_ended());
 }
 
 #[test]
