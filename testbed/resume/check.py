@@ -218,6 +218,13 @@ class Verdict:
             "recorder_lag_ms": self.lag // 1000,
         }
 
+    def report(self) -> bool:
+        self.require(self.seen["owed"], "nothing to judge")
+        print(" ", dict(+self.seen), self.figures())
+        for rule, cases in self.broken.items():
+            print(f"  BROKEN {len(cases)} {rule}: {cases[:3]}")
+        return bool(self.broken)
+
 
 def load(folder: Path) -> tuple[list[str], Fault]:
     gc.disable()
@@ -225,12 +232,7 @@ def load(folder: Path) -> tuple[list[str], Fault]:
 
 
 def report(folder: Path) -> bool:
-    verdict = Verdict(*load(folder))
-    verdict.require(verdict.seen["owed"], "nothing to judge")
-    print(" ", dict(+verdict.seen), verdict.figures())
-    for rule, cases in verdict.broken.items():
-        print(f"  BROKEN {len(cases)} {rule}: {cases[:3]}")
-    return bool(verdict.broken)
+    return Verdict(*load(folder)).report()
 
 
 def plant(folder: Path) -> bool:

@@ -35,7 +35,7 @@ class Play:
         print(f"{time.monotonic() - self.fault.start / 1e6:6.1f} s  {text}", flush=True)
 
     def note(self, what: str, gateways: list[Gateway]) -> None:
-        self.say(f"{what} {numbers(gateways)}")
+        self.say(f"{what} {numbers(gateways) if len(gateways) < 10 else f'{len(gateways)} gateways'}")
 
     def harm(self, what: str, victims: list[Gateway]) -> None:
         self.note(what, victims)

@@ -36,6 +36,10 @@ def shell(*commands: str) -> None:
         subprocess.run(command.split(), check=True)
 
 
+def ip(*commands: str) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
 def inside(namespace: str) -> list[str]:
     return ["ip", "netns", "exec", namespace]
 

@@ -16,12 +16,12 @@ PATIENCE_S = 60
 Process = subprocess.Popen[bytes]
 
 
-def holds_within(timeout_s: float, condition: Callable[[], object]) -> bool:
+def holds_within(timeout_s: float, condition: Callable[[], object], every_s: float = 0.05) -> bool:
     deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.05)
+        time.sleep(every_s)
     return True
 
 

@@ -1,8 +1,9 @@
-//! `resume-phones CERT GATEWAYS PHONES SECONDS [rough]`: sessions that print what their applications say and hear.
+//! `resume-phones CERT GATEWAYS PHONES SECONDS [rough] [shared]`: sessions that print what their applications say and hear.
 //!
 //! Each phone is in two rooms of four. One member of each room stays to the end. The others keep leaving and joining again,
 //! some from the room's history, and now and then close or abort their sessions. Gateway N is at 10.2.N.2. Half of the phones
-//! dial the shared address first, from 10.1.N.x. `rough` phones also send long and brief messages and bursts, and stop reading.
+//! dial the shared address first, from 10.1.N.x, and `shared` phones dial nothing else. `rough` phones also send long and brief
+//! messages and bursts, and stop reading.
 
 use anyhow::{Context, Result};
 use moorline::{Bytes, Client, ClientTls};
@@ -167,7 +168,7 @@ async fn phone(client: Rc<Client>, dials: Vec<SocketAddr>, index: usize, rooms: 
 }
 
 fn main() -> Result<()> {
-    let word = |at| std::env::args().nth(at).context("usage: CERT GATEWAYS PHONES SECONDS [rough]");
+    let word = |at| std::env::args().nth(at).context("usage: CERT GATEWAYS PHONES SECONDS [rough] [shared]");
     let (gateways, phones, seconds): (u8, usize, u64) = (word(2)?.parse()?, word(3)?.parse()?, word(4)?.parse()?);
     let tls = ClientTls::trusting_pem(&std::fs::read(word(1)?)?)?.alpn(["harbor/1"]).build()?;
     let bind = |gateway| Client::builder(tls.clone()).workers(1).bind(([10, 1, gateway, 254], 0).into()).map(Rc::new);
@@ -181,12 +182,16 @@ fn main() -> Result<()> {
             rooms[4 * four + place][layer] = (1 << 30) + (2 * room + layer) as u64;
         }
     }
+    let only_shared = std::env::args().any(|word| word == "shared");
     let (end, tasks) = (now() + seconds * SECOND, LocalSet::new());
     let players = Vec::from_iter(rooms.into_iter().enumerate().map(|(index, rooms)| {
         let first = index / 4 % clients.len();
         let mut dials = Vec::from_iter((1..=gateways).map(|gateway| SocketAddr::from(([10, 2, gateway, 2], PORT))));
         dials.rotate_left(first);
-        if (index / 4 / clients.len()).is_multiple_of(2) {
+        if only_shared {
+            dials.clear();
+        }
+        if only_shared || (index / 4 / clients.len()).is_multiple_of(2) {
             dials.insert(0, ([10, 9, 9, 9], PORT).into());
         }
         tasks.spawn_local(phone(clients[first].clone(), dials, index, rooms, end))

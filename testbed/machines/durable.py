@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""Keeps a cluster's Raft group writing, while somebody cuts its machines' power, and checks that no change is ever undone.
+
+Usage, in a folder with cert.pem, key.pem and keyring: durable.py PROGRAM OWN_IP SECONDS GATEWAY:PORT...
+
+It has gateways admitted on this machine, kills each at once, and removes most of them. Rooms suffer from that.
+"""
+
+import itertools
+import json
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+FIRST_PORT, STREAMS = 5000, 3
+
+
+class Witness:
+    def __init__(self, program: str, own_ip: str, seconds: str, *gateways: str) -> None:
+        self.program, self.own_ip, self.gateways = program, own_ip, gateways
+        self.began, self.end = time.monotonic(), time.monotonic() + float(seconds)
+        self.ports = itertools.count(FIRST_PORT)
+        self.admitted: dict[int, str] = {}
+        self.removing: set[int] = set()
+        self.removed: set[int] = set()
+        self.broken: set[str] = set()
+        self.cluster = self.status()["cluster"]
+
+    def order(self, verb: str, *more: str) -> subprocess.CompletedProcess[str]:
+        words = [self.program, "cluster", verb, random.choice(self.gateways), *more, "--secret-file", "keyring"]
+        return subprocess.run(words, capture_output=True, text=True, check=False)
+
+    def status(self) -> dict[str, Any]:
+        answer = self.order("status", "--json")
+        return dict(json.loads(answer.stdout)) if answer.returncode == 0 else {}
+
+    def admit(self) -> int | None:
+        address = f"{self.own_ip}:{next(self.ports)}"
+        with tempfile.TemporaryDirectory() as disk:
+            flags = f"--listen {address} --workers 1 --no-pin --secret-file keyring --no-shared-address --cluster"
+            flags += f" --zone zone-0 --state-dir {disk} --join-timeout 20s --join " + " --join ".join(self.gateways)
+            with subprocess.Popen([self.program, "gateway", *flags.split()], stderr=subprocess.PIPE, text=True) as it:
+                line = next((line for line in it.stderr or [] if "in the cluster as gateway " in line), None)
+                it.kill()
+        if not line:
+            return None
+        number = int(line.split("as gateway ")[1].split(",")[0])
+        if self.admitted.setdefault(number, address) != address:
+            self.broken.add(f"{number} was given twice")
+        return number
+
+    def write(self) -> None:
+        while time.monotonic() < self.end:
+            if (number := self.admit()) and number % 8:
+                self.removing.add(number)
+                while time.monotonic() < self.end:
+                    answer = self.order("remove", str(number), "--cluster", self.cluster)
+                    if answer.returncode == 0:
+                        self.removed.add(number)
+                    if answer.returncode == 0 or "has no gateway" in answer.stderr:
+                        break
+                    time.sleep(0.05)
+
+    def read(self) -> None:
+        """A status may be stale, so the changes are looked for in the last."""
+        seen: dict[int, set[int]] = {}
+        led_at, reads = time.monotonic(), 0
+        while time.monotonic() < self.end + 3:
+            time.sleep(0.02)
+            if not (status := self.status()):
+                continue
+            if time.monotonic() - led_at > 1:
+                print(f"{led_at - self.began:5.1f} s: no status with a leader for {time.monotonic() - led_at:.1f} s")
+            led_at, reads = time.monotonic(), reads + 1
+            members = {each["number"] for each in status["gateways"]}
+            if seen.setdefault(status["version"], members) != members or status["cluster"] != self.cluster:
+                self.broken.add(f"two plans have version {status['version']}")
+        last = seen[max(seen)]
+        self.broken |= {f"{it} was admitted, and is gone" for it in self.admitted.keys() - self.removing - last}
+        self.broken |= {f"{it} was removed, and is back" for it in self.removed & last}
+        if time.monotonic() - led_at > 3:
+            self.broken.add("the cluster has no leader at the end")
+        print(f"{len(self.admitted)} admitted, {len(self.removed)} removed, {reads} reads of {len(seen)} versions")
+
+
+def main() -> int:
+    if len(sys.argv) < 5:
+        sys.exit(__doc__)
+    witness = Witness(*sys.argv[1:])
+    with ThreadPoolExecutor(STREAMS + 1) as pool:
+        for task in [pool.submit(work) for work in [witness.read, *[witness.write] * STREAMS]]:
+            task.result()
+    for each in sorted(witness.broken):
+        print("BROKEN", each)
+    return int(bool(witness.broken) or not witness.removed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
