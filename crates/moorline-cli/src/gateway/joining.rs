@@ -2,6 +2,7 @@
 
 use super::{Arguments, metrics};
 use anyhow::{Context, Result, anyhow, ensure};
+use axum::http::header::CONNECTION;
 use axum::routing::get;
 use moorline::Endpoint;
 use moorline::cluster::{Join, Monitor, State};
@@ -97,8 +98,11 @@ pub fn answer_probes(address: SocketAddr) -> Result<(TcpListener, JoinSet<()>)> 
     let listener =
         moorline::bind_tcp_listener(address).with_context(|| format!("cannot serve metrics on {address}"))?;
     let scrapes = metrics::Scrapes::new(listener.try_clone()?, Default::default())?;
-    let waiting = get(async || metrics::verdict(false, "joining the cluster\n"));
-    let routes = axum::Router::new().route("/healthz", get(async || metrics::verdict(true, ""))).fallback(waiting);
+    // A connection that was kept would get these answers for good.
+    let last = |verdict| ([(CONNECTION, "close")], verdict);
+    let waiting = get(async move || last(metrics::verdict(false, "joining the cluster\n")));
+    let live = get(async move || last(metrics::verdict(true, "")));
+    let routes = axum::Router::new().route("/healthz", live).fallback(waiting);
     Ok((listener, JoinSet::from_iter([metrics::serve_routes(scrapes, routes)])))
 }
 

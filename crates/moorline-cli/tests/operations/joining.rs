@@ -2,7 +2,7 @@
 
 use crate::cluster_site::{Cluster, assert_heard, await_ready, probe, until};
 use crate::protocol::join;
-use crate::site::{Gateway, Site, assert_echoes, block_on};
+use crate::site::{Gateway, PATIENCE, Site, assert_echoes, block_on};
 use rustix::process::Signal;
 
 #[test]
@@ -21,6 +21,22 @@ fn a_gateway_without_a_number_is_live_but_not_ready_until_its_cluster_is_founded
     let status = cluster.site.succeed(&cluster.order("status", 1));
     let line = format!("501 {} z1 up no", cluster.addresses[1]);
     assert!(status.split_whitespace().collect::<Vec<_>>().join(" ").contains(&line), "{status}");
+}
+
+#[test]
+fn a_probe_that_keeps_its_connection_sees_the_gateway_become_ready() {
+    let (cluster, metrics) = (Cluster::new(1), patience::free_address());
+    let mut gateway = cluster.spawn(0, &format!("--metrics {metrics}"));
+    gateway.await_log("moorline cluster init");
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
+    let agent: ureq::Agent = config.build().into();
+    // A connection is used again only once its answer has been read.
+    let ask = || agent.get(format!("http://{metrics}/readyz")).call().unwrap().body_mut().read_to_string().unwrap();
+    assert_eq!(ask(), "joining the cluster\n");
+    cluster.site.succeed(&cluster.order("init", 0));
+    gateway.await_serving();
+    await_ready(&gateway);
+    assert_eq!(ask(), "ok\n");
 }
 
 #[test]
