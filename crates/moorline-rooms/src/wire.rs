@@ -7,6 +7,8 @@ use moorline_core::wire::{Reader, Writer};
 
 /// The version that this crate speaks.
 pub const VERSION: u64 = 1;
+/// The version of a HELLO that only asks whether the gateway is alive, and whether it drains.
+pub const PROBE: u64 = 0;
 /// What a phone sends first on each stream of this protocol. Any other stream is the application's own.
 pub const MARK: [u8; 4] = *b"\xf7rom";
 

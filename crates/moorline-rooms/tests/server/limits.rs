@@ -146,6 +146,20 @@ async fn a_frame_that_is_broken_or_out_of_place_closes_only_its_own_connection()
 }
 
 #[tokio::test]
+async fn a_probe_changes_nothing_and_says_whether_the_gateway_drains() {
+    let (scene, server) = Scene::started();
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    let probe = async || Frames::open(&phone, &[Up::OtherVersion(wire::PROBE)]).await.next().await.unwrap();
+    assert!(probe().await.starts_with("Version"));
+    let _holds_the_drain = Frames::open(&phone, &[Up::Request { number: 1, body: b"hold" }]).await;
+    until(|| scene.rules.count("request") == 1).await;
+    let drained = tokio::task::spawn_blocking(move || server.drain(1000, Duration::from_secs(60)));
+    soon(async { while probe().await != "Left " {} }).await;
+    scene.rules.held.lock().unwrap().remove(0).send(Ok("done".into()));
+    soon(drained).await.unwrap();
+}
+
+#[tokio::test]
 async fn another_version_is_told_so_and_frames_may_come_a_byte_at_a_time() {
     let (scene, server) = Scene::started();
     let phone = soon(scene.client.connect(server.local_addr(), "localhost")).await.unwrap();

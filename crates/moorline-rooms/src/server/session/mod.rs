@@ -243,6 +243,8 @@ impl Session {
         let is_busy = self.calls.count() >= limits.calls;
         Ok(match (frame, &self.login) {
             (Up::Publish { .. } | Up::Ask | Up::Leave, _) => return Err(Broken("a stream has no first frame")),
+            // A browser does not show its page a drain's notice.
+            (Up::OtherVersion(wire::PROBE), _) if turn.draining().is_some() => Step::end(Cause::Left, ""),
             (Up::OtherVersion(_), _) => Step::end(Cause::Version, "this gateway speaks version 1"),
             (Up::Hello { .. }, login) if is_logging_in || !matches!(login, Login::Awaited) => {
                 return Err(Broken("a connection has one login"));
