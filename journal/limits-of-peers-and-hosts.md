@@ -11,7 +11,7 @@ Each of these was a known issue. A model wrote the arguments, and another checke
 | pages-2: cancelled downloads stall a Firefox session | With `cancel`, Firefox 140 and 157 send no STOP_SENDING within 5 s of `cancel()`, and Chromium 156 sends one. A server that is not told cannot tell that download from one whose reader has paused, and the credit that it has used is the browser's to return. That this credit causes the stall is inferred. |
 | pockets-1: a busy Chromium page misses a reset | With `reset`, Chromium 156 acknowledged 600 resets, and 40 of its page's reads still waited 12 s later. With the resets 300 ms later, none did. [Against our server](bugs/pockets-1-page-misses-a-reset.md) it was 43. |
 | known-22: Chromium gives up after 6 s, or at one ICMP message | [Its own log](outside-check-of-0.2.0.md) names both: "Network blackhole detected", and `ERR_CONNECTION_REFUSED`. In the first no packet of ours reaches it, and in the second the message comes from the kernel of a crashed gateway that forwarded for a living one. A firewall rule stops it. Both end in an error. |
-| known-23: Chromium's renderer crashes in a drain | [A null pointer, at one instruction](outside-check-of-0.2.0.md), in 2 of 4 runs. No packet may crash a page. The trigger is not traced, so we know of no way round it but the page's own close. |
+| known-23: Chromium's renderer crashes in a drain | [A null pointer, at one instruction](outside-check-of-0.2.0.md), in 2 of 4 runs. No packet may crash a page. [The trigger](typescript-client.md#a-drain-crashed-the-page) is a stream that opens as the close arrives, and we know of no way round it but the page's own close. |
 
 ## Limits
 

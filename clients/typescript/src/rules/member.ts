@@ -1,0 +1,325 @@
+// One member's side of one room, across any number of streams. Times are in milliseconds.
+
+import type { Bytes, End, Fate, GapCause, Position, RoomEvent, Start } from "./events.js";
+import { type Held, Inbox, Outbox } from "./queues.js";
+import { Broken, type Down, gatewayFrames, INDEX_LIMIT, opening, type Welcome, Writer } from "./wire.js";
+
+/** Messages are framed only as the stream takes them, so that a brief one can still expire while it waits. */
+const BATCH = 16 << 10;
+/** A member that is leaving must reach its fates and its END well within a close's time, even if nobody reads its events. */
+const UNREAD_PATIENCE = 3000;
+
+/** A member's limits and waits. Times are in milliseconds. */
+export interface RoomConfig {
+  /** The bytes of messages that may await their fate, each counted with 64 more. One message always fits. 256 KiB. */
+  outboxMax: number;
+  /** The bytes of events that may wait, counted likewise. Past it the member stops reading and publishing. 1 MiB. */
+  inboxMax: number;
+  /** How long a confirmation may wait for another player's message to share its packet. 10,000. */
+  confirmWithin: number;
+  /**
+   * Only a resume skips stale brief messages, so after a silence this long the member resumes on a new stream.
+   * By default it is the lifetime of its own last brief message. Set it for a member that only hears them.
+   */
+  resumeAfterSilence: number;
+}
+
+export const ROOM_DEFAULTS: RoomConfig = {
+  outboxMax: 256 << 10,
+  inboxMax: 1 << 20,
+  confirmWithin: 10_000,
+  resumeAfterSilence: Infinity,
+};
+
+export class Member {
+  ended: End | undefined;
+  isLeaving = false;
+  /** How many messages have had that fate. */
+  unknown = 0;
+
+  #stage: "detached" | "awaitsWelcome" | "welcomed" | "awaitsEnd" = "detached";
+  /** Where the next stream is to hear from. */
+  #start: Start;
+  /** The seat whose messages it counts. A "new seat" flag would not do, since the WELCOME that had it may be lost. */
+  #seat: { epoch: bigint; number: bigint; decided: number } | undefined;
+  readonly #outbox = new Outbox();
+  readonly #inbox = new Inbox();
+  #input = gatewayFrames();
+  /** Verdicts on earlier tickets are wanted at once. */
+  #urgentUntil = 0;
+  #lastLifetime = Infinity;
+  #isSilent = false;
+  /** The application's last word was `away`. */
+  #isAway = false;
+  /** It is leaving, and has told the application that it keeps no more of the others' entries. */
+  #isSkipping = false;
+  /** When it begins to, unless the application takes an event first. */
+  skipsAt = Infinity;
+
+  constructor(
+    readonly room: bigint,
+    start: Start,
+    private readonly config: RoomConfig,
+  ) {
+    this.#start = start;
+  }
+
+  get position(): Position | undefined {
+    return this.#inbox.position;
+  }
+
+  get isInboxFull(): boolean {
+    return this.#inbox.size > this.config.inboxMax;
+  }
+
+  get isReading(): boolean {
+    return this.#isSkipping || !this.isInboxFull;
+  }
+
+  get wantsStream(): boolean {
+    return this.#stage === "detached" && !this.ended && this.isReading;
+  }
+
+  /** Whether the gateway owes a prompt answer to a JOIN, an ASK or a LEAVE, and the member would read it. */
+  get awaitsAnswer(): boolean {
+    return !this.ended && this.isReading && (this.#stage !== "welcomed" || this.#outbox.asked > 0);
+  }
+
+  /** After how long a silence it is to get a new stream. */
+  get resumesAfterSilence(): number {
+    if (this.#stage !== "welcomed") return Infinity;
+    return this.config.resumeAfterSilence < Infinity ? this.config.resumeAfterSilence : this.#lastLifetime;
+  }
+
+  /** When it has output, even if nothing else happens. */
+  get asksAt(): number {
+    return (this.#canWrite ? (this.#outbox.unasked?.sentAt ?? Infinity) : Infinity) + this.config.confirmWithin;
+  }
+
+  get #isWelcomed(): boolean {
+    return this.#stage === "welcomed" || this.#stage === "awaitsEnd";
+  }
+
+  get #canWrite(): boolean {
+    return this.#stage === "welcomed" && !this.#isSilent;
+  }
+
+  /** Returns the message's ticket, or nothing if a queue is full. The member must be neither leaving nor ended. */
+  publish(now: number, data: Bytes, lifetime = Infinity, onFate?: Held["onFate"]): number | undefined {
+    const fits = () => !this.isInboxFull && this.#outbox.hasRoom(data.length, this.config.outboxMax);
+    if (lifetime < Infinity) {
+      if (!fits()) this.#expire(now);
+      this.#lastLifetime = lifetime;
+    }
+    return fits() ? this.#outbox.push(data, now + lifetime, onFate) : undefined;
+  }
+
+  /** Asks for the fates of all messages so far. Returns the next ticket. */
+  hurry(): number {
+    return (this.#urgentUntil = this.#outbox.nextTicket);
+  }
+
+  hasDecidedUntil(ticket: number): boolean {
+    return (this.#outbox.oldest?.ticket ?? Infinity) >= ticket;
+  }
+
+  nextEvent(): RoomEvent | undefined {
+    this.skipsAt = Infinity;
+    return this.#inbox.shift();
+  }
+
+  /** Ends the room from this side. What was sent and is undecided is unknown. Returns how many were never sent. */
+  end(end: End): number {
+    if (this.ended) return 0;
+    this.#forgetSent();
+    const unsent = this.#expire(Infinity);
+    this.#tell({ type: "ended", ...end });
+    this.ended = end;
+    this.detach();
+    return unsent;
+  }
+
+  /** Returns a new stream's first bytes. `attempt` must be higher than any that the session has used. */
+  attach(attempt: number): Bytes {
+    this.detach();
+    this.#stage = "awaitsWelcome";
+    return opening({ kind: "join", room: this.room, attempt, isFirst: !this.#seat, from: this.#start });
+  }
+
+  /** The stream or its connection has ended. */
+  detach(): void {
+    this.#stage = "detached";
+    this.#isSilent = false;
+    this.#input = gatewayFrames();
+    if (!this.ended) this.#setAway(true);
+  }
+
+  /** While the connection is silent, messages wait here. There they can expire, and their fates stay certain. */
+  setSilent(isSilent: boolean): void {
+    this.#isSilent = isSilent;
+    if (this.#isWelcomed) this.#setAway(isSilent);
+  }
+
+  /** Call it at {@link skipsAt}, and after any change. */
+  skipIfUnread(now: number): void {
+    if (!this.isLeaving || this.isReading || this.ended) return;
+    this.skipsAt = Math.min(this.skipsAt, now + UNREAD_PATIENCE);
+    if (this.skipsAt <= now) {
+      [this.#isSkipping, this.skipsAt] = [true, Infinity];
+      this.#tell({ type: "gap", cause: "unread", players: [] });
+    }
+  }
+
+  /** What the stream is to take now. */
+  output(now: number): Bytes | undefined {
+    if (!this.#canWrite) return undefined;
+    const [outbox, writer] = [this.#outbox, new Writer()];
+    for (let held; writer.length < BATCH && (held = outbox.unsent);) {
+      const { data, expires } = held;
+      if (expires <= now) {
+        this.#expire(now);
+        continue;
+      }
+      writer.put(
+        expires === Infinity ? { kind: "publish", data } : { kind: "brief", lifetime: Math.ceil(expires - now), data },
+      );
+      held.sentAt = Math.min(held.sentAt, now);
+      outbox.sent += 1;
+    }
+    if (this.isLeaving && !outbox.unsent) {
+      writer.put({ kind: "leave" });
+      this.#stage = "awaitsEnd";
+    } else if (this.#shouldAsk(now, writer.length > 0)) {
+      writer.put({ kind: "ask" });
+      outbox.asked = outbox.sent;
+    }
+    return writer.length > 0 ? writer.take() : undefined;
+  }
+
+  /** Takes bytes of the stream. Give it no more while {@link read} returns false. */
+  receive(bytes: Uint8Array): void {
+    if (this.#stage !== "detached") this.#input.push(bytes);
+  }
+
+  /**
+   * Handles the frames that it has, and returns false if it had to stop since the inbox is full.
+   * A gateway that breaks the protocol ends the room, since another stream would only meet the same fault.
+   */
+  read(): boolean {
+    try {
+      for (let frame; this.isReading && (frame = this.#input.next());) this.#handleFrame(frame);
+    } catch (error) {
+      if (!(error instanceof Broken)) throw error;
+      this.end({ cause: "broken", reason: error.message });
+    }
+    return this.isReading;
+  }
+
+  #shouldAsk(now: number, hasMessage: boolean): boolean {
+    const oldest = this.#outbox.unasked;
+    if (!oldest) return false;
+    // An ASK that goes with a message takes no packet of its own, so that is worth going early for.
+    const wait = this.config.confirmWithin / (hasMessage ? 2 : 1);
+    const isFilling = 2 * this.#outbox.size >= this.config.outboxMax;
+    return oldest.ticket < this.#urgentUntil || oldest.sentAt + wait <= now || isFilling;
+  }
+
+  #handleFrame(frame: Down): void {
+    switch (frame.kind) {
+      case "end":
+        // After a WELCOME it follows the verdict on all that the log has.
+        if (this.#isWelcomed) this.#outbox.rewind(0);
+        this.end({ cause: frame.cause, reason: frame.reason });
+        return;
+      case "welcome":
+      case "skip":
+        if (this.#isWelcomed) throw new Broken("a frame is out of place");
+        this.#handleWelcome(frame);
+        return;
+      case "hello":
+      case "answer":
+        throw new Broken("a frame is out of place");
+    }
+    if (!this.#isWelcomed || typeof this.#start === "string") throw new Broken("an entry came before WELCOME");
+    const index = this.#start.index + 1n;
+    if (index >= INDEX_LIMIT) throw new Broken("its index has run out");
+    this.#start = { epoch: this.#start.epoch, index };
+    if (frame.kind === "own") this.#decide("confirmed");
+    else if (frame.kind === "refused") this.#decide("refused");
+    else if (this.#isSkipping) return;
+    else if (frame.kind === "message") this.#tell({ type: "message", from: frame.from, data: frame.data });
+    else if (frame.kind === "joined" || frame.kind === "left") this.#tell({ type: frame.kind, player: frame.player });
+    else if (frame.kind === "stale") this.#tell({ type: "stale" });
+  }
+
+  #handleWelcome({ kind, position, seat, count, lastRefused, players }: Welcome): void {
+    const isFirst = !this.#seat;
+    if (this.#seat?.epoch !== position.epoch || this.#seat.number !== seat) {
+      this.#forgetSent();
+      this.#seat = { epoch: position.epoch, number: seat, decided: 0 };
+    }
+    // The fence makes `count` final: a later message is in no log, and never will be.
+    const decided = BigInt(this.#seat.decided);
+    const inLog = count - decided;
+    if (inLog < 0 || inLog > this.#outbox.sent) throw new Broken("its count of the seat's messages is not the phone's");
+    this.#outbox.rewind(Number(inLog));
+    if (!isFirst) this.hurry();
+    this.#stage = "welcomed";
+
+    const asked = this.#start;
+    let gap: GapCause | undefined;
+    if (typeof asked === "string") {
+      if (kind === "skip") gap = "history-gone";
+    } else if (asked.epoch !== position.epoch) {
+      gap = "log-lost";
+    } else if (asked.index !== position.index) {
+      if (asked.index > position.index && !isFirst) throw new Broken("its log has gone back");
+      for (let number = decided + 1n; number <= count; number++) {
+        this.#decide(number < lastRefused ? "unknown" : number === lastRefused ? "refused" : "confirmed");
+      }
+      // If its own messages were all that it skipped, it has missed nothing.
+      if (asked.index + inLog !== position.index) gap = "history-gone";
+    }
+    // A position that the application stores must not be past a gap that it has yet to hear of.
+    if (!gap) this.#start = position;
+    if (isFirst) this.#tell({ type: "entered", players: [...players] });
+    this.#setAway(this.#isSilent);
+    if (gap) {
+      this.#start = position;
+      this.#tell({ type: "gap", cause: gap, players });
+    }
+  }
+
+  #decide(fate: Fate): void {
+    const held = this.#outbox.takeSent();
+    if (!held) throw new Broken("it decided a message that was not sent");
+    if (this.#seat) this.#seat.decided += 1;
+    this.#tellFate(held, fate);
+  }
+
+  #forgetSent(): void {
+    while (this.#outbox.sent > 0) this.#decide("unknown");
+  }
+
+  #expire(now: number): number {
+    const expired = this.#outbox.takeExpired(now);
+    for (const held of expired) this.#tellFate(held, "expired");
+    return expired.length;
+  }
+
+  #tellFate({ ticket, data, onFate }: Held, fate: Fate): void {
+    if (fate === "unknown") this.unknown += 1;
+    this.#tell({ type: "fate", ticket, fate, data });
+    onFate?.(fate);
+  }
+
+  #setAway(isAway: boolean): void {
+    if (!this.#seat || this.#isAway === isAway) return;
+    this.#isAway = isAway;
+    this.#tell({ type: isAway ? "away" : "back" });
+  }
+
+  #tell(event: RoomEvent): void {
+    this.#inbox.push(event, typeof this.#start === "string" ? undefined : this.#start);
+  }
+}

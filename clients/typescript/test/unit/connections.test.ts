@@ -1,0 +1,205 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { EndedError, text } from "../../dist/index.js";
+import { bytes } from "./gateway-wire.js";
+import { events, message, settle, welcome, World } from "./world.js";
+
+test("after a lost connection it logs in at the next gateway with a new token, resumes, and repeats its request", async () => {
+  let tokens = 0;
+  const { world, session, room, link, stream } = await World.entered({}, { token: () => `token ${++tokens}` });
+  room.publish("a");
+  room.publish("b");
+  const answer = session.request("state");
+  stream.send(message("hi"));
+  await settle();
+  link.fail();
+  await world.pass(250);
+  const next = await world.link.accept();
+  assert.equal(next.url, "https://b/");
+  assert.equal(next.last("hello").first, `hello instance=${session.instance} token=token 2`);
+  assert.equal(next.last("join").first, "join room=7 attempt=3 first=0 from=5:1");
+  assert.equal(next.last("request").first, link.last("request").first);
+  next.last("join").send(welcome(1n, 1n), { kind: "own" });
+  next.last("request").send({ kind: "answer", data: bytes("calm") });
+  assert.equal(text(await answer), "calm");
+  assert.deepEqual(next.last("join").take(), ["publish b", "ask"]);
+  assert.deepEqual(events(room), ["message Bo hi", "away", "back", "fate 0 confirmed"]);
+});
+
+test("a match's gateway that goes silent is probed, and left only once another has answered", async () => {
+  const { world, room, link, stream } = await World.entered();
+  for (let count = 0; count < 30; count++) {
+    await world.pass(50);
+    stream.send({ kind: "nothing" });
+  }
+  link.answersProbes = false;
+  await world.pass(649);
+  assert.deepEqual([events(room), world.links.length], [[], 1]);
+  await world.pass(251);
+  assert.deepEqual([events(room), world.links.length, link.isClosed], [["away"], 2, false]);
+  room.publish("waits");
+  await world.link.accept();
+  assert.deepEqual([link.isClosed, stream.take()], [true, []]);
+});
+
+test("a silent gateway that is heard again is kept, and the spare connection is closed", async () => {
+  const { world, room, link, stream } = await World.entered();
+  link.answersProbes = false;
+  await world.pass(5000);
+  room.publish("waits");
+  stream.send(message("late"));
+  await settle();
+  world.link.events.onReady();
+  await settle();
+  assert.deepEqual(events(room), ["away", "message Bo late", "back"]);
+  assert.deepEqual([link.isClosed, world.link.isClosed, stream.take()], [false, true, ["publish waits"]]);
+});
+
+test("a silence longer than a brief message's lifetime gets a new stream", async () => {
+  const { world, room, link, stream } = await World.entered();
+  room.publish("here", { lifetime: 3000 });
+  link.answersProbes = false;
+  await world.pass(3000);
+  assert.deepEqual([stream.isGone, link.all("join").length], [true, 2]);
+});
+
+test("an idle session probes every 5 s, and at once when the page wakes", async () => {
+  const { world, link } = await World.entered();
+  await world.pass(60_000);
+  assert.deepEqual([link.all("otherVersion").length, world.links.length], [12, 1]);
+  world.hint?.();
+  await settle();
+  assert.equal(link.all("otherVersion").length, 13);
+});
+
+test("a page that is hidden asks for its fates, since it may be suspended next", async () => {
+  const { world, room, stream } = await World.entered();
+  room.publish("a");
+  world.hint?.();
+  await settle();
+  assert.deepEqual(stream.take(), ["publish a", "ask"]);
+});
+
+test("a busy session probes too, and leaves a gateway that drains", async () => {
+  const { world, link, stream } = await World.entered();
+  link.answersProbes = false;
+  for (let count = 0; count < 100; count++) {
+    await world.pass(50);
+    stream.send({ kind: "nothing" });
+  }
+  assert.equal(link.all("otherVersion").length, 1);
+  link.last("otherVersion").send({ kind: "end", cause: "left", reason: "" });
+  await world.pass(250);
+  assert.deepEqual([link.isClosed, world.link.url], [true, "https://b/"]);
+});
+
+test("a suspend is no silence", async () => {
+  const { world, room, link } = await World.entered();
+  link.answersProbes = false;
+  await world.pass(3001);
+  world.time += 60_000;
+  await world.pass(1);
+  link.last("otherVersion").send({ kind: "end", cause: "version", reason: "" });
+  await settle();
+  assert.deepEqual([events(room), world.links.length], [[], 1]);
+});
+
+test("a hidden tab, whose timers are all late, still sends at once and still leaves a dead gateway", async () => {
+  const { world, room, link, stream } = await World.entered();
+  world.timerStep = 60_000;
+  room.publish("a");
+  await settle();
+  assert.deepEqual(stream.take(), ["publish a"]);
+  link.answersProbes = false;
+  await world.pass(4 * 60_000);
+  assert(world.links.length > 1);
+});
+
+test("a gateway that answers probes and nothing else is left, with more patience each time", async () => {
+  const { world, room, link } = await World.entered();
+  room.publish("a");
+  room.hurry();
+  await world.pass(4999);
+  assert(!link.isClosed);
+  await world.pass(251);
+  const next = await world.link.accept();
+  assert(link.isClosed);
+  await world.pass(9999);
+  assert(!next.isClosed);
+  await world.pass(1);
+  assert(next.isClosed);
+});
+
+test("a long outage takes few dials, never ends the session, and a network's return brings one at once", async () => {
+  const { world, room, link } = await World.entered();
+  link.fail();
+  for (let tick = 0; tick < 6000; tick++) {
+    await world.pass(100);
+    if (!world.link.isClosed) world.link.fail();
+    if (tick === 450) assert(world.links.length <= 1 + 11, `${world.links.length}`);
+  }
+  assert.deepEqual(
+    world.links.slice(1, 5).map(({ url }) => url),
+    ["https://b/", "https://c/", "https://a/", "https://b/"],
+  );
+  assert(world.time - world.link.dialledAt <= 8000);
+  assert.equal(world.session.lastFailure?.reason, "lost");
+  world.hint?.();
+  await settle();
+  (await world.link.accept()).last("join").send(welcome());
+  assert.deepEqual([events(room), world.session.lastFailure], [["away", "back"], undefined]);
+});
+
+test("a gateway that takes each connection and drops it is not dialled in a loop", async () => {
+  const world = new World({ urls: "https://a/" });
+  for (let tick = 0; tick < 600; tick++) {
+    await world.pass(100);
+    if (!world.link.isClosed) (await world.link.accept()).fail(0);
+  }
+  assert(world.links.length <= 13, `${world.links.length}`);
+});
+
+test("a reset room joins again at once, and then more and more slowly", async () => {
+  const { world, link, stream } = await World.entered();
+  stream.events.onEnd(0);
+  await settle();
+  assert.equal(link.all("join").length, 2);
+  for (let tick = 0; tick < 400; tick++) {
+    if (!link.last("join").isGone) link.last("join").events.onEnd(0);
+    await world.pass(10);
+  }
+  assert(link.all("join").length <= 14);
+});
+
+test("a token that fails is asked for again", async () => {
+  let calls = 0;
+  const world = new World({ token: () => (++calls === 1 ? Promise.reject(new Error("offline")) : "Ada") });
+  await settle();
+  world.link.events.onReady();
+  await world.pass(250);
+  assert.match(world.session.lastFailure?.reason ?? "", /no token.*offline/);
+  assert.match((await world.link.accept()).last("hello").first, /token=Ada$/);
+});
+
+test("a denied login ends everything, and the server's reason stays text", async () => {
+  const world = new World();
+  const room = world.session.join(7);
+  const answer = world.session.request("x");
+  await settle();
+  world.link.events.onReady();
+  await settle();
+  const reason = "no\n\u001b[2J\u009b\u202e";
+  world.link.last("hello").send({ kind: "end", cause: "denied", reason });
+  const end = { cause: "login-denied", reason };
+  await assert.rejects(answer, { name: "EndedError", end, message: /^[ -~]+$/ });
+  await assert.rejects(world.session.connection(), EndedError);
+  assert.deepEqual([await world.session.ended, events(room)], [end, ["ended login-denied"]]);
+  assert.deepEqual([world.link.isClosed, world.timers.size, world.hint], [true, 0, undefined]);
+});
+
+test("a close with a code other than 0 is final", async () => {
+  const { world, session, link } = await World.entered();
+  link.fail(7);
+  await world.pass(60_000);
+  assert.deepEqual([(await session.ended).cause, world.links.length], ["disconnected", 1]);
+});
