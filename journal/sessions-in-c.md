@@ -38,6 +38,7 @@ Six faults were planted in the C# layer, and each failed a check: unknown told a
 
 C runs under the address and leak sanitizers. valgrind found no leak or bad access. In the cluster it does report uninitialised bytes in `sendmmsg`, which it traces to the stack frame
 in which the transport expands its AES keys. That code is safe Rust over ring, and the peers opened the packets, so it is probably ring's assembly reading a key's unused part. That was not proved.
+The library from before sessions draws the same report with `match.c`.
 
 ## What it costs
 
