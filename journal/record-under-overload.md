@@ -29,7 +29,7 @@ A model that had written none of the code tried [the bounded queue](bounded-queu
    A rolling restart on 32 MiB gave none. The rooms' limits say that there is less history then, but the table of failures has no such condition. Only a raw member's move has history held for it.
 3. **A raw member can lose its place in a short move.** Two did, after 0.7 s of silence. Until the `Hold` reaches the log, only 200 ms or 16 KiB are spared.
    In virtual time a link of 250 ms each way is enough, with 95 KB missed.
-4. **Two kills on a twentieth of a core** gave 15 members of the other gateways code 3, since the elections took over 6 s. "Let raw members outwait a slow election" cured it, as its author's two runs of this scene showed.
+4. **Two kills on a twentieth of a core** gave 15 members of the other gateways code 3, since the elections took over 6 s. "Let raw members outwait a slow election" cured it: two more records at ce36d0cf had no reset, though Raft changed its leader seven or eight times under the load.
 5. **Loud rooms take a gateway past a small budget.** With 4 MiB and no fault, the gateway that was alone in its zone held 12 MiB for a moment and about 5 thereafter, and refused 500 dials.
    History is [charged late and partly spared](memory-of-the-logs.md#a-flood), which is the likely cause. In one zone's loss on 8 MiB, three phones of the other gateways were ended as the budget was passed.
 
