@@ -57,7 +57,7 @@ class Gateway:
             f"--secret-file {self.file('keyring').name} --gateways {self.file('list').name} "
             f"--state-dir {self.file('state').name} --metrics {network.own_ip(self.number)}:{METRICS_PORT} {self.flags}"
         )
-        words += " --datapath xdp" if self.fleet.options.xdp else ""
+        words += " --datapath xdp" if self.fleet.options.xdp else " --datapath udp"
         return self.fleet.spawn_program(f"gateway{self.number}", words, self.file("log"), self.wrapper())
 
     def take_over(self, workers: int) -> int:

@@ -68,7 +68,7 @@ def program(stack: str, guided: bool) -> Path:
 def gateway_command(stack: str, guided: bool) -> list[str]:
     """How to start a gateway that `build` has made."""
     subcommand = ["gateway"] if stack.startswith("Moorline") else []
-    return [str(program(stack, guided)), *subcommand, *(["--datapath", "xdp"] if stack.endswith(XDP) else [])]
+    return [str(program(stack, guided)), *subcommand, "--datapath", "xdp" if stack.endswith(XDP) else "udp"]
 
 
 def build(stacks: list[str], guided: bool) -> None:

@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod auto;
 mod hosts;
 mod neighbours;
 mod network;

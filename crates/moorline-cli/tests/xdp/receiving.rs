@@ -193,15 +193,15 @@ fn the_program_follows_new_devices_and_addresses() {
 }
 
 /// With only the capabilities that `rights` names.
-fn command(site: &Site, rights: &str, flags: &str) -> Command {
+pub fn command(site: &Site, rights: &str, flags: &str) -> Command {
     let mut command = Command::new("setpriv");
     command.args(["--bounding-set", &format!("-all,+net_raw,+ipc_lock,{rights}"), env!("CARGO_BIN_EXE_moorline")]);
     let common = "gateway --listen [::]:4433 --no-pin --secret-file keyring --state-dir state --metrics 127.0.0.1:0";
-    command.args(common.split(' ')).args(flags.split(' ')).current_dir(site.path("")).stderr(Stdio::piped());
+    command.args(common.split(' ')).args(flags.split_whitespace()).current_dir(site.path("")).stderr(Stdio::piped());
     command
 }
 
-fn start(site: &Site, network: &Network, flags: &str) -> Gateway {
+pub fn start(site: &Site, network: &Network, flags: &str) -> Gateway {
     network.gateway.enter(|| Gateway::start(command(site, "+bpf,+net_admin", flags)))
 }
 

@@ -78,6 +78,9 @@ pub trait Datapath {
         false
     }
 
+    /// Peers have acknowledged so many of the worker's packets in all. It is told a few times a second.
+    fn note_acknowledged(&mut self, _packets: u64) {}
+
     /// Whether a transmit may hold several datagrams (GSO).
     fn can_segment(&self) -> bool {
         true

@@ -1,4 +1,4 @@
-//! Questions to the kernel about its network, in the formats of rtnetlink(7) and sock_diag(7). None needs a privilege.
+//! Questions to the kernel about its network, in the formats of rtnetlink(7) and sock_diag(7). Only the firewall's need a privilege.
 //!
 //! Only the few attributes that are asked for are decoded, so a newer kernel's additions cannot make a reply unreadable.
 
@@ -12,6 +12,7 @@ const HEADER_LEN: usize = 16;
 const ALIGNMENT: usize = 4;
 /// The most that the kernel puts in one datagram of a dump.
 const REPLY_SIZE_MAX: usize = 32 << 10;
+const READINGS_MAX: usize = 8;
 
 fn open(protocol: Option<Protocol>, groups: u32) -> io::Result<OwnedFd> {
     let socket = rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, protocol)?;
@@ -19,14 +20,14 @@ fn open(protocol: Option<Protocol>, groups: u32) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
-/// A socket that becomes readable when a link, address, rule, route or neighbour changes.
+/// A socket that becomes readable when a link, address, rule, route, neighbour or qdisc changes.
 pub(crate) fn subscribe() -> io::Result<OwnedFd> {
     use libc::*;
     let ipv4 = [RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_RULE, RTNLGRP_IPV4_ROUTE];
     let ipv6 = [RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV6_RULE, RTNLGRP_IPV6_ROUTE];
     self::open(
         None,
-        [RTNLGRP_LINK, RTNLGRP_NEIGH, RTNLGRP_NEXTHOP]
+        [RTNLGRP_LINK, RTNLGRP_NEIGH, RTNLGRP_NEXTHOP, RTNLGRP_TC]
             .iter()
             .chain(&ipv4)
             .chain(&ipv6)
@@ -35,11 +36,22 @@ pub(crate) fn subscribe() -> io::Result<OwnedFd> {
     )
 }
 
+/// The same for nftables. It needs CAP_NET_ADMIN.
+pub(crate) fn subscribe_to_nftables() -> io::Result<OwnedFd> {
+    open(Some(rustix::net::netlink::NETFILTER), 1 << (libc::NFNLGRP_NFTABLES - 1))
+}
+
 /// Discards the notifications that wait. That some were lost to an overflow is one more notification.
 pub(crate) fn discard_notifications(socket: &OwnedFd) {
     while matches!(rustix::net::recv(socket, &mut [0; 1], RecvFlags::DONTWAIT), Ok(_) | Err(rustix::io::Errno::NOBUFS))
     {
     }
+}
+
+/// Begins a reading again, a few times, if what it dumps changes meanwhile.
+pub(crate) fn until_whole<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let is_whole = |reading: &io::Result<T>| !reading.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted);
+    iter::repeat_with(&read).take(READINGS_MAX - 1).find(is_whole).unwrap_or_else(&read)
 }
 
 /// One reply: a fixed part, and attributes.
@@ -59,15 +71,18 @@ impl<'a> Message<'a> {
     }
 
     pub fn attribute(&self, wanted: u16) -> Option<&'a [u8]> {
+        self.attributes().find_map(|(kind, value)| (kind == wanted).then_some(value))
+    }
+
+    pub fn attributes(&self) -> impl Iterator<Item = (u16, &'a [u8])> + use<'a> {
         let mut rest = self.attributes;
-        let attributes = iter::from_fn(|| {
+        iter::from_fn(move || {
             let &[len_a, len_b, kind_a, kind_b] = rest.first_chunk()?;
             let len = usize::from(u16::from_ne_bytes([len_a, len_b]));
             let value = rest.get(4..len)?;
             rest = rest.get(len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
             Some((u16::from_ne_bytes([kind_a, kind_b]) & libc::NLA_TYPE_MASK as u16, value))
-        });
-        { attributes }.find_map(|(kind, value)| (kind == wanted).then_some(value))
+        })
     }
 
     pub fn nested(&self, kind: u16) -> Option<Self> {
@@ -113,7 +128,13 @@ impl Netlink {
         take: impl FnMut(Message<'_>),
     ) -> io::Result<()> {
         self.ask(kind, libc::NLM_F_DUMP, filter, &[])?;
-        self.read_replies(fixed_len, take)
+        self.read_all(fixed_len, take)
+    }
+
+    /// Reads no further than the first such object, since a firewall can have very many.
+    pub fn has_any(mut self, kind: u16, fixed_len: usize, is_one: fn(Message<'_>) -> bool) -> io::Result<bool> {
+        self.ask(kind, libc::NLM_F_DUMP, &vec![0; fixed_len], &[])?;
+        self.read_until(fixed_len, is_one)
     }
 
     /// Shows `take` the answer to one question.
@@ -125,7 +146,7 @@ impl Netlink {
         take: impl FnMut(Message<'_>),
     ) -> io::Result<()> {
         self.ask(kind, libc::NLM_F_ACK, fixed, attributes)?;
-        self.read_replies(fixed.len(), take)
+        self.read_all(fixed.len(), take)
     }
 
     fn ask(&self, kind: u16, flags: libc::c_int, fixed: &[u8], attributes: &[(u16, &[u8])]) -> io::Result<()> {
@@ -141,7 +162,15 @@ impl Netlink {
         Ok(())
     }
 
-    fn read_replies(&mut self, fixed_len: usize, mut take: impl FnMut(Message<'_>)) -> io::Result<()> {
+    fn read_all(&mut self, fixed_len: usize, mut take: impl FnMut(Message<'_>)) -> io::Result<()> {
+        let never = |message: Message<'_>| {
+            take(message);
+            false
+        };
+        self.read_until(fixed_len, never).map(drop)
+    }
+
+    fn read_until(&mut self, fixed_len: usize, mut is_last: impl FnMut(Message<'_>) -> bool) -> io::Result<bool> {
         let mut is_torn = false;
         loop {
             let (received, _) =
@@ -155,12 +184,15 @@ impl Netlink {
                     let code = Message { fixed: body, attributes: &[] }.word(0) as i32;
                     return match code {
                         0 if is_torn => Err(io::Error::new(io::ErrorKind::Interrupted, "the network keeps changing")),
-                        0 => Ok(()),
+                        0 => Ok(false),
                         _ => Err(io::Error::from_raw_os_error(-code)),
                     };
                 }
-                if let Some((fixed, attributes)) = body.split_at_checked(fixed_len) {
-                    take(Message { fixed, attributes });
+                if body
+                    .split_at_checked(fixed_len)
+                    .is_some_and(|(fixed, attributes)| is_last(Message { fixed, attributes }))
+                {
+                    return Ok(true);
                 }
                 rest = rest.get(len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
             }

@@ -12,6 +12,7 @@ use std::io;
 /// The size of `ifinfomsg`.
 const LINK_LEN: usize = 16;
 /// From linux/if_link.h and linux/if_bonding.h.
+const IFLA_XDP_ATTACHED: u16 = 2;
 const IFLA_BOND_MODE: u16 = 1;
 const IFLA_BOND_SLAVE_STATE: u16 = 1;
 const IFLA_BOND_SLAVE_MII_STATUS: u16 = 2;
@@ -23,12 +24,15 @@ const BOND_LINK_UP: u8 = 0;
 const LAYERS_MAX: usize = 8;
 
 /// An Ethernet device whose link is up.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Device {
     pub index: u32,
     pub name: String,
     pub mac: [u8; 6],
     pub mtu: usize,
+    /// As `ip link add` names it. A card has none.
+    pub kind: String,
+    pub has_xdp_program: bool,
     /// Of a bond that hashes: those that it sends by.
     members: Vec<Device>,
 }
@@ -60,13 +64,17 @@ pub(super) fn read(netlink: &mut Netlink) -> io::Result<Vec<Device>> {
 fn parse(link: Message<'_>) -> Option<Link> {
     let (up, info) = ((libc::IFF_UP | libc::IFF_LOWER_UP) as u32, link.nested(IFLA_LINKINFO));
     let byte = |part, kind| info?.nested(part)?.attribute(kind)?.first().copied();
-    let is_bond = info.and_then(|it| it.attribute(IFLA_INFO_KIND)) == Some(b"bond\0");
+    let text = |bytes| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
+    let kind = text(info.and_then(|it| it.attribute(IFLA_INFO_KIND)).unwrap_or_default());
+    let (is_bond, xdp) = (kind == "bond", link.nested(libc::IFLA_XDP).and_then(|it| it.attribute(IFLA_XDP_ATTACHED)));
     (link.half_word(2) == libc::ARPHRD_ETHER).then_some(Link {
         device: Device {
             index: link.word(4),
-            name: String::from_utf8_lossy(link.attribute(libc::IFLA_IFNAME)?).trim_end_matches('\0').into(),
+            name: text(link.attribute(libc::IFLA_IFNAME)?),
             mac: link.attribute(libc::IFLA_ADDRESS)?.try_into().ok()?,
             mtu: (link.number(libc::IFLA_MTU)? as usize).min(FRAME_SIZE - ETHERNET_LEN),
+            kind,
+            has_xdp_program: xdp.is_some_and(|mode| mode != [0]),
             members: Vec::new(),
         },
         is_up: link.word(8) & up == up,
@@ -100,7 +108,7 @@ fn is_above_hashing(links: &[Link], upper: &Link, layers: usize) -> bool {
 #[test]
 fn a_bond_that_hashes_sends_by_its_working_members_and_nothing_above_it_is_used() {
     let link = |index: u32, master, lower| {
-        let device = Device { index, name: String::new(), mac: [0; 6], mtu: 1500, members: Vec::new() };
+        let device = Device { index, ..Device::default() };
         Link { device, is_up: true, lower, master, hashes: false, is_active_member: true }
     };
     let (bond, vlan, bridge, dead_bond, standby_bond) = (10, 11, 12, 20, 30);

@@ -2,17 +2,18 @@
 
 use super::devices::Device;
 use super::ingress::Attachments;
-use super::remains;
 use super::routes::Routes;
 use super::socket::{NO_LOCKED_MEMORY, Queue, Refusal, XdpSocket};
+use super::trial::Trial;
+use super::{remains, rules};
 use crate::linux::neighbours::Scope;
 use crate::linux::netlink;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -31,11 +32,23 @@ const INGRESS: u32 = u32::MAX;
 
 type Queues = Arc<[Queue]>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Mode {
+    /// Every device of the routes has rings, whatever they pass by.
+    Demanded,
+    /// Only one that has a peer beyond it, while no rule applies and the rings have not failed their trial.
+    Chosen,
+}
+
 /// The routes, and the queues of each port of each of their devices.
 #[derive(Default)]
 pub(super) struct View {
     pub routes: Routes,
+    /// The host leaves the choice to us, and the log has said why that is the sockets.
+    pub is_on_sockets: bool,
     queues: Vec<Vec<Option<Queues>>>,
+    /// For each device: whether a socket has sent by it.
+    has_peers: Vec<AtomicBool>,
 }
 
 impl View {
@@ -69,6 +82,15 @@ struct Shared {
     stop: OwnedFd,
     /// Readable once no predecessor has a claim to the queues.
     released: OwnedFd,
+    /// Readable when a device has its first peer.
+    wanted: OwnedFd,
+    /// The workers' totals.
+    frames: AtomicU64,
+    acknowledged: AtomicU64,
+}
+
+fn signal(event: &OwnedFd) {
+    rustix::io::write(event, &1u64.to_ne_bytes()).ok();
 }
 
 impl Shared {
@@ -84,56 +106,59 @@ pub(super) struct Monitor {
 }
 
 impl Monitor {
-    /// Fails unless the device that reaches the most addresses has a ring. For a server that is taking over, it
-    /// fails only without the right to one, and the rings wait for [`Self::take_queues`]. So they wait for a
-    /// dead process that may still have the queues.
     pub fn start(
         address: SocketAddr,
         scope: Scope,
         workers: usize,
         is_taking_over: bool,
-        mut ingress: Option<Attachments>,
+        mode: Mode,
+        ingress: Option<Attachments>,
     ) -> io::Result<Self> {
-        let (notifications, routes) = (netlink::subscribe()?, Routes::read(address, scope)?);
-        let device = routes.ports().next().ok_or_else(|| {
-            io::Error::new(
-                io::ErrorKind::NotFound,
-                "AF_XDP needs an Ethernet device that is up, has a route from this address, and is not above a bond that hashes",
-            )
-        })?;
-        let is_held = |error: &io::Error| matches!(error.kind(), io::ErrorKind::ResourceBusy | NO_LOCKED_MEMORY);
-        let queues = match (!is_taking_over).then(|| open_queues(device, workers, RELEASE_WAIT)) {
-            Some(Ok(queues)) => HashMap::from([(device.index, queues)]),
-            Some(Err(error)) if !(is_held(&error) && remains::are_here()) => return Err(error),
-            _ => XdpSocket::check_rights(device).map(|()| HashMap::new())?,
-        };
-        ingress.iter_mut().try_for_each(|ingress| ingress.follow(&routes))?;
-        let released = eventfd(u32::from(!is_taking_over), EventfdFlags::CLOEXEC)?;
-        let stop = eventfd(0, EventfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared {
-            view: Mutex::default(),
-            newest: AtomicPtr::default(),
-            scope: scope.into(),
-            stop,
-            released,
-        });
+        let mut notifications = vec![netlink::subscribe()?];
+        notifications.extend((mode == Mode::Chosen).then(netlink::subscribe_to_nftables).and_then(Result::ok));
+        let event = |is_set: bool| eventfd(is_set.into(), EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
+        let (stop, released, wanted) = (event(false)?, event(!is_taking_over)?, event(false)?);
+        let (view, newest, frames, acknowledged) = Default::default();
+        let shared =
+            Arc::new(Shared { view, newest, scope: scope.into(), stop, released, wanted, frames, acknowledged });
+        let (queues, complaints, with_peers, allowed, trial, reviews) = Default::default();
         let mut follower = Follower {
             shared: shared.clone(),
             address,
             workers,
+            mode,
             queues,
             ingress,
-            complaints: HashMap::new(),
-            reviews: 0,
+            complaints,
+            with_peers,
+            allowed,
+            trial,
+            reviews,
         };
-        follower.publish(routes);
+        match mode {
+            Mode::Demanded => follower.demand(is_taking_over)?,
+            Mode::Chosen => follower.announce(),
+        }
         let thread = thread::Builder::new().name("xdp-routes".into()).spawn(move || follower.run(&notifications))?;
         Ok(Self { shared, thread: Some(thread) })
     }
 
     pub fn take_queues(&self, scope: Scope) {
         *self.shared.scope.lock().unwrap_or_else(PoisonError::into_inner) = scope;
-        rustix::io::write(&self.shared.released, &1u64.to_ne_bytes()).ok();
+        signal(&self.shared.released);
+    }
+
+    #[inline]
+    pub fn note_peer_beyond(&self, view: &View, device: usize) {
+        if !view.has_peers[device].load(Relaxed) {
+            view.has_peers[device].store(true, Relaxed);
+            signal(&self.shared.wanted);
+        }
+    }
+
+    pub fn count(&self, frames: u64, acknowledged: u64) {
+        self.shared.frames.fetch_add(frames, Relaxed);
+        self.shared.acknowledged.fetch_add(acknowledged, Relaxed);
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -150,7 +175,7 @@ impl Monitor {
 
 impl Drop for Monitor {
     fn drop(&mut self) {
-        rustix::io::write(&self.shared.stop, &1u64.to_ne_bytes()).ok();
+        signal(&self.shared.stop);
         self.thread.take().map(JoinHandle::join);
     }
 }
@@ -159,59 +184,151 @@ struct Follower {
     shared: Arc<Shared>,
     address: SocketAddr,
     workers: usize,
+    mode: Mode,
     /// By their device's index.
     queues: HashMap<u32, Queues>,
     ingress: Option<Attachments>,
     /// What was last logged about each device, about [`ROUTES`] and about [`INGRESS`].
     complaints: HashMap<u32, String>,
+    /// The indices of the devices that have had a peer, and of those that may have rings now.
+    with_peers: HashSet<u32>,
+    allowed: HashSet<u32>,
+    trial: Trial,
     reviews: usize,
 }
 
 impl Follower {
-    fn run(mut self, notifications: &OwnedFd) {
-        self.wait(Some(&self.shared.released), Duration::MAX);
+    /// Fails unless the device that reaches the most addresses has a ring. For a server that is taking over, it
+    /// fails only without the right to one, and the rings wait for [`Monitor::take_queues`]. So they wait for a
+    /// dead process that may still have the queues.
+    fn demand(&mut self, is_taking_over: bool) -> io::Result<()> {
+        let routes = self.read_routes()?;
+        let device = routes.ports().next().ok_or_else(no_device)?;
+        let is_held = |error: &io::Error| matches!(error.kind(), io::ErrorKind::ResourceBusy | NO_LOCKED_MEMORY);
+        match (!is_taking_over).then(|| open_queues(device, self.workers, RELEASE_WAIT)) {
+            Some(Ok(queues)) => _ = self.queues.insert(device.index, queues),
+            Some(Err(error)) if !(is_held(&error) && remains::are_here()) => return Err(error),
+            _ => XdpSocket::check_rights(device)?,
+        }
+        self.ingress.iter_mut().try_for_each(|it| it.follow(&routes, &Vec::from_iter(&routes.devices)))?;
+        self.publish(Ok(routes));
+        Ok(())
+    }
+
+    /// Says at the start what a first peer will find.
+    fn announce(&mut self) {
+        let routes = self.read_routes();
+        let first = routes.as_ref().ok().map(|routes| routes.devices.first().cloned());
+        self.publish(routes);
+        match first {
+            Some(Some(device)) if self.is_free_of_rules(&device) => {
+                tracing::info!(device = device.name, "no rule stands against AF_XDP, which begins with the first peer");
+            }
+            Some(None) => self.complain(ROUTES, &no_device()),
+            _ => {}
+        }
+    }
+
+    fn run(mut self, notifications: &[OwnedFd]) {
+        let shared = self.shared.clone();
+        self.wait([&shared.released], Duration::MAX);
         let mut next_review = Instant::now();
-        while self.wait(Some(notifications), next_review.saturating_duration_since(Instant::now())) {
-            netlink::discard_notifications(notifications);
-            let (began, cpu_before) = (Instant::now(), cpu_time());
-            let routes = self.read_routes().inspect_err(|error| self.complain(ROUTES, error));
+        let sources = || notifications.iter().chain([&shared.wanted]);
+        while self.wait(sources(), next_review.saturating_duration_since(Instant::now())) {
+            notifications.iter().for_each(netlink::discard_notifications);
+            rustix::io::read(&shared.wanted, &mut [0; 8]).ok();
+            let (is_due, cpu_before) = (Instant::now() >= next_review, cpu_time());
+            if is_due {
+                self.review_trial();
+            }
+            let has_changed = self.publish(self.read_routes());
             let rest = (cpu_time() - cpu_before) * REST_RATIO;
-            self.publish(routes.unwrap_or_default());
             self.follow_with_ingress();
-            if began >= next_review {
+            if is_due || has_changed && self.mode == Mode::Chosen {
                 self.review();
+            }
+            if is_due {
                 next_review = Instant::now() + REVIEW;
             }
-            self.wait(None, rest.min(REVIEW));
+            self.wait([], rest.min(REVIEW));
         }
         self.queues.values().flat_map(|queues| queues.iter()).for_each(|queue| queue.replace(None));
     }
 
     /// Returns whether to go on.
-    fn wait(&self, notifications: Option<&OwnedFd>, time: Duration) -> bool {
-        let sources = [&self.shared.stop].into_iter().chain(notifications);
+    fn wait<'a>(&'a self, sources: impl IntoIterator<Item = &'a OwnedFd>, time: Duration) -> bool {
+        let sources = [&self.shared.stop].into_iter().chain(sources);
         let mut watched = Vec::from_iter(sources.map(|source| PollFd::new(source, PollFlags::IN)));
         poll(&mut watched, Timespec::try_from(time).ok().as_ref()).ok();
         watched[0].revents().is_empty()
     }
 
     fn read_routes(&self) -> io::Result<Routes> {
+        if self.mode == Mode::Chosen {
+            netlink::until_whole(rules::check_host)?;
+        }
+        if self.trial.has_failed() {
+            return Err(io::Error::other("nothing that AF_XDP sent was acknowledged"));
+        }
         let scope = *self.shared.scope.lock().unwrap_or_else(PoisonError::into_inner);
         Routes::read(self.address, scope)
     }
 
-    fn publish(&mut self, routes: Routes) {
-        let of_port = |port: &Device| self.queues.get(&port.index).cloned();
-        let queues = routes.devices.iter().map(|device| device.ports().iter().map(of_port).collect()).collect();
-        let view = Arc::new(View { routes, queues });
+    fn review_trial(&mut self) {
+        let [frames, acknowledged] = [&self.shared.frames, &self.shared.acknowledged].map(|it| it.load(Relaxed));
+        if self.mode == Mode::Chosen && self.trial.review(frames, acknowledged) {
+            tracing::warn!(
+                "AF_XDP seems to reach nobody, and rests for ten minutes. If this recurs, choose UDP sockets"
+            );
+        }
+    }
+
+    fn is_free_of_rules(&mut self, device: &Device) -> bool {
+        netlink::until_whole(|| rules::check_device(device))
+            .inspect_err(|reason| self.complain(device.index, reason))
+            .is_ok()
+    }
+
+    /// Returns whether other devices may have rings than before.
+    fn publish(&mut self, routes: io::Result<Routes>) -> bool {
+        match &routes {
+            Ok(routes) => self.complaints.retain(|&subject, _| subject != ROUTES || routes.devices.is_empty()),
+            Err(error) => self.complain(ROUTES, error),
+        }
+        let (routes, old) = (routes.unwrap_or_default(), self.shared.view().clone());
+        let with_peers = old.routes.devices.iter().zip(&old.has_peers).filter(|(_, has)| has.load(Relaxed));
+        self.with_peers.extend(with_peers.map(|(device, _)| device.index));
+        let (mut allowed, mut has_peers, mut queues) = (HashSet::new(), Vec::new(), Vec::new());
+        for device in &routes.devices {
+            let is_wanted = self.mode == Mode::Demanded || self.with_peers.contains(&device.index);
+            let is_allowed = self.mode == Mode::Demanded || is_wanted && self.is_free_of_rules(device);
+            allowed.extend(is_allowed.then_some(device.index));
+            has_peers.push(AtomicBool::new(is_wanted));
+            let of_port = |port: &Device| self.queues.get(&port.index).filter(|_| is_allowed).cloned();
+            queues.push(device.ports().iter().map(of_port).collect());
+        }
+        let is_on_sockets = self.mode == Mode::Chosen && allowed.is_empty() && !self.complaints.is_empty();
+        let view = Arc::new(View { routes, is_on_sockets, queues, has_peers });
         let mut newest = self.shared.view();
         self.shared.newest.store(Arc::as_ptr(&view).cast_mut(), Relaxed);
         *newest = view;
+        std::mem::replace(&mut self.allowed, allowed) != self.allowed
+    }
+
+    fn allowed_in<'a>(&self, view: &'a View) -> Vec<&'a Device> {
+        view.routes.devices.iter().filter(|device| self.allowed.contains(&device.index)).collect()
     }
 
     fn follow_with_ingress(&mut self) {
         let view = self.shared.view().clone();
-        match self.ingress.iter_mut().try_for_each(|ingress| ingress.follow(&view.routes)) {
+        let (mut devices, mut refusal) = (self.allowed_in(&view), Ok(()));
+        let Some(ingress) = &mut self.ingress else { return };
+        if self.mode == Mode::Chosen {
+            // The rings come first, so a predecessor that has given up its own has usually taken its program away too.
+            devices.retain(|device| device.ports().iter().any(|port| self.queues.contains_key(&port.index)));
+            devices.retain(|it| rules::check_ingress(it, ingress.is_on(it)).map_err(|why| refusal = Err(why)).is_ok());
+        }
+        match ingress.follow(&view.routes, &devices).and(refusal) {
             Ok(()) => _ = self.complaints.remove(&INGRESS),
             Err(error) => self.complain(INGRESS, &error),
         }
@@ -220,13 +337,14 @@ impl Follower {
     /// Closes the rings of devices that are no longer used, replaces stalled ones, and gives new devices theirs.
     fn review(&mut self) {
         let view = self.shared.view().clone();
-        let unused = self.queues.extract_if(|&index, _| view.routes.ports().all(|device| device.index != index));
+        let ports = Vec::from_iter(self.allowed_in(&view).into_iter().flat_map(Device::ports));
+        let unused = self.queues.extract_if(|&index, _| ports.iter().all(|device| device.index != index));
         unused.for_each(|(_, queues)| queues.iter().for_each(|queue| queue.replace(None)));
         let before = self.queues.len();
-        // The first review follows a take-over at once, while the predecessor is still closing its rings.
+        // The first try follows a take-over at once, while the predecessor is still closing its rings.
         let patience = if self.queues.is_empty() && self.reviews == 0 { RELEASE_WAIT } else { Duration::ZERO };
-        self.reviews += 1;
-        for device in view.routes.ports() {
+        self.reviews = if ports.is_empty() { 0 } else { self.reviews + 1 };
+        for device in ports {
             let result = match self.queues.get(&device.index) {
                 // A failure takes long, so the first ends this review, and the next begins at another queue.
                 Some(queues) => (queues.iter().cycle().skip(self.reviews % queues.len()).take(queues.len()))
@@ -241,16 +359,27 @@ impl Follower {
             }
         }
         if self.queues.len() > before {
-            self.publish(self.read_routes().unwrap_or_default());
+            self.publish(self.read_routes());
+            self.follow_with_ingress();
         }
     }
 
     fn complain(&mut self, subject: u32, error: &io::Error) {
         if self.complaints.insert(subject, error.to_string()) != Some(error.to_string()) {
             let work = if subject == INGRESS { "receive" } else { "send in place of AF_XDP" };
-            tracing::warn!(%error, "UDP sockets {work}");
+            match self.mode {
+                Mode::Demanded => tracing::warn!(%error, "UDP sockets {work}"),
+                Mode::Chosen => tracing::info!(reason = %error, "UDP sockets {work}"),
+            }
         }
     }
+}
+
+fn no_device() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::NotFound,
+        "AF_XDP needs an Ethernet device that is up, has a route from this address, and is not above a bond that hashes",
+    )
 }
 
 /// This thread's. A wait for a busy core or for the kernel's locks must not put off the next reading.

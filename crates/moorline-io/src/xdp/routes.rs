@@ -7,7 +7,7 @@ use super::devices::{self, Device};
 use super::frame::Macs;
 use super::prefix::{Prefix, key};
 use crate::linux::neighbours::{NEIGHBOUR_LEN, NextHop, ROUTE_LEN, Scope, is_known, route_kind};
-use crate::linux::netlink::{Message, Netlink};
+use crate::linux::netlink::{Message, Netlink, until_whole};
 use libc::{NDA_DST, NDA_LLADDR, NUD_STALE, RTA_DST, RTA_SRC};
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -16,8 +16,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The questions that one reading may take. A host with more routes than that is a router.
 const QUESTIONS_MAX: usize = 16_384;
-/// How often a reading is begun before the sockets are left to send until the next change.
-const READINGS_MAX: usize = 8;
 /// Rings go to the devices that reach the most addresses, and not to each container's.
 const DEVICES_MAX: usize = 4;
 
@@ -103,11 +101,7 @@ impl Routes {
 
     /// Reads the kernel's present state, for a server at `address`.
     pub fn read(address: SocketAddr, scope: Scope) -> io::Result<Self> {
-        let is_torn = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
-        let mut readings = std::iter::repeat_with(|| Self::read_once(address, scope)).take(READINGS_MAX - 1);
-        readings
-            .find(|reading| !reading.as_ref().is_err_and(is_torn))
-            .unwrap_or_else(|| Self::read_once(address, scope))
+        until_whole(|| Self::read_once(address, scope))
     }
 
     fn read_once(address: SocketAddr, scope: Scope) -> io::Result<Self> {

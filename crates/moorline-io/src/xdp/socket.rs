@@ -51,11 +51,7 @@ impl XdpSocket {
     /// Does all that needs a privilege, and takes no queue.
     fn unbound(device: &Device, queue: u32) -> io::Result<Self> {
         let explain = |what, error| explain(device, queue, what, error);
-        let socket = rustix::net::socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None);
-        let socket = Socket::from(socket.map_err(|error| match error {
-            Errno::PERM | Errno::ACCESS => explain("the process needs CAP_NET_RAW", error.into()),
-            _ => explain("the kernel or a sandbox does not offer it", error.into()),
-        })?);
+        let socket = new_socket().map_err(|(what, error)| explain(what, error))?;
         let ring = set_up_rings(&socket).map_err(|error| match Errno::from_io_error(&error) {
             Some(Errno::NOBUFS) => explain(
                 "each queue needs 1 MiB of RLIMIT_MEMLOCK, or CAP_IPC_LOCK",
@@ -154,6 +150,15 @@ impl XdpSocket {
         } else {
             Ok(is_waiting)
         }
+    }
+}
+
+/// The error comes with what is missing.
+pub(super) fn new_socket() -> Result<Socket, (&'static str, io::Error)> {
+    match rustix::net::socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None) {
+        Ok(socket) => Ok(socket.into()),
+        Err(error @ (Errno::PERM | Errno::ACCESS)) => Err(("the process needs CAP_NET_RAW", error.into())),
+        Err(error) => Err(("the kernel or a sandbox does not offer it", error.into())),
     }
 }
 

@@ -23,6 +23,13 @@ pub enum Datapath {
     /// The kernel's UDP sockets.
     #[default]
     Udp,
+    /// As much of [`XdpBoth`](Self::XdpBoth) as is permitted and bypasses no rule of the host's, and otherwise `Udp`. The
+    /// log says which, and why. It looks again each second, and touches a device only once it has a peer beyond it.
+    ///
+    /// It needs `CAP_NET_RAW` and `CAP_NET_ADMIN`, and to receive also `CAP_BPF`. A core then holds about 1.6 times the
+    /// phones (journal/choosing-the-datapath.md). The program has it by default. A library must not take a card's queues
+    /// unasked, so choose it for any server that has its host to itself.
+    Auto,
     /// AF_XDP sends, but for bulk data and whatever does not leave by an Ethernet device. UDP sockets still receive.
     /// It needs Linux and `CAP_NET_RAW`.
     ///
@@ -121,7 +128,7 @@ impl ServerBuilder {
         self.wrapper.take().into_iter().fold(Arc::new(service), |service, wrap| wrap(service))
     }
 
-    /// How datagrams reach the network. If AF_XDP cannot start, neither does the server, and the error says why.
+    /// How datagrams reach the network. If `Xdp` or `XdpBoth` cannot start, neither does the server, and the error says why.
     pub fn datapath(mut self, datapath: Datapath) -> Self {
         self.datapath = datapath;
         self

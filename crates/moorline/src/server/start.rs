@@ -73,6 +73,10 @@ impl ServerBuilder {
         self.join.iter().try_for_each(|join| join.check(self))?;
         let is_supplied = matches!(local, Local::Supplied(_));
         // A supplied socket may share its port, or be another network namespace's.
+        if is_supplied && self.datapath == Datapath::Auto {
+            tracing::info!(reason = "the socket was supplied", "UDP sockets send in place of AF_XDP");
+            self.datapath = Datapath::Udp;
+        }
         let network = if let Local::Address(_) = local { sys::network_stack() } else { None };
         let (socket, open): (_, fn(_, _, _) -> _) = match local {
             Local::Address(address) => (sys::bind_server(address, options).map_err(failed)?, sys::open_server),
@@ -117,7 +121,12 @@ impl ServerBuilder {
     ) -> Result<(Server, Vec<Driver>), BindError> {
         let options = self.socket_options(address)?;
         let (datapaths, steer): (_, Option<sys::Steer>) = match self.datapath {
-            Datapath::Udp => (datapaths, None),
+            #[cfg(target_os = "linux")]
+            Datapath::Auto if !options.is_portable() => {
+                let (datapaths, steer) = sys::use_xdp_where_right(datapaths, address, options);
+                (datapaths, Some(steer))
+            }
+            Datapath::Udp | Datapath::Auto => (datapaths, None),
             #[cfg(target_os = "linux")]
             Datapath::Xdp if !options.is_portable() => {
                 (sys::send_by_xdp(datapaths, address).map_err(BindError::at(address))?, None)

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
 const MAP_CREATE: u32 = 0;
 const PROG_LOAD: u32 = 5;
+const PROG_QUERY: u32 = 16;
 const MAP_UPDATE_BATCH: u32 = 26;
 const LINK_CREATE: u32 = 28;
 const MAP_TYPE_ARRAY: u32 = 2;
@@ -13,7 +14,10 @@ const MAP_TYPE_RINGBUF: u32 = 27;
 const F_MMAPABLE: u32 = 1 << 10;
 const PROG_TYPE_SCHED_CLS: u32 = 3;
 /// Since Linux 6.6.
-const TCX_INGRESS: u32 = 46;
+pub const TCX_INGRESS: u32 = 46;
+pub const TCX_EGRESS: u32 = 47;
+/// `BPF_F_QUERY_EFFECTIVE`.
+pub const WITH_INHERITED: u32 = 1;
 
 /// # Safety
 /// `attributes` must be the start of the command's `bpf_attr`, with valid pointers. The command must return a descriptor.
@@ -81,4 +85,14 @@ pub fn load(code: &[Instruction]) -> io::Result<OwnedFd> {
 pub fn attach(program: &OwnedFd, device: u32) -> io::Result<OwnedFd> {
     // SAFETY: it has no pointers.
     unsafe { create(LINK_CREATE, &[program.as_raw_fd() as u32, device, TCX_INGRESS]) }
+}
+
+/// The programs at a hook of a cgroup's descriptor, or of a device's index.
+pub fn count_attached(target: u32, hook: u32, flags: u32) -> io::Result<u32> {
+    const COUNT: usize = 6;
+    let mut query = [0u32; 16];
+    query[..3].copy_from_slice(&[target, hook, flags]);
+    // SAFETY: its pointers are null, so the kernel writes only into these 64 bytes, which end with the last such field.
+    let result = unsafe { libc::syscall(libc::SYS_bpf, PROG_QUERY, &raw mut query, size_of_val(&query)) };
+    if result == 0 { Ok(query[COUNT]) } else { Err(io::Error::last_os_error()) }
 }

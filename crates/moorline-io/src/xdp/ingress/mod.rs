@@ -6,13 +6,14 @@
 //! nothing outlives the process.
 
 mod assembler;
-mod bpf;
+pub(super) mod bpf;
 mod inbox;
 mod packet;
 mod program;
 
 pub(super) use inbox::Inbox;
 
+use super::devices::Device;
 use super::prefix::Prefix;
 use super::ring::Mapping;
 use super::routes::Routes;
@@ -83,19 +84,24 @@ impl Attachments {
         Self { maps, port, program: None, links: HashMap::new() }
     }
 
-    pub fn follow(&mut self, routes: &Routes) -> io::Result<()> {
+    pub fn is_on(&self, device: &Device) -> bool {
+        self.links.contains_key(&device.index)
+    }
+
+    /// Leaves it on just these of the routes' devices.
+    pub fn follow(&mut self, routes: &Routes, devices: &[&Device]) -> io::Result<()> {
         let addresses = Vec::from_iter(routes.addresses().take(ADDRESSES_MAX));
         if self.program.take_if(|(_, taken)| *taken != addresses).is_some() {
             self.links.clear();
         }
-        self.links.retain(|&index, _| routes.devices.iter().any(|device| device.index == index));
+        self.links.retain(|&index, _| devices.iter().any(|device| device.index == index));
         let (program, _) = match &mut self.program {
             Some(program) => program,
-            None if addresses.is_empty() => return Ok(()),
+            None if addresses.is_empty() || devices.is_empty() => return Ok(()),
             none => none
                 .insert((bpf::load(&program::write(&self.maps, &addresses, self.port)).map_err(explain)?, addresses)),
         };
-        for device in &routes.devices {
+        for device in devices {
             if let Entry::Vacant(place) = self.links.entry(device.index) {
                 place.insert(bpf::attach(program, device.index).map_err(explain)?);
                 tracing::info!(device = device.name, "receiving past the UDP stack");

@@ -1,0 +1,57 @@
+//! A frame can leave its device and still reach nobody, as in a network that takes only what the host's stack has made.
+//! So rings that were not asked for are on trial, until peers have acknowledged what they sent.
+
+/// Fewer may all have been for one phone that has gone.
+const FRAMES_MIN: u64 = 16;
+/// The first ACKs may be for what the sockets had sent.
+const ANSWERED_REVIEWS: u8 = 3;
+const SILENT_REVIEWS: u8 = 2;
+/// Ten minutes. The peers may only have been away.
+pub(super) const REVIEWS_OF_REST: u32 = 600;
+
+/// Once it has passed, silence is an outage, after which the server needs its fast path most.
+#[derive(Default)]
+pub(super) struct Trial {
+    /// The totals at the last review that found an ACK.
+    frames: u64,
+    acknowledged: u64,
+    answered: u8,
+    silent: u8,
+    rest: u32,
+}
+
+impl Trial {
+    pub fn has_failed(&self) -> bool {
+        self.rest > 0
+    }
+
+    /// Takes the totals of frames sent and of packets acknowledged. Returns whether the rings have just failed.
+    pub fn review(&mut self, frames: u64, acknowledged: u64) -> bool {
+        let has_sent = frames - self.frames >= FRAMES_MIN;
+        if self.has_failed() {
+            *self = Self { frames, acknowledged, rest: self.rest - 1, ..Self::default() };
+        } else if acknowledged != self.acknowledged {
+            let answered = self.answered.saturating_add(has_sent.into());
+            *self = Self { frames, acknowledged, answered, ..Self::default() };
+        } else if has_sent && self.answered < ANSWERED_REVIEWS {
+            self.silent += 1;
+            self.rest = if self.silent == SILENT_REVIEWS { REVIEWS_OF_REST } else { 0 };
+        }
+        self.rest == REVIEWS_OF_REST
+    }
+}
+
+#[test]
+fn silence_fails_only_rings_that_have_not_been_answered_and_only_for_a_while() {
+    let failures = |totals: &[(u64, u64)]| {
+        let mut trial = Trial::default();
+        Vec::from_iter((0..).zip(totals).filter(|(_, it)| trial.review(it.0, it.1)).map(|it| it.0))
+    };
+    assert_eq!(failures(&[(50, 9), (90, 9), (99, 9)]), [2]);
+    assert_eq!(failures(&[(50, 9), (60, 9), (65, 9), (65, 9)]), [0; 0], "few frames prove nothing");
+    assert_eq!(failures(&[(50, 9), (90, 9), (99, 10), (150, 10)]), [0; 0], "an ACK came in time");
+    assert_eq!(failures(&[(20, 20), (40, 40), (60, 60), (99, 60), (999, 60), (999, 60)]), [0; 0], "an outage");
+    let mut totals = vec![(50, 0); 2 + REVIEWS_OF_REST as usize + 9];
+    totals.extend([(99, 0); 2]);
+    assert_eq!(failures(&totals), [1, totals.len() - 1]);
+}
