@@ -34,7 +34,8 @@ The longest pause in what four pages heard, at 10 messages a second from each of
 | A gateway is frozen | 0.59 to 0.92 s |
 | A lone gateway's take-over | under 0.1 s |
 
-A page that Chromium had frozen for 45 s was back 0.8 s after its thaw, and missed nothing.
+A page that Chromium had frozen for 45 s was back 0.8 s after its thaw, and missed nothing. Behind a relay with a 300 ms round trip and 5% loss each way, 17 s of play with pauses and long messages had no false `away`.
+The package also ran once in a worker. Kicks and refusals are played only against scripted gateways, since `moorline gateway` has none.
 
 ## A drain crashed the page
 

@@ -64,7 +64,7 @@ export class Gateway {
 
   start(more = ""): ChildProcess {
     const { lab, address } = this;
-    const flags = `--listen ${address} --metrics ${address} --secret-file keyring --state-dir state-${address} --workers 1 --no-pin`;
+    const flags = `--listen ${address} --metrics ${address} --secret-file keyring --state-dir state-${address} --workers 1 --no-pin --datapath udp`;
     const command = `gateway ${flags} --webtransport --origin ${lab.origin} ${this.flags} ${more}`;
     return (this.process = lab.spawn(address, lab.moorline, command.trim().split(/ +/)));
   }
