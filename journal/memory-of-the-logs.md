@@ -25,6 +25,29 @@ On slow links a probe is always out, so nothing moved. Now only the first probe 
 A silent gateway's raw members lost their turns after 10 s, although a phone waits 30 s for a paused gateway. They now keep them for 30 s.
 A feed of up to 64 KiB is not dropped for memory. A longer one is, since the copy must otherwise pass its budget or stop the room for everybody.
 
+## What is owed has a budget of its own
+
+Those cures left resets that a run on real processes still showed: four gateways of 6 MiB with 1,000 of Harbor's phones each, and one paused for 12 s. One budget decided two things.
+Passing the logs' share is normal, since history fills whatever it is given. So it was no reason to drop what somebody is known to wait for.
+
+| Members reset, and dials refused, in single runs | 6 MiB | 16 MiB | 6 MiB and 300 phones each |
+|---|---|---|---|
+| 0.2.1, whose gateway lost its term in that pause | 748, 92 | | |
+| Before | 16, 2,218 | 28, 105 | 6, 3 |
+| Long feeds and held history are weighed by themselves, against half of what all else leaves | 10, 2,117 | | |
+| And no shard is charged for what it keeps when idle, and the last 5 s of history are owed | 12, 615 | 0, 49 | 8, 2 |
+| **And those 5 s yield before what is owed** | Not run | | |
+
+We had guessed that the first change would do. But the tables took 2 to 4 MB, so "what all else leaves" was little, and they passed for pressure too.
+They are bounded by the shards and gateways, as a connection's state is by its place. One age for each budget also replaced the feeds' three steps of patience.
+
+A tester then showed gaps in sessions' plain moves, and code 3 in a move of 0.7 s whose `Hold` came after the history had gone. So every room's last 5 s may take that half too.
+Counted as owed, they made a paused gateway's feeds go first, since those were older. All 10 s would keep a loud gateway under pressure sooner. Counting each room with an absent player was not built: it needs a search of the seats, and those players are told of their gap.
+
+A feed is now cut into runs of 64 KiB. One that doubled at its half of the budget took the whole.
+
+**What is left is a limit.** In the first column the paused gateway misses about 4 MB. A copy whose owed bytes fill their half must drop them, pass its budget, or stop the room for a gateway that may be dead.
+
 ## A flood
 
 48 publishers in 16 rooms flood beside a paused copy, on a budget of 4 MiB. Each row is one simulated run. The fourth and fifth also count links.

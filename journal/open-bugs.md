@@ -60,7 +60,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | rooms-8 | A long message holds up the other rooms of … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
 | known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
 |  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`, `known_issue_it_misses_a_part_of_a_loud_one`. [Why](memory-of-the-logs.md). |
-|  | While a room's copies are short of memory, a … | `a_dead_gateways_player_misses_nothing_while_the_copies_are_short_of_memory`, `a_member_moves_over_a_slow_link_while_the_leader_is_short_of_memory`. [Finds 2 and 3](record-under-overload.md#finds). |
 |  | While the shard of a raw group that a … | `and_its_connection_moves_all_the_same`, for slow links. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
 | known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |

@@ -8,6 +8,9 @@ use serde_bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+/// A feed this short is not dropped for memory. That would free little, and reset all of its gateway's raw members.
+const SPARED: u64 = 64 << 10;
+
 /// Whole items, as they are sent.
 pub(crate) type Run = Arc<Vec<u8>>;
 
@@ -74,6 +77,10 @@ impl Feed {
             self.counts.own_dropped += u64::from(room.is_none());
         } else if bytes.len() < PIECE {
             wire::put(&item, self.tape.writer());
+            // A tape that doubled would take twice what a paused reader has missed.
+            if self.tape.len() as u64 > SPARED {
+                self.seal();
+            }
         } else {
             let run = shared.get_or_insert_with(|| {
                 let mut run = Vec::with_capacity(bytes.len() + 32);
@@ -81,10 +88,16 @@ impl Feed {
                 Arc::new(run)
             });
             let end = self.end() + run.len() as u64;
-            self.runs.extend((!self.tape.is_empty()).then(|| (self.tape.end(), Arc::new(self.tape.all().to_vec()))));
+            self.seal();
             self.runs.push_back((end, run.clone()));
             self.tape = Tape::starting_at(end);
         }
+    }
+
+    /// Makes a run of the tape.
+    fn seal(&mut self) {
+        self.runs.extend((!self.tape.is_empty()).then(|| (self.tape.end(), Arc::new(self.tape.all().to_vec()))));
+        self.tape.forget_before(self.tape.end());
     }
 
     pub fn trim(&mut self, cursor: u64) {
@@ -119,6 +132,20 @@ impl Feed {
     /// Gives back the memory that it no longer needs, and counts its share of the rest.
     pub fn shrink(&mut self) -> usize {
         self.runs.shrink_to(2 * self.runs.len());
-        self.tape.shrink() + self.runs.iter().map(|(_, run)| run.capacity() / Arc::strong_count(run)).sum::<usize>()
+        self.tape.shrink();
+        self.bytes_held()
+    }
+
+    /// Whether it may be dropped for memory.
+    pub fn is_long(&self) -> bool {
+        self.end() - self.start > SPARED
+    }
+
+    pub fn bytes_owed(&self) -> usize {
+        if self.is_long() { self.bytes_held() } else { 0 }
+    }
+
+    fn bytes_held(&self) -> usize {
+        self.tape.bytes_held() + self.runs.iter().map(|(_, run)| run.capacity() / Arc::strong_count(run)).sum::<usize>()
     }
 }

@@ -10,9 +10,6 @@ use crate::wire::{self, Entry, Frame, Record};
 use crate::{Id, Micros, Room, RoomId, Row, Source};
 use serde_bytes::Bytes;
 
-/// A feed this short is not dropped for memory. That would free little, and reset all of its gateway's raw members.
-const FEED_SPARED: u64 = 64 << 10;
-
 pub(crate) struct Leader {
     epoch: u64,
     /// The log's end when this epoch began. An earlier leader may have committed all that, unknown to this one.
@@ -146,10 +143,10 @@ impl Leader {
             if owes_floors {
                 self.tell_floor(source, feed.floor(), cx);
             }
-            let patience = match feed.end() - feed.start() {
+            let patience = match feed.is_long() {
                 _ if cx.roster.has_ended(source) => 0,
-                ..=FEED_SPARED => PATIENCE_MAX,
-                _ => patience,
+                false => PATIENCE_MAX,
+                true => patience,
             };
             if let Some((count, _)) =
                 gateway.mark.take_if(|(count, at)| *count <= feed.floor() || *at + patience < cx.now)

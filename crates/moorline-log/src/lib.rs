@@ -61,7 +61,8 @@ pub use links::LinkError;
 pub use node::{Node, Part, RestoreError};
 pub use plan::{Change, End, Id, Member, Plan, Report, Row, State};
 pub use planner::{Planner, Sighting};
-pub use room::{Effects, Millis, Room, RoomId, Source, Step};
+pub use room::{Ages, Effects, Millis, Room, RoomId, Source, Step};
+pub use upkeep::{Budget, Memory};
 
 /// Microseconds on the caller's clock, which never runs backwards.
 pub type Micros = u64;

@@ -7,7 +7,7 @@ use crate::shard::{Context, Shard};
 use crate::tape::Tape;
 use crate::upkeep::Upkeep;
 use crate::wire::{self, Frame, MAGIC, PIECE, VERSION};
-use crate::{Event, Id, LinkError, Micros, Plan, Report, Room, RoomId, Row, SHARDS};
+use crate::{Budget, Event, Id, LinkError, Memory, Micros, Plan, Report, Room, RoomId, Row, SHARDS};
 use std::collections::VecDeque;
 
 mod lone;
@@ -86,8 +86,8 @@ struct Common<R: Room> {
 impl<R: Room> Common<R> {
     fn context<'a>(&'a mut self, place: usize, now: Micros, tell: &'a mut dyn FnMut(Event)) -> Context<'a, R> {
         let Self { me, part, links, roster, space, upkeep } = self;
-        let age_max = upkeep.age_max();
-        Context { me: *me, shard: place as u16 * part.count + part.index, now, age_max, links, roster, space, tell }
+        let ages = upkeep.ages();
+        Context { me: *me, shard: place as u16 * part.count + part.index, now, ages, links, roster, space, tell }
     }
 }
 
@@ -105,7 +105,7 @@ pub struct Node<R: Room> {
     /// Peers whose links have new bytes.
     unread: Vec<Id>,
     /// The sum of its shards', and its links'.
-    shard_bytes: usize,
+    shard_memory: Memory,
     link_bytes: usize,
 }
 
@@ -123,7 +123,7 @@ impl<R: Room> Node<R> {
             blocked: Line::default(),
             new_rows: Vec::new(),
             unread: Vec::new(),
-            shard_bytes: 0,
+            shard_memory: Memory::default(),
             link_bytes: 0,
         }
     }
@@ -309,17 +309,18 @@ impl<R: Room> Node<R> {
     }
 
     fn tidy(&mut self, now: Micros, tell: &mut dyn FnMut(Event)) {
-        let (count, bytes_held) = (self.shards.len(), self.bytes_held());
-        let (has_ticked, due) = self.common.upkeep.due(count, bytes_held, now);
+        let (count, held) = (self.shards.len(), self.memory());
+        let (has_ticked, due) = self.common.upkeep.due(count, held, now);
         for place in due.map(|turn| (turn % count as u64) as usize) {
             let (shard, patience) = (&mut self.shards[place], self.common.upkeep.patience());
-            self.shard_bytes -= shard.bytes_held;
+            let before = shard.memory;
             if shard.tidy(patience, &mut self.common.context(place, now, tell)) {
                 self.common.upkeep.note_traffic(now);
             } else if shard.copy().is_some_and(|copy| !copy.machine.rooms().is_empty()) {
                 self.common.upkeep.note_rooms(now);
             }
-            self.shard_bytes += shard.bytes_held;
+            self.shard_memory.all = self.shard_memory.all - before.all + shard.memory.all;
+            self.shard_memory.owed = self.shard_memory.owed - before.owed + shard.memory.owed;
             self.ready.push(place);
             if place == 0 {
                 self.tidy_links(now);
@@ -385,7 +386,12 @@ impl<R: Room> Node<R> {
 
     /// The heap memory of its rooms, queues, logs, feeds and links, as of at most a second ago.
     pub fn bytes_held(&self) -> usize {
-        self.shard_bytes + self.link_bytes
+        self.memory().all + self.shards.iter().map(|shard| shard.in_floor).sum::<usize>()
+    }
+
+    /// The part of that which a budget counts.
+    pub fn memory(&self) -> Memory {
+        Memory { all: self.shard_memory.all + self.link_bytes, ..self.shard_memory }
     }
 
     /// For the commands and sweeps from now on.
@@ -393,9 +399,8 @@ impl<R: Room> Node<R> {
         self.common.space.settings = settings;
     }
 
-    /// While it holds more, it drops feeds that are 10 s behind, then history, and then feeds that are 2 s behind.
-    /// Seats and unanswered commands are never dropped.
-    pub fn set_budget(&mut self, bytes: usize) {
-        self.common.upkeep.budget = bytes;
+    /// There is no limit at first.
+    pub fn set_budget(&mut self, budget: Budget) {
+        self.common.upkeep.budget = budget;
     }
 }

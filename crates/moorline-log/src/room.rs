@@ -7,6 +7,15 @@ use std::ops::Range;
 /// Milliseconds on a log's own clock, which its leaders stamp on entries. It never runs backwards.
 pub type Millis = u64;
 
+/// How old memory allows history to be. Each falls while its own budget is passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ages {
+    /// For history that somebody may ask for.
+    pub spare: Millis,
+    /// For history that somebody is known to need.
+    pub owed: Millis,
+}
+
 /// The two kinds have separate names, so that a raw group's bytes never reach a room of players.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RoomId {
@@ -145,9 +154,9 @@ pub trait Room: Sized {
     /// The `silence` of a process that has ended is [`Millis::MAX`].
     fn upkeep(&self, now: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>);
 
-    /// Drops history that is no longer wanted, and nearly all that is older than `age_max`, which falls while
-    /// memory is short. Every copy calls this about once a second.
-    fn trim(&mut self, now: Millis, age_max: Millis, settings: &Self::Settings);
+    /// Drops history that is no longer wanted, and nearly all that is past its age. Returns the bytes of what is left
+    /// that are owed. Every copy calls this about once a second.
+    fn trim(&mut self, now: Millis, ages: Ages, settings: &Self::Settings) -> usize;
 
     /// Whether to forget the room. It is asked after each command, and must not depend on what `trim` has done.
     fn is_over(&self) -> bool;

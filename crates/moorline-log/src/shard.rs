@@ -3,13 +3,13 @@
 use crate::copy::Copy;
 use crate::leader::Leader;
 use crate::links::Links;
-use crate::machine::{Machine, Workspace};
+use crate::machine::{Gateway, Machine, Workspace};
 use crate::roster::Roster;
 use crate::snapshot::Receiver;
 use crate::tap::Tap;
-
+use crate::tape::KEPT;
 use crate::wire::{Frame, PIECE};
-use crate::{End, Event, Id, Micros, Millis, Room, Row};
+use crate::{Ages, End, Event, Id, Memory, Micros, Room, Row};
 
 /// How many rooms are looked after in one turn.
 const SWEEP: usize = 128;
@@ -19,8 +19,7 @@ pub(crate) struct Context<'a, R: Room> {
     pub me: Id,
     pub shard: u16,
     pub now: Micros,
-    /// The oldest history that memory allows.
-    pub age_max: Millis,
+    pub ages: Ages,
     pub links: &'a mut Links,
     pub roster: &'a Roster,
     pub space: &'a mut Workspace<R>,
@@ -47,14 +46,26 @@ pub(crate) struct Shard<R> {
     held: Option<Box<(Copy<R>, Role)>>,
     /// How many rooms have yet to be looked after in this cycle.
     unswept: usize,
+    /// What the rooms that have been looked after in it owe.
+    history_owed: usize,
     /// As of its last `tidy`.
-    pub bytes_held: usize,
+    pub memory: Memory,
+    /// What it held beside that, within its floor.
+    pub in_floor: usize,
 }
 
 impl<R: Room> Shard<R> {
     pub fn new(copy: Option<Copy<R>>) -> Self {
         let held = copy.map(|copy| Box::new((copy, Role::Follower(None))));
-        Self { row: Row::default(), tap: Tap::default(), held, unswept: 0, bytes_held: 0 }
+        Self {
+            row: Row::default(),
+            tap: Tap::default(),
+            held,
+            unswept: 0,
+            history_owed: 0,
+            memory: Memory::default(),
+            in_floor: 0,
+        }
     }
 
     pub fn copy(&self) -> Option<&Copy<R>> {
@@ -196,21 +207,25 @@ impl<R: Room> Shard<R> {
     /// Does what can wait for a second, and says whether any of it is left. A turn must follow.
     pub fn tidy(&mut self, patience: Micros, cx: &mut Context<R>) -> bool {
         self.tap.tell_cursor(&self.row, cx);
-        let mut is_busy = false;
+        let (mut is_busy, mut owed) = (false, 0);
         if let Some((copy, role)) = self.held.as_deref_mut() {
             if let Role::Leader(leader) = role {
                 is_busy = leader.tidy(copy, patience, cx);
             } else {
                 is_busy = copy.catch_up(cx.now, cx.space);
             }
+            owed = self.history_owed + copy.machine.gateways.values().map(|it| it.feed.bytes_owed()).sum::<usize>();
             if self.unswept == 0 {
+                self.history_owed = 0;
                 self.unswept = copy.machine.rooms().len();
                 if let Role::Leader(leader) = role {
                     leader.begin_sweep(copy, cx);
                 }
             }
         }
-        self.bytes_held = self.shrink();
+        let held = self.shrink();
+        self.in_floor = held.min(self.floor());
+        self.memory = Memory { all: held - self.in_floor, owed };
         is_busy
     }
 
@@ -222,7 +237,7 @@ impl<R: Room> Shard<R> {
         let leader = if let Role::Leader(leader) = role { Some(leader).filter(|it| it.does_upkeep()) } else { None };
         let (clock, mut commands) = (copy.clock(cx.now), Vec::new());
         copy.machine.sweep(places, |id, room| {
-            room.trim(clock, cx.age_max, &cx.space.settings);
+            self.history_owed += room.trim(clock, cx.ages, &cx.space.settings);
             if leader.is_some() {
                 let mut command = Vec::new();
                 room.upkeep(clock, &|source| cx.roster.silence(source, cx.now), &mut command);
@@ -233,6 +248,12 @@ impl<R: Room> Shard<R> {
             commands.iter().for_each(|(id, command)| leader.upkeep(*id, command, copy, cx.now));
         }
         self.unswept > 0
+    }
+
+    /// What it keeps however little is said: its tables, and the least of its tapes.
+    fn floor(&self) -> usize {
+        let of_gateways = |copy: &Copy<R>| copy.machine.gateways.capacity() * (size_of::<Gateway>() + KEPT);
+        2 * KEPT + self.copy().map_or(0, |copy| size_of::<(Copy<R>, Role)>() + KEPT + of_gateways(copy))
     }
 
     /// Gives back the memory that it no longer needs, and counts the rest.

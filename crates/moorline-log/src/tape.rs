@@ -1,7 +1,7 @@
 //! A stream of bytes that is written at its end and forgotten from its start.
 
 /// A tape this small is never shrunk, or a quiet shard would allocate for each message.
-const KEPT: usize = 512;
+pub(crate) const KEPT: usize = 512;
 
 /// Queues, logs and feeds are all tapes, sent by offset. So one frame carries many short messages or a piece of a long
 /// one, and nothing is allocated for a message.

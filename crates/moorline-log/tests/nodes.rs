@@ -3,7 +3,9 @@
 mod common;
 
 use common::{Act, Chain, Command, Told};
-use moorline_log::{Change, Event, Id, LinkError, Member, Micros, Node, Part, Plan, RestoreError, RoomId, Row, State};
+use moorline_log::{
+    Budget, Change, Event, Id, LinkError, Member, Micros, Node, Part, Plan, RestoreError, RoomId, Row, State,
+};
 
 const SECOND: Micros = 1_000_000;
 const ROOM: RoomId = RoomId::Players(7);
@@ -395,22 +397,35 @@ fn history_yields_to_the_budget_and_grows_back() {
         [0, 1].map(|number| cluster.nodes[number].bytes_held())
     };
     assert!(talk(&mut cluster, 40).iter().all(|&held| held > 3_900_000));
-    cluster.nodes[1].set_budget(1_000_000);
+    cluster.nodes[1].set_budget(Budget::of(1_000_000));
     talk(&mut cluster, 2);
     for _ in 0..20 {
         let held = talk(&mut cluster, 1);
         assert!(held[0] > 4_000_000 && (500_000..1_150_000).contains(&held[1]), "{held:?}");
     }
-    cluster.nodes[1].set_budget(usize::MAX);
+    cluster.nodes[1].set_budget(Budget::of(usize::MAX));
     assert!(talk(&mut cluster, 30)[1] > 3_000_000);
     assert!(cluster.heard[0].iter().all(|heard| matches!(heard, Heard::Item(..))));
+}
+
+#[test]
+fn the_last_seconds_of_history_have_a_budget_of_their_own() {
+    let mut cluster = Cluster::new(1, 1, &[0]);
+    cluster.submit(0, 1, Act::Join);
+    cluster.nodes[0].set_budget(Budget { old: 0, ..Budget::of(usize::MAX) });
+    for tick in 0..200 {
+        submit(&mut cluster.nodes[0], ROOM, 2, Act::Say, 10_000);
+        cluster.run(&[0], 100_000);
+        let held = cluster.nodes[0].bytes_held();
+        assert!(tick < 100 || (350_000..700_000).contains(&held), "{held}");
+    }
 }
 
 /// Whether a gateway that is paused for 8 s hears all that was said meanwhile, ten times a second.
 fn outlasts_a_pause_with_no_memory(padding: usize) -> bool {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);
-    cluster.nodes[0].set_budget(0);
+    cluster.nodes[0].set_budget(Budget::of(0));
     cluster.run(&[0, 1], 10 * SECOND);
     for id in 0..80 {
         submit(&mut cluster.nodes[0], ROOM, id, Act::Say, padding);

@@ -36,8 +36,15 @@ impl crate::cluster::Cluster {
         self.shards().has_handed_over_logs()
     }
 
-    /// The part of the memory budget that its logs take. Their tables remain when all rooms have gone.
+    /// The part of the memory budget that its logs take.
     pub fn bytes_in_logs(&self) -> u64 {
+        let mut bytes = 0;
+        self.shards().for_each_stripe(|stripe| bytes += stripe.node.memory().all as u64);
+        bytes
+    }
+
+    /// That and their tables, which remain when all rooms have gone.
+    pub fn footprint_of_logs(&self) -> u64 {
         let mut bytes = 0;
         self.shards().for_each_stripe(|stripe| bytes += stripe.node.bytes_held() as u64);
         bytes

@@ -34,7 +34,7 @@ use links::{Inbox, Links};
 use moorline_log::{Id, Node, Part, Report, RoomId, SHARDS};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use stripe::{Share, Stripe};
 
@@ -59,7 +59,7 @@ struct Shared {
     reports: Mutex<Vec<Report>>,
     has_players: AtomicBool,
     /// By all the nodes.
-    bytes_held: AtomicUsize,
+    memory: stripe::Tally,
     /// Only [`Shards::new`] names it, so a program that is only a client links no log.
     step: fn(&Shards, &Context, Micros),
 }
@@ -106,7 +106,7 @@ impl Shards {
             exit: Default::default(),
             reports: Mutex::new(vec![Report::default(); STRIPES]),
             has_players: AtomicBool::new(false),
-            bytes_held: AtomicUsize::new(0),
+            memory: Default::default(),
             step: Self::take_turn,
         }))
     }

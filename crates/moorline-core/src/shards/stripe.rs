@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 pub(super) use share::Share;
-pub(super) use upkeep::{Figures, TICK};
+pub(super) use upkeep::{Figures, TICK, Tally};
 
 /// Set in the tokens of rooms of players, so that they sort behind all of raw groups'. No move waits for them, since a player
 /// joins again and keeps its own order.
@@ -100,7 +100,7 @@ pub(super) struct Stripe {
     pub now: Instant,
     pub next_tick: Instant,
     /// The node's bytes, at the last tick.
-    held: usize,
+    held: moorline_log::Memory,
     /// It may lead a shard that has a recruit or is sealed, so the planner awaits its report.
     pub is_awaited: bool,
 }
@@ -270,7 +270,7 @@ impl Stripe {
             links: BTreeMap::new(),
             now: Instant::default(),
             next_tick: Instant::NEVER,
-            held: 0,
+            held: Default::default(),
             is_awaited: false,
         }
     }

@@ -59,7 +59,7 @@ impl Shards {
         }
         stripe.flush(now);
         if is_tick {
-            stripe.count_memory(cx.endpoint(), &self.0.bytes_held);
+            stripe.count_memory(cx.endpoint(), &self.0.memory);
         }
         if let Some(cluster) = cluster {
             self.send(cluster, index, stripe);

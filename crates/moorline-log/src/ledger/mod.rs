@@ -26,7 +26,7 @@ pub use history::{HistoryLimits, Replay, Replayed};
 pub use lags::Lag;
 pub use saved::Histories;
 
-use crate::{Effects, Millis, Room, RoomId, Source, Step, mix};
+use crate::{Ages, Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
 use lags::Lags;
 use rules::Context;
@@ -112,10 +112,11 @@ impl Room for Ledger {
         }
     }
 
-    fn trim(&mut self, now: Millis, age_max: Millis, limits: &HistoryLimits) {
-        let (time_min, spared) = match now < self.held_until {
-            true => (limits.time_min + HOLD_TIME, SPARED_WHILE_HELD),
-            false => (limits.time_min, SPARED),
+    fn trim(&mut self, now: Millis, ages: Ages, limits: &HistoryLimits) -> usize {
+        let is_held = now < self.held_until;
+        let (time_min, spared, age_max) = match is_held {
+            true => (limits.time_min + HOLD_TIME, SPARED_WHILE_HELD, ages.owed),
+            false => (limits.time_min, SPARED, ages.spare),
         };
         let time_max = if self.is_group { time_min } else { limits.time_max.max(time_min) };
         self.history.drop_while(|last_at, len| {
@@ -123,6 +124,7 @@ impl Room for Ledger {
             let must_yield = age >= age_max.max(spared.all_time) && (age >= spared.time || len > spared.len);
             must_yield || age >= time_max || age >= time_min && len > limits.long_len_max
         });
+        if is_held { self.history.footprint() } else { 0 }
     }
 
     fn is_over(&self) -> bool {

@@ -1,6 +1,8 @@
 use super::*;
 use std::collections::BTreeMap;
 
+const AMPLE: Ages = Ages { spare: Millis::MAX, owed: Millis::MAX };
+const SPENT: Ages = Ages { spare: 0, owed: 0 };
 const A: Source = Source(1);
 const B: Source = Source(2);
 const GRACE: u32 = 30_000;
@@ -114,7 +116,7 @@ impl Bench {
         if !command.is_empty() {
             self.apply(None, &command);
         }
-        self.ledger.trim(self.step.now, Millis::MAX, &self.limits);
+        self.ledger.trim(self.step.now, AMPLE, &self.limits);
     }
 
     fn take(&mut self, source: Source) -> Vec<String> {
@@ -321,7 +323,7 @@ fn a_move_finds_its_history_however_short_memory_is() {
     let mut bench = Bench::new(RoomId::Group(7));
     let trim_after = |bench: &mut Bench, time| {
         bench.step.now += time;
-        bench.ledger.trim(bench.step.now, 0, &bench.limits);
+        bench.ledger.trim(bench.step.now, SPENT, &bench.limits);
     };
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
     bench.run(B, Command::Post(b"ahead of the hold"));
@@ -340,10 +342,10 @@ fn so_does_a_quick_move_in_a_loud_room() {
         bench.run(A, command);
         (0..40).for_each(|_| bench.run(B, Command::Post(&[b'.'; 8000])));
         bench.step.now += time;
-        bench.ledger.trim(bench.step.now, 0, &bench.limits);
+        bench.ledger.trim(bench.step.now, SPENT, &bench.limits);
     }
     assert_eq!(bench.ledger.history.oldest(), 0);
-    bench.ledger.trim(bench.step.now + 1000, 0, &bench.limits);
+    bench.ledger.trim(bench.step.now + 1000, SPENT, &bench.limits);
     assert!(bench.ledger.history.footprint() <= bench.limits.long_len_max);
 }
 
@@ -366,7 +368,7 @@ fn history_yields_to_its_limit_and_to_the_budget_with_a_gap() {
     assert!(bench.ledger.history.footprint() <= 21_000);
     assert_eq!(bench.resume(A, 3, "ada", 2)[1], "welcome 3: seat 1 count 0 at 12 gap @ada @bo");
     assert!(bench.resume(A, 4, "ada", 11)[1].contains("at 11 [xxx"));
-    bench.ledger.trim(1000, 0, &bench.limits);
+    bench.ledger.trim(1000, SPENT, &bench.limits);
     assert_eq!(bench.ledger.history.footprint(), 0);
     assert!(bench.resume(A, 5, "ada", 11)[1].contains("at 12 gap"));
     assert!(bench.resume(A, 6, "ada", 12)[1].ends_with("at 12"));

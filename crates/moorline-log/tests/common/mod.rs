@@ -86,11 +86,13 @@ impl Room for Chain {
         }
     }
 
-    fn trim(&mut self, now: Millis, age_max: Millis, kept: &Millis) {
-        while let Some((_, length)) = self.history.pop_front_if(|(at, _)| now.saturating_sub(*at) >= age_max.min(*kept))
+    fn trim(&mut self, now: Millis, ages: moorline_log::Ages, kept: &Millis) -> usize {
+        while let Some((_, length)) =
+            self.history.pop_front_if(|(at, _)| now.saturating_sub(*at) >= ages.spare.min(*kept))
         {
             self.history_bytes -= length;
         }
+        0
     }
 
     fn is_over(&self) -> bool {

@@ -287,7 +287,7 @@ fn chaos(seed: u64) -> Result<Wait, Failure> {
                 }
                 (3, Some(gateway)) => {
                     let budget = world.random.pick(&[0, 200_000, usize::MAX, usize::MAX]);
-                    gateway.nodes.iter_mut().for_each(|node| node.set_budget(budget));
+                    gateway.nodes.iter_mut().for_each(|node| node.set_budget(moorline_log::Budget::of(budget)));
                 }
                 _ => {}
             }

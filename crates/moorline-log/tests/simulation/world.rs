@@ -118,7 +118,7 @@ impl World {
         self.control.spread = 5 * MS;
         for gateway in self.gateways.values_mut() {
             (gateway.paused_until, gateway.round) = (0, 0);
-            gateway.nodes.iter_mut().for_each(|node| node.set_budget(usize::MAX));
+            gateway.nodes.iter_mut().for_each(|node| node.set_budget(moorline_log::Budget::of(usize::MAX)));
         }
         let gone = self.control.plan.members.values().filter(|it| !self.gateways.contains_key(&it.id.number));
         self.control.ended.extend(gone.map(|member| member.id));

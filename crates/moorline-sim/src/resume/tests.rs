@@ -355,9 +355,7 @@ fn a_session_that_has_ended_does_not_replace_its_successor() {
     }
 }
 
-/// A known issue: nothing keeps a room's history for a player that is away, as it is kept for a raw member that moves.
 #[test]
-#[should_panic(expected = "it has a gap")]
 fn a_dead_gateways_player_misses_nothing_while_the_copies_are_short_of_memory() {
     const BUDGET: usize = 2 << 20;
     let gaps = [0, 55].map(|percent| {

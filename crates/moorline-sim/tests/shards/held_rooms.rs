@@ -137,9 +137,8 @@ fn members_of_a_held_room_hear_one_order_and_all_that_they_are_owed() {
     });
 }
 
-/// A known issue: until the source's `Hold` has reached the log, only the room's last 200 ms or 16 KiB are spared.
+/// Its history must last until the source's `Hold` has reached the log.
 #[test]
-#[should_panic(expected = "it has lost its place")]
 fn a_member_moves_over_a_slow_link_while_the_leader_is_short_of_memory() {
     let endings = [0, 52].map(|percent| {
         let (mut stage, mut speaker) = (Stage::with_budget(2 << 20), Speaker::default());

@@ -3,14 +3,13 @@
 use super::{Rooms, Stripe};
 use crate::cluster::Cluster;
 use crate::endpoint::Operation;
-use crate::memory::budget::Mark;
 use crate::shards::STRIPES;
 use crate::shards::links::ping;
 use crate::shards::rooms::Loss;
 use crate::shards::seat::{Handle, Turn};
 use crate::{Endpoint, Instant, MILLISECOND, Member, Micros, SECOND};
 use moorline_log::ledger::{Command, HistoryLimits};
-use moorline_log::{Id, RoomId};
+use moorline_log::{Budget, Id, Memory, RoomId};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -44,6 +43,21 @@ pub(crate) struct Figures {
     pub members_lost: u64,
 }
 
+/// What the gateway's nodes hold together.
+#[derive(Default)]
+pub(crate) struct Tally {
+    all: AtomicUsize,
+    owed: AtomicUsize,
+}
+
+impl Tally {
+    /// Changes one node's part, and returns the others'.
+    fn replace(&self, last: Memory, new: Memory) -> Memory {
+        let replace = |sum: &AtomicUsize, last, new: usize| sum.fetch_add(new.wrapping_sub(last), Relaxed) - last;
+        Memory { all: replace(&self.all, last.all, new.all), owed: replace(&self.owed, last.owed, new.owed) }
+    }
+}
+
 impl Stripe {
     /// `slack` is how much longer than usual an answer may take, since the links are slow.
     pub fn tick(&mut self, cluster: Option<&Cluster>, slack: Micros) {
@@ -64,16 +78,20 @@ impl Stripe {
     }
 
     /// After each tick's flush, in which the node weighs itself.
-    /// `all` is what the gateway's nodes hold together.
-    pub fn count_memory(&mut self, endpoint: &Endpoint, all: &AtomicUsize) {
-        let held = self.node.bytes_held();
-        let last = std::mem::replace(&mut self.held, held);
-        let others = all.fetch_add(held.wrapping_sub(last), Relaxed) - last;
-        // History yields before anything else does. A busy node may have what the others leave.
-        let pressure = Mark::Pressure.of(endpoint.config().memory_budget) as usize;
-        let budget = if endpoint.is_under_pressure() { pressure / 8 } else { pressure / 2 };
-        self.node.set_budget(budget.saturating_sub(others).max(budget / STRIPES));
-        self.rooms.charge.resize(held + self.rooms.backlog_cost);
+    pub fn count_memory(&mut self, endpoint: &Endpoint, tally: &Tally) {
+        let held = self.node.memory();
+        let others = tally.replace(std::mem::replace(&mut self.held, held), held);
+        self.rooms.charge.resize(held.all + self.rooms.backlog_cost);
+        // Old history yields before anything else does. But a member is reset for what it needs, so that may take half of what
+        // all else leaves.
+        let budget = endpoint.config().memory_budget as usize;
+        let old = if endpoint.is_under_pressure() { budget / 16 } else { budget / 4 };
+        let rest = (endpoint.held() as usize).saturating_sub(others.all + held.all);
+        let needed = (budget.saturating_sub(rest) / 2).max(old);
+        // A busy node may have what the others leave.
+        let share = |of: usize, others: usize| of.saturating_sub(others).max(of / STRIPES);
+        let (recent, owed) = (share(needed, others.all), share(needed, others.owed));
+        self.node.set_budget(Budget { old: share(old, others.all), recent, owed });
         self.rooms.figures.unconfirmed = self.rooms.unconfirmed as u64;
     }
 

@@ -444,9 +444,10 @@ impl Run {
         }
         self.scene.run_for(8 * SECOND)?;
         let mut left = [Metric::ClusterGroups, Metric::HeldBytes].map(|it| self.scene.count(it));
-        let in_logs = Vec::from_iter(self.scene.gateways.iter().map(|&it| self.scene.site.cluster(it).bytes_in_logs()));
+        let clusters = || self.scene.gateways.iter().map(|&it| self.scene.site.cluster(it));
+        let in_logs = Vec::from_iter(clusters().map(|it| it.footprint_of_logs()));
         demand!(in_logs.iter().all(|&bytes| bytes <= TABLES_MAX), "group leak", "empty logs hold {in_logs:?} bytes");
-        left[1] = left[1].abs_diff(in_logs.iter().sum());
+        left[1] = left[1].abs_diff(clusters().map(|it| it.bytes_in_logs()).sum());
         demand!(left == [0; 2], "group leak", "these groups and bytes are left: {left:?}");
         let holder = self.scene.gateways.iter().find(|&&host| !self.scene.site.cluster(host).logs_kept().is_empty());
         demand!(holder.is_none(), "group leak", "{holder:?} still has a copy of a log");

@@ -1,6 +1,7 @@
 //! Raw members through faults that last for many seconds. They cannot resume, so no reset may be needless.
 
-use crate::stage::Stage;
+use crate::slow_members::Speaker;
+use crate::stage::{Player, Stage};
 use moorline_core::Metric;
 use moorline_core::rooms::ledger::Command;
 use moorline_sim::world::{MS, SECOND};
@@ -83,4 +84,57 @@ fn what_waits_in_a_link_counts_against_the_budget() {
     stage.run(1500 * MS);
     let in_logs = stage.site.cluster(stage.gateways[1]).bytes_in_logs();
     assert!(stage.endpoint(1).total(Metric::HeldBytes) > in_logs + 250_000);
+}
+
+/// The percentage of each budget that others hold, and what the room says in a second. Its 20 s are more than history may take,
+/// and less than half of what the others leave.
+const SHORTAGES: [(usize, usize); 2] = [(0, 600_000), (55, 300_000)];
+
+fn stage_with_others_holding(percent: usize) -> (Stage, [Player; 2]) {
+    let mut stage = Stage::new();
+    let players = [stage.member(1), stage.member(0)];
+    (0..3).for_each(|gateway| stage.occupy(gateway, percent));
+    (stage, players)
+}
+
+#[test]
+fn a_paused_gateways_listener_misses_nothing_of_a_loud_room_while_the_copies_are_short_of_memory() {
+    for (percent, rate) in SHORTAGES {
+        let (mut stage, [_, listener]) = stage_with_others_holding(percent);
+        stage.pause_leader(true);
+        let mut speaker = Speaker::default();
+        speaker.speak(&mut stage, rate, 20 * SECOND);
+        stage.pause_leader(false);
+        stage.run(10 * SECOND);
+        assert_eq!((listener.heard().len(), listener.ending()), (20 * rate, None), "beside {percent}%");
+    }
+}
+
+#[test]
+fn nor_does_a_member_whose_move_is_slow() {
+    let (mut stage, [mover, _]) = stage_with_others_holding(52);
+    let other = stage.endpoint(0).cluster_group(stage.room + 1);
+    stage.connect(0).join(other.clone());
+    crate::moved_members::pause_target_of(&mut stage, &mover);
+    for _ in 0..18 {
+        other.publish(&[b'.'; 400_000]).unwrap();
+        stage.group(0).publish(&[b'.'; 200_000]).unwrap();
+        stage.run(SECOND);
+    }
+    stage.site.world[stage.gateways[2]].paused = false;
+    stage.run(20 * SECOND);
+    assert_eq!(stage.count(Metric::ClusterMovesAdopted), 1);
+    assert_eq!((mover.heard().len(), mover.ending()), (18 * 200_000, None));
+}
+
+#[test]
+fn what_a_paused_gateway_has_missed_never_passes_a_copys_budget() {
+    let (mut stage, [speaker, _]) = stage_with_others_holding(50);
+    stage.pause_leader(true);
+    let mut loud = Speaker::default();
+    for _ in 0..100 {
+        loud.speak(&mut stage, 2_000_000, 250 * MS);
+        (1..3).for_each(|it| assert!(stage.endpoint(it).total(Metric::HeldBytes) < Stage::BUDGET as u64));
+    }
+    assert!(speaker.heard().len() > 45_000_000, "the room has waited");
 }
