@@ -64,6 +64,10 @@ A refusal now suspends the deadlines of a clean path. We first counted it as har
 
 So these runs show that quinn's connections survive the refusals, and not that they were needed.
 
+**A refusal's own gaps were blamed on the peer**, as [a tester found](record-under-overload.md#finds): 13 of 40 uploaders behind a receive rate were ended. Counting each refusal as a drop of the worker's would excuse every peer
+that leaves gaps on purpose, since those are refused too. So a refusal excuses only its own connection, and only while that has bytes which wait for us.
+The same tester's quinn closes that never came are quinn's doing: 0.11 holds a close behind a full congestion window while it has data to send.
+
 ## Bytes that the application leaves
 
 They still end connections once the budget is spent, and that is a limit. A stream's first window is promised before anything is known of its reader, and credit cannot be taken back.

@@ -8,7 +8,7 @@ use super::receive::has_frame;
 use super::{Connection, Context};
 use crate::memory::budget::FLOOR;
 use crate::wire::Frame;
-use crate::{Metric, StreamId};
+use crate::{Instant, Metric, Micros, StreamId};
 
 /// So much may always wait. With its buffers' spare room that stays within the floor.
 const BACKLOG_FREE: u64 = FLOOR / 2;
@@ -45,6 +45,11 @@ impl Connection {
         cx.verdict == Verdict::Refused
     }
 
+    /// Whether its gaps may be those that a refusal has left.
+    pub fn was_held_back_within(&self, span: Micros, now: Instant) -> bool {
+        self.space.received.held_back_at().is_some_and(|at| now - at < span)
+    }
+
     /// Follows a packet that had a verdict. Returns whether it was refused.
     #[cold]
     pub(super) fn end_verdict(&mut self, cx: &mut Context, number: u64, frames: &[u8]) -> bool {
@@ -52,6 +57,10 @@ impl Connection {
         if is_refused {
             cx.metrics.count(Metric::DroppedOverload);
             self.tap.iter_mut().for_each(|tap| tap.on_refused(number));
+            // A peer that only leaves gaps is refused too, and must not be excused by that.
+            if self.streams.unoffered() > 0 {
+                self.space.received.note_held_back(cx.now);
+            }
             // A copy of the packet can be applied again, unless that would repeat a datagram (P3).
             if has_frame(frames, |frame| matches!(frame, Frame::Datagram(_))) {
                 self.space.received.forget_through(number);

@@ -159,9 +159,8 @@ fn a_copy_of_a_refused_packet_repeats_no_datagram() {
     assert_eq!(server.log().datagrams, Vec::from_iter((1..20).map(|kb| vec![kb])));
 }
 
-/// A known issue. The path loses nothing and the reader takes all, so every gap is one that a refusal has left.
+/// The path loses nothing and the reader takes all, so every gap is one that a refusal has left.
 #[test]
-#[should_panic(expected = "its own backlog has ended some")]
 fn uploads_that_wait_for_a_receive_rate_lose_no_stream() {
     let overflows = [(200_000, 1, 8), (1 << 20, 40, 4)].map(|(budget, connections, streams)| {
         let mut world = World::pair(|config| config.memory_budget = budget);

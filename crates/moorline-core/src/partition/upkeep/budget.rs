@@ -6,7 +6,7 @@
 
 use super::census::Lateness;
 use super::sharing;
-use super::slow_peers::{SlowPeers, patience};
+use super::slow_peers::{SlowPeers, is_held_back, patience};
 use crate::connection::{Connection, Held};
 use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
@@ -234,11 +234,12 @@ impl Partition {
         let is_dropping = std::mem::replace(&mut watch.drops, drops) != drops;
         let slots: BTreeSet<_> = watch.slow_peers.slots().chain(watch.holders.iter().copied()).collect();
         let connections = slots.iter().filter_map(|&slot| self.connections.get(slot));
-        watch.slow_peers.review(connections.map(|it| (it, self.connections.inspect(it.key))), is_dropping);
+        watch.slow_peers.review(connections.map(|it| (it, self.connections.inspect(it.key))), is_dropping, self.cx.now);
         if is_dropping {
             watch.dropped_at = self.cx.now;
         }
-        let calm = self.cx.now - watch.dropped_at;
+        let now = self.cx.now;
+        let is_calm = |it: &Connection| now - watch.dropped_at >= patience(it) && !is_held_back(it, now);
         let stopped = |connection: &Connection, why| watch.slow_peers.has_stopped(connection, why).then_some(why);
         let since_stall = self.cx.now - self.cx.resumed_at;
         self.evict_above(Mark::EvictStopped, &watch.holders, |connection| {
@@ -247,7 +248,7 @@ impl Partition {
             let has_aged = since_stall >= patience(connection) && watch.slow_peers.was_heard(connection);
             [
                 has_aged.then_some(Held::WithoutCredit { for_ms }),
-                (has_aged && calm >= patience(connection)).then_some(Held::BehindOldGap { for_ms }),
+                (has_aged && is_calm(connection)).then_some(Held::BehindOldGap { for_ms }),
                 stopped(connection, Held::ForReader),
                 stopped(connection, Held::BehindGaps),
             ]

@@ -1,6 +1,6 @@
 //! Which of a partition's memory counts when streams are ended, and which when newcomers are refused.
 
-use super::slow_peers::patience;
+use super::slow_peers::{is_held_back, patience};
 use crate::connection::Connection;
 use crate::endpoint::lock;
 use crate::memory::budget::{FLOOR, Mark};
@@ -24,7 +24,7 @@ pub(super) struct Lateness {
 impl Lateness {
     /// A peer needs some round trips to make up for it.
     pub fn affects(&self, connection: &Connection, now: Instant) -> bool {
-        self.at > Instant::default() && now - self.at < patience(connection)
+        self.at > Instant::default() && now - self.at < patience(connection) || is_held_back(connection, now)
     }
 }
 

@@ -8,7 +8,7 @@ use crate::connection::{Connection, Held};
 use crate::endpoint::Key;
 use crate::group::Inspection;
 use crate::memory::budget::FLOOR;
-use crate::{Micros, SECOND};
+use crate::{Instant, Micros, SECOND};
 use std::collections::BTreeMap;
 
 /// One packet. A reader that takes this much in its patience is reading, however long its queue.
@@ -23,6 +23,11 @@ const JUDGED: [Held; 3] = [Held::ForReader, Held::BehindGaps, Held::Unread];
 
 pub(super) fn patience(connection: &Connection) -> Micros {
     connection.patience().clamp(PATIENCE_MIN, PATIENCE_MAX)
+}
+
+/// Whether we have lately refused its packets for a backlog of our own.
+pub(super) fn is_held_back(connection: &Connection, now: Instant) -> bool {
+    connection.was_held_back_within(patience(connection), now)
 }
 
 fn strikes_max(connection: &Connection, why: Held) -> u8 {
@@ -56,9 +61,14 @@ pub(super) struct SlowPeers(BTreeMap<u32, Peer>);
 
 impl SlowPeers {
     /// Takes the connections above the floor, and those that are watched. While we drop packets, senders are excused.
-    pub fn review<'a>(&mut self, connections: impl Iterator<Item = (&'a Connection, Inspection)>, is_dropping: bool) {
+    pub fn review<'a>(
+        &mut self,
+        connections: impl Iterator<Item = (&'a Connection, Inspection)>,
+        is_dropping: bool,
+        now: Instant,
+    ) {
         let review = |(connection, inspection): (&Connection, Inspection)| {
-            let last = self.peer(connection);
+            let (last, is_dropping) = (self.peer(connection), is_dropping || is_held_back(connection, now));
             // Its progress may lie in the datagrams that wait for its turn.
             let has_had_turn = inspection == Inspection::Heard || last.is_some_and(|it| it.inspection != inspection);
             let watches = std::array::from_fn(|index| {
