@@ -11,7 +11,7 @@ use moorline_core::{Instant, StreamId};
 use std::collections::BTreeMap;
 
 const WINDOWS_MAX: u64 = 3;
-/// What may be accepted beyond the window, as `docs/limits.md` has it.
+/// What may be accepted beyond the window, as the manual's `bounds.md` has it.
 const BEYOND_WINDOW: u64 = 12_000;
 /// P5: messages and higher priorities leave the others about an eighth.
 const FAIR_SHARE: u64 = 8;

@@ -75,7 +75,7 @@ impl Scene {
         }
     }
 
-    /// How far behind a member that has stopped may be, as `docs/limits.md` has it.
+    /// How far behind a member that has stopped may be, as the manual's `bounds.md` has it.
     pub fn bound_if_stopped(&self) -> u64 {
         match self.percent_held {
             75.. => 1 << 10,

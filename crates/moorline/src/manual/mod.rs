@@ -1,5 +1,8 @@
 //! Chapters on how the calls work together. The manual in `docs/` comes first.
 
+#[doc = include_str!("bounds.md")]
+pub mod bounds {}
+
 #[doc = include_str!("drains.md")]
 pub mod drains {}
 
