@@ -25,19 +25,11 @@ pub(super) struct Coalescing {
     last_rest: Instant,
     rests: u64,
     gathered: u64,
-    /// The most flows that have waited at once since the last rest, beside one that is over its allowance.
-    beside_bulk: Option<u64>,
 }
 
 impl Coalescing {
-    /// A transfer's many datagrams are one thing, since its next window waits for the pause too. So flows count in their place.
-    pub fn note_bulk_among(&mut self, flows: usize) {
-        self.beside_bulk = self.beside_bulk.max(Some(flows as u64));
-    }
-
     /// Chooses the rest after `worked` microseconds that dealt with `gathered` datagrams.
     pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
-        let gathered = self.beside_bulk.take().map_or(gathered, |flows| flows.min(gathered));
         // Between two bursts, a pause would be followed by a sleep, and so wake the worker twice.
         let rested = (now - std::mem::replace(&mut self.last_rest, now)).saturating_sub(worked);
         let is_lull = gathered == 0 || (gathered == 1 && rested > 2 * SLICE);
@@ -106,19 +98,6 @@ mod tests {
     #[test]
     fn a_peer_that_waits_for_each_answer_is_hardly_ever_paused() {
         assert!(pause_share(&mut Coalescing::default(), &mut Instant(0), 50, 1, 10_000) < 0.005);
-    }
-
-    #[test]
-    fn a_lone_transfer_is_hardly_ever_paused_and_many_are() {
-        let pauses = |flows| {
-            let mut coalescing = Coalescing::default();
-            let is_pause = |round: &u64| {
-                coalescing.note_bulk_among(flows);
-                matches!(coalescing.rest(Instant(50 * round), 10, 40, 10_000), Rest::Pause(_))
-            };
-            (0..100_000).filter(is_pause).count()
-        };
-        assert!(pauses(1) < 500 && pauses(5) > 99_000);
     }
 
     #[test]
