@@ -16,7 +16,9 @@ pub(crate) enum Admitted {
     Writable(StreamId),
     /// Its group should be told.
     Supplier(Supplier),
-    /// Its backlog moved on, or its writer on another thread was woken.
+    /// Its writer on another thread was woken.
+    Writer,
+    /// Its backlog moved on.
     Served,
 }
 
@@ -102,7 +104,10 @@ impl Streams {
                 }
                 _ if closing => {}
                 Feed::Handler => return Admitted::Writable(id),
-                Feed::Writer => send.writer().into_iter().for_each(|writer| writer.wake()),
+                Feed::Writer => {
+                    send.writer().into_iter().for_each(|writer| writer.wake());
+                    return Admitted::Writer;
+                }
             }
             Admitted::Served
         }))
