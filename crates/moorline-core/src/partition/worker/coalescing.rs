@@ -5,7 +5,7 @@
 //! each answer also wakes it often, and a pause would only slow that peer down. So pauses must
 //! prove that they gather more than one thing at a time.
 
-use crate::partition::tuning::{CYCLE, HEAVY_ROUND, PAUSE_SAMPLE, SLICE};
+use crate::partition::tuning::{HEAVY_ROUND, PAUSE_SAMPLE, SLICE};
 use crate::{Instant, Micros};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +18,8 @@ pub(super) enum Rest {
 
 #[derive(Debug, Default)]
 pub(super) struct Coalescing {
+    /// What work and pause together should not pass.
+    cycle: Micros,
     pausing: bool,
     is_tentative: bool,
     next_attempt: Instant,
@@ -28,6 +30,10 @@ pub(super) struct Coalescing {
 }
 
 impl Coalescing {
+    pub fn new(cycle: Micros) -> Self {
+        Self { cycle, ..Self::default() }
+    }
+
     /// Chooses the rest after `worked` microseconds that dealt with `gathered` datagrams.
     pub fn rest(&mut self, now: Instant, worked: Micros, gathered: u64, connections: u64) -> Rest {
         // Between two bursts, a pause would be followed by a sleep, and so wake the worker twice.
@@ -39,7 +45,7 @@ impl Coalescing {
             self.choose(now, connections);
             (self.window_start, self.rests, self.gathered) = (now, 0, 0);
         }
-        match SLICE.min(CYCLE.saturating_sub(worked)) {
+        match SLICE.min(self.cycle.saturating_sub(worked)) {
             _ if !self.pausing || is_lull => Rest::Sleep,
             // A shorter pause saves less than it costs.
             pause if pause >= SLICE / 5 => Rest::Pause(pause),
@@ -66,6 +72,7 @@ impl Coalescing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::partition::tuning::CYCLE;
 
     /// The share of rests that are pauses, when a sleep lasts `gap` and a pause gathers `per_pause`.
     fn pause_share(
@@ -90,19 +97,19 @@ mod tests {
 
     #[test]
     fn a_crowd_is_batched_until_it_goes_quiet() {
-        let (mut coalescing, mut now) = (Coalescing::default(), Instant(0));
+        let (mut coalescing, mut now) = (Coalescing::new(CYCLE), Instant(0));
         assert!(pause_share(&mut coalescing, &mut now, 50, 10, 10_000) > 0.99);
         assert!(pause_share(&mut coalescing, &mut now, 2_000, 0, 10_000) < 0.001);
     }
 
     #[test]
     fn a_peer_that_waits_for_each_answer_is_hardly_ever_paused() {
-        assert!(pause_share(&mut Coalescing::default(), &mut Instant(0), 50, 1, 10_000) < 0.005);
+        assert!(pause_share(&mut Coalescing::new(CYCLE), &mut Instant(0), 50, 1, 10_000) < 0.005);
     }
 
     #[test]
     fn a_lull_is_slept_through_and_the_next_burst_is_batched_at_once() {
-        let (mut coalescing, mut now) = (Coalescing::default(), Instant(0));
+        let (mut coalescing, mut now) = (Coalescing::new(CYCLE), Instant(0));
         pause_share(&mut coalescing, &mut now, 50, 10, 10_000);
         assert_eq!(coalescing.rest(now, 10, 0, 10_000), Rest::Sleep);
         assert_eq!(coalescing.rest(now + 5_000, 10, 1, 10_000), Rest::Sleep);
@@ -111,6 +118,6 @@ mod tests {
 
     #[test]
     fn a_few_connections_are_never_paused() {
-        assert_eq!(pause_share(&mut Coalescing::default(), &mut Instant(0), 50, 10, 3), 0.0);
+        assert_eq!(pause_share(&mut Coalescing::new(CYCLE), &mut Instant(0), 50, 10, 3), 0.0);
     }
 }
