@@ -2,7 +2,7 @@
 
 use crate::message::Claim;
 use crate::sightings::{Sighting, Sightings};
-use crate::state::{Holder, State, Step, are_copies};
+use crate::state::{Admission, Holder, State, are_copies};
 use moorline_log::{Id, Member, Micros, State::Up};
 
 /// A holder that is still heard after this long has not merely been restarted, and one that is silent for as long is not
@@ -10,7 +10,7 @@ use moorline_log::{Id, Member, Micros, State::Up};
 const IN_USE_AFTER: Micros = 2_000_000;
 
 pub enum Verdict {
-    Admit(Step),
+    Admit(Admission),
     /// It is in already, is out for good, or must wait.
     Nothing,
     NumberInUse,
@@ -64,7 +64,7 @@ pub fn judge(state: &State, sightings: &Sightings, Sighting { process, beat, wai
 
     let id = Id { number, process: process.run };
     let zone = zone_of(state, &beat.zone);
-    Verdict::Admit(Step::Admit {
+    Verdict::Admit(Admission {
         holder: Holder { process: *process, zone: beat.zone.clone() },
         member: Member { id, since: 0, zone, address: process.address, lease_s: beat.lease_s, state: Up },
         next_number: if own.is_some() {

@@ -6,7 +6,7 @@ use crate::operator::Refusal;
 use crate::raft::{Group, Lead, VoterChange};
 use crate::repairs::Repairs;
 use crate::sightings::{Sighting, Sightings, TICK};
-use crate::state::{DiskId, Ending, Holder, State, Step};
+use crate::state::{Admission, DiskId, Ending, Holder, State, Step};
 use crate::{lock, voters};
 use moorline_log::{Micros, Planner, State::Up};
 use std::cell::LazyCell;
@@ -73,12 +73,19 @@ async fn plan(node: &Node, group: &Group) {
 
 /// The leader first, so that a founder gets the first number.
 fn admit(state: &State, sightings: &Sightings, own_run: u64) -> Option<Step> {
-    sightings.get(own_run).into_iter().chain(sightings.heard()).find_map(|sighting| {
-        match admission::judge(state, sightings, sighting) {
-            Verdict::Admit(step) => Some(step),
-            _ => None,
+    let (mut next, mut admissions) = (state.clone(), Vec::<Admission>::new());
+    for sighting in sightings.get(own_run).into_iter().chain(sightings.heard()) {
+        let Verdict::Admit(new) = admission::judge(&next, sightings, sighting) else { continue };
+        // A log names a process by its number and the version that admitted it, and every process gets a plan that lists it.
+        let is_rival = |it: &Admission| {
+            it.member.id.number == new.member.id.number || it.holder.process.disk == new.holder.process.disk
+        };
+        if !admissions.iter().any(is_rival) {
+            next.admit(state.version() + 1, new.clone());
+            admissions.push(new);
         }
-    })
+    }
+    (!admissions.is_empty()).then_some(Step::Admit(admissions))
 }
 
 /// A voter's process stays until the others can do without it.
@@ -118,7 +125,11 @@ fn place(planner: &mut Planner, state: &State, sightings: &Sightings) -> Option<
 
 fn log(before: &State, step: &Step) {
     match step {
-        Step::Admit { member, .. } => tracing::info!("gateway {} at {} is admitted", member.id.number, member.address),
+        Step::Admit(admissions) => {
+            for Admission { member, .. } in admissions {
+                tracing::info!("gateway {} at {} is admitted", member.id.number, member.address);
+            }
+        }
         Step::End(numbers, _) => numbers.iter().for_each(|number| tracing::info!("gateway {number} has left")),
         Step::Plan(change) => {
             for member in

@@ -136,13 +136,17 @@ impl Roster {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
     Plan(Change),
-    /// It replaces any other process with the number or the disk.
-    Admit {
-        holder: Holder,
-        member: Member,
-        next_number: u16,
-    },
+    /// All that wait, since each version is news for every gateway.
+    Admit(Vec<Admission>),
     End(Vec<u16>, Ending),
+}
+
+/// It replaces any other process with the number or the disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub holder: Holder,
+    pub member: Member,
+    pub next_number: u16,
 }
 
 /// An entry of the log. It does nothing unless the state is still the one that it was made for.
@@ -198,17 +202,9 @@ impl State {
         }
         let change = match step {
             Step::Plan(change) => change,
-            Step::Admit { holder, member, next_number } => {
-                let (roster, Process { disk, run, .. }) = (self.change_roster(version), holder.process);
-                let is_replaced = |(&number, old): (&u16, &Holder)| {
-                    (old.process.run != run && (number == member.id.number || old.process.disk == disk))
-                        .then_some(number)
-                };
-                let replaced = Vec::from_iter(roster.holders.iter().filter_map(is_replaced));
-                let ended = replaced.into_iter().filter_map(|number| roster.end(number, Ending::Replaced)).collect();
-                roster.holders.insert(member.id.number, holder);
-                roster.next_number = next_number;
-                Change { ended, members: vec![member], ..Change::default() }
+            Step::Admit(admissions) => {
+                admissions.into_iter().for_each(|it| self.admit(version, it));
+                Change::default()
             }
             Step::End(numbers, how) => {
                 let roster = self.change_roster(version);
@@ -220,6 +216,18 @@ impl State {
         };
         Arc::make_mut(&mut self.plan).apply(version, &change);
         true
+    }
+
+    pub fn admit(&mut self, version: u64, Admission { holder, member, next_number }: Admission) {
+        let (roster, Process { disk, run, .. }) = (self.change_roster(version), holder.process);
+        let is_replaced = |(&number, old): (&u16, &Holder)| {
+            (old.process.run != run && (number == member.id.number || old.process.disk == disk)).then_some(number)
+        };
+        let replaced = Vec::from_iter(roster.holders.iter().filter_map(is_replaced));
+        let ended = replaced.into_iter().filter_map(|number| roster.end(number, Ending::Replaced)).collect();
+        roster.holders.insert(member.id.number, holder);
+        roster.next_number = next_number;
+        Arc::make_mut(&mut self.plan).apply(version, &Change { ended, members: vec![member], ..Change::default() });
     }
 
     pub fn set_voters(&mut self, version: u64, voters: Vec<DiskId>) {

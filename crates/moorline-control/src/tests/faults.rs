@@ -200,6 +200,17 @@ fn voters_with_slow_disks_elect_a_leader() {
     }
 }
 
+/// Each plan is news for all, so a plan for each admission costs the square of the cluster's size.
+#[test]
+fn gateways_that_start_together_are_admitted_together() {
+    let mut world = World::cluster(24);
+    world.machines.iter().for_each(|it| it.sync_ms.store(20, Relaxed));
+    world.all().into_iter().for_each(|it| world.start(it));
+    world.settle(20_000);
+    let versions = std::collections::BTreeSet::from_iter(world.plan().members.values().map(|it| it.since));
+    assert!(versions.len() <= 8, "{versions:?}");
+}
+
 #[test]
 fn a_dead_voter_is_replaced_so_that_two_more_may_die() {
     let mut world = World::cluster(7);

@@ -5,7 +5,7 @@
 //! signs a question for one process only, so nobody on the path can have it served by two.
 
 use super::Network;
-use super::datagram::{DATAGRAM_MAX, Header, Keys, Kind, Token, VERSION};
+use super::datagram::{BODY_MAX, DATAGRAM_MAX, Header, Keys, Kind, Token, VERSION};
 use super::pieces::{self, Pieces};
 use crate::lock;
 use moorline_core::keys::FleetKeys;
@@ -23,6 +23,8 @@ const TOKEN_LIFE: Duration = Duration::from_secs(3);
 const REMEMBERED_FOR: Duration = Duration::from_secs(6);
 const FIRST_REPEAT: Duration = Duration::from_millis(30);
 const REPEAT_MAX: Duration = Duration::from_millis(120);
+/// A long question waits so much longer. A plan goes to all gateways at once, and their answers wait until all have had it.
+const PER_PIECE: Duration = Duration::from_millis(2);
 /// To a peer that has let a question run out of time. It may be short of CPU, and repeats would keep it so.
 const SLOW_REPEAT: Duration = Duration::from_millis(450);
 
@@ -133,13 +135,14 @@ impl Rpc {
         lock(&self.exchanges).asked.insert(open.1, Asked { to, answer: Pieces::default(), outcome });
         let tag = lock(&self.keys).minting();
         let header = Header { tag, version: VERSION, kind: Kind::Question, id: open.1, token, piece: 0, pieces: 0 };
+        let pause_min = PER_PIECE * (question.len() / BODY_MAX) as u32;
         let (mut pause, mut sent) = (FIRST_REPEAT, None::<Instant>);
         loop {
             if sent.is_none_or(|at| at.elapsed() >= SLOW_REPEAT || !lock(&self.exchanges).slow.contains_key(&to)) {
                 self.send(to, header, question);
                 sent = Some(Instant::now());
             }
-            if let Ok(outcome) = timeout(pause, &mut ended).await {
+            if let Ok(outcome) = timeout(pause + pause_min, &mut ended).await {
                 return outcome.expect("only its asker drops a question");
             }
             pause = REPEAT_MAX.min(2 * pause);
