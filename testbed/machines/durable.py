@@ -25,7 +25,7 @@ class Witness:
         self.began, self.end = time.monotonic(), time.monotonic() + float(seconds)
         self.ports = itertools.count(FIRST_PORT)
         self.admitted: dict[int, str] = {}
-        self.removing: set[int] = set()
+        self.in_doubt: set[int] = set()
         self.removed: set[int] = set()
         self.broken: set[str] = set()
         self.cluster = self.status()["cluster"]
@@ -56,14 +56,19 @@ class Witness:
     def write(self) -> None:
         while time.monotonic() < self.end:
             if (number := self.admit()) and number % 8:
-                self.removing.add(number)
-                while time.monotonic() < self.end:
-                    answer = self.order("remove", str(number), "--cluster", self.cluster)
-                    if answer.returncode == 0:
-                        self.removed.add(number)
-                    if answer.returncode == 0 or "has no gateway" in answer.stderr:
-                        break
-                    time.sleep(0.05)
+                self.remove(number)
+
+    def remove(self, number: int) -> None:
+        while time.monotonic() < self.end:
+            answer = self.order("remove", str(number), "--cluster", self.cluster)
+            if answer.returncode == 0:
+                return self.removed.add(number)
+            if "has no gateway" in answer.stderr:
+                return None
+            if "is running" not in answer.stderr and "hears no leader" not in answer.stderr:
+                self.in_doubt.add(number)
+            time.sleep(0.05)
+        return None
 
     def read(self) -> None:
         """A status may be stale, so the changes are looked for in the last."""
@@ -80,7 +85,8 @@ class Witness:
             if seen.setdefault(status["version"], members) != members or status["cluster"] != self.cluster:
                 self.broken.add(f"two plans have version {status['version']}")
         last = seen[max(seen)]
-        self.broken |= {f"{it} was admitted, and is gone" for it in self.admitted.keys() - self.removing - last}
+        kept = self.admitted.keys() - self.removed - self.in_doubt
+        self.broken |= {f"{it} was admitted, and is gone" for it in kept - last}
         self.broken |= {f"{it} was removed, and is back" for it in self.removed & last}
         if time.monotonic() - led_at > 3:
             self.broken.add("the cluster has no leader at the end")
