@@ -162,7 +162,7 @@ def print_waits(verdict: check.Verdict, scenes: list[Scene], gateways: int) -> N
     waits = []
     for member in verdict.members.values():
         for at, kind, rest in member.events:
-            if kind == "heard" and (sender := verdict.members.get(int(rest[0]))):
+            if kind == "heard" and (sender := verdict.members.get(int(rest[0]))) and int(rest[1]) < len(sender.said):
                 said = sender.said[int(rest[1])][0]
                 if said > max(member.entered, sender.entered):
                     waits.append((said, (at - said) / 1000, gateway_of(member), gateway_of(sender)))
