@@ -25,13 +25,13 @@ would then bind the queues of a real card. Now traffic on loopback never does. T
 
 **Routing rules on addresses, devices and marks are allowed**, since the kernel is asked for each prefix's route. Clouds set such rules for a second card. Those on ports, users or traffic classes are not followed, and nor is a second next hop.
 
-**A strict reverse-path filter costs only the receiving.** A loose one is systemd's default, and passes everything on a host with a default route.
+**A strict reverse-path filter costs only the receiving.** A loose one is systemd's default, and passes everything on a host with a default route and no null route.
 
 **Another ingress program costs only the receiving too.** Ours attaches last, so one that was there first still sees every packet. But telling our own predecessor's from a stranger's takes `CAP_SYS_ADMIN`, and two gateways that each moved behind the other would never settle.
 
-**The rings are on trial.** No real card has been tried, and a default must not be able to silence a gateway. The proof at the start shows only that a frame leaves the device. So the workers count frames and acknowledged packets, and
+**The rings are on trial.** No real card has been tried, and a default must not be able to silence a gateway. The proof at the start shows only that a frame leaves the device. So the workers count each device's frames, and ACKs from beyond it, and
 two reviews with 16 frames and no ACK put the rings away for ten minutes. After three answered seconds the trial ends: silence is then an outage, and a gateway that fell back to sockets would be overloaded as it ended.
-ACKs for what the sockets sent, such as a cluster's links on another device, can hide a failure. On a host where frames never arrive, phones stall for 2 to 3 s every ten minutes, and the log says to choose sockets.
+On a host where frames never arrive, phones stall for 2 to 3 s every ten minutes, and the log says to choose sockets.
 
 ## Checks
 
@@ -46,3 +46,12 @@ ACKs for what the sockets sent, such as a cluster's links on another device, can
 Each change was made while the gateway ran, and the phones' promises held throughout. IPVS was not tried. Take-overs from 0.2.1 and back passed under 200 phones, with its `udp` and its `xdp-both`.
 
 The six scripts of [real hosts](real-hosts.md) were run again on this build, the VRF and the bond on 6.12. None shows its fault.
+
+## What a tester found
+
+| Hole in the first form | Now |
+|---|---|
+| The trial counted all of a worker's ACKs. One peer on loopback passed it, and the gateway was then mute to all others for good. We had known, and had thought of only a cluster's links | The loop reports the route of one ACK in each round. It counts for that route's device, unless the socket has sent that peer bulk within a second. A sample can only err toward sockets |
+| `ip xfrm policy setdefault in block` is no policy, so it was passed by | It is asked for |
+| A rule ahead of the local table, or a null route with a loose reverse-path filter, refuses a source. The ring still took its packets | Sockets receive on such a host |
+| A `pfifo`'s limit | It counts as a rule, since only a person sets one |

@@ -80,6 +80,8 @@ fn each_rule_that_appears_sends_it_back_to_the_sockets_until_that_is_gone() {
         (&*format!("{chain} input priority 0; }}'; nft add rule inet t c counter"), "nft flush ruleset", "nftables"),
         (&format!("{chain} forward priority 0; policy drop; }}'"), "nft flush ruleset", "nftables"),
         ("ip xfrm policy add dst 192.0.2.7 dir out action block", "ip xfrm policy flush", "IPsec"),
+        ("ip xfrm policy setdefault fwd block", "ip xfrm policy setdefault fwd accept", "blocks by default"),
+        ("tc qdisc add dev gw0 root pfifo", "tc qdisc del dev gw0 root", "qdisc pfifo"),
         ("ip rule add dport 9 table 7", "ip rule del table 7", "a routing rule"),
         ("ip rule add uidrange 7-7 table 7", "ip rule del table 7", "a routing rule"),
         ("ip route add 192.0.2.7 nexthop via 10.0.0.2 nexthop via 10.0.0.3", "ip route del 192.0.2.7", "next hops"),
@@ -139,6 +141,27 @@ fn it_only_sends_beside_a_strict_reverse_path_filter_or_without_the_right_to_rec
 }
 
 #[test]
+fn it_only_sends_while_routing_may_refuse_a_source() {
+    let cases = [
+        ("ip route add blackhole 192.0.2.7", "ip route del 192.0.2.7"),
+        ("ip rule add pref 9 to 192.0.2.7 prohibit", "ip rule del pref 9"),
+        ("ip rule add pref 5 table 9; ip rule add pref 9 table local; ip rule del pref 0", "ip rule del pref 5"),
+    ];
+    let lab = lab(Network::new(2));
+    lab.network.gateway.run("sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    for (make, remove) in cases {
+        block_on(async {
+            let (_client, connection) = lab.phone(IPV4).await;
+            await_inbox(&lab, &connection).await;
+            lab.network.gateway.run(make);
+            lab.await_sockets(&connection, [true, false]).await;
+            lab.network.gateway.run(remove);
+            await_inbox(&lab, &connection).await;
+        });
+    }
+}
+
+#[test]
 fn it_serves_on_sockets_and_says_what_it_lacks() {
     for (rights, reason) in [("-net_raw,+net_admin", "CAP_NET_RAW"), ("+bpf", "CAP_NET_ADMIN")] {
         let (site, network) = (Site::new(), Network::new(1));
@@ -150,7 +173,7 @@ fn it_serves_on_sockets_and_says_what_it_lacks() {
     }
 }
 
-/// The router takes only the hop limit that the gateway's stack has been given.
+/// The router takes only the hop limit that the gateway's stack has been given. A peer on loopback answers throughout.
 #[test]
 fn frames_that_reach_nobody_are_noticed_and_cost_no_byte() {
     let network = Network::new(1);
@@ -159,7 +182,17 @@ fn frames_that_reach_nobody_are_noticed_and_cost_no_byte() {
         "nft 'add table t; add chain t c { type filter hook input priority 0; }; add rule t c udp sport 4433 ip ttl != 99 drop'",
     );
     let lab = lab(network);
+    let tls = lab.tls();
+    let local = lab.network.gateway.enter(|| moorline::Client::builder(tls).bind("127.0.0.1:0".parse().unwrap()));
+    let local = local.unwrap();
     block_on(async {
+        let near = local.connect("127.0.0.1:4433".parse().unwrap(), "localhost").await.unwrap();
+        tokio::spawn(async move {
+            loop {
+                assert_echoes(&near).await;
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        });
         let (_client, connection) = lab.dial().await;
         let ((mut send, mut recv), mut sent) = (open(&connection, &[b"E"]).await, 0);
         while lab.metric(SENT) < 50 {
@@ -171,6 +204,27 @@ fn frames_that_reach_nobody_are_noticed_and_cost_no_byte() {
         assert_eq!(recv.recv_to_end(sent).await.unwrap(), b"x".repeat(sent));
         lab.await_log("AF_XDP seems to reach nobody");
         assert_eq!(lab.passes_sockets(&lab.dial().await.1).await, [true, true]);
+    });
+}
+
+/// Longer than a trial that fails.
+#[test]
+fn frames_that_are_answered_stay_beside_a_busier_peer_on_loopback() {
+    let lab = lab(Network::new(2));
+    let tls = lab.tls();
+    let local = lab.network.gateway.enter(|| moorline::Client::builder(tls).bind("127.0.0.1:0".parse().unwrap()));
+    let local = local.unwrap();
+    block_on(async {
+        let near = local.connect("127.0.0.1:4433".parse().unwrap(), "localhost").await.unwrap();
+        let (_client, far) = lab.phone(IPV4).await;
+        for _ in 0..100 {
+            assert_echoes(&far).await;
+            for _ in 0..10 {
+                assert_echoes(&near).await;
+            }
+            tokio::time::sleep(Duration::from_millis(40)).await;
+        }
+        assert_eq!(lab.passes_sockets(&far).await, [false, false]);
     });
 }
 

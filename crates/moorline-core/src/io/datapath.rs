@@ -78,8 +78,8 @@ pub trait Datapath {
         false
     }
 
-    /// Peers have acknowledged so many of the worker's packets in all. It is told a few times a second.
-    fn note_acknowledged(&mut self, _packets: u64) {}
+    /// A packet that was sent by this route has been acknowledged. It is told of one in each round.
+    fn note_acknowledgement(&mut self, _route: Route) {}
 
     /// Whether a transmit may hold several datagrams (GSO).
     fn can_segment(&self) -> bool {

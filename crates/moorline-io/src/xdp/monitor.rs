@@ -4,7 +4,7 @@ use super::devices::Device;
 use super::ingress::Attachments;
 use super::routes::Routes;
 use super::socket::{NO_LOCKED_MEMORY, Queue, Refusal, XdpSocket};
-use super::trial::Trial;
+use super::trial::{Evidence, Trial};
 use super::{remains, rules};
 use crate::linux::neighbours::Scope;
 use crate::linux::netlink;
@@ -13,7 +13,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -47,13 +47,18 @@ pub(super) struct View {
     /// The host leaves the choice to us, and the log has said why that is the sockets.
     pub is_on_sockets: bool,
     queues: Vec<Vec<Option<Queues>>>,
-    /// For each device: whether a socket has sent by it.
-    has_peers: Vec<AtomicBool>,
+    /// For each device, unless AF_XDP was demanded.
+    evidence: Vec<Arc<Evidence>>,
 }
 
 impl View {
     pub fn devices(&self) -> usize {
         self.queues.len()
+    }
+
+    #[inline]
+    pub fn on_trial(&self, device: usize) -> Option<&Evidence> {
+        self.evidence.get(device).map(|it| &**it).filter(|it| !it.has_passed.load(Relaxed))
     }
 
     /// Workers take a bond's members in turn, so a connection's packets stay on one link and a batch on one ring.
@@ -84,9 +89,6 @@ struct Shared {
     released: OwnedFd,
     /// Readable when a device has its first peer.
     wanted: OwnedFd,
-    /// The workers' totals.
-    frames: AtomicU64,
-    acknowledged: AtomicU64,
 }
 
 fn signal(event: &OwnedFd) {
@@ -118,10 +120,9 @@ impl Monitor {
         notifications.extend((mode == Mode::Chosen).then(netlink::subscribe_to_nftables).and_then(Result::ok));
         let event = |is_set: bool| eventfd(is_set.into(), EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let (stop, released, wanted) = (event(false)?, event(!is_taking_over)?, event(false)?);
-        let (view, newest, frames, acknowledged) = Default::default();
-        let shared =
-            Arc::new(Shared { view, newest, scope: scope.into(), stop, released, wanted, frames, acknowledged });
-        let (queues, complaints, with_peers, allowed, trial, reviews) = Default::default();
+        let (view, newest) = Default::default();
+        let shared = Arc::new(Shared { view, newest, scope: scope.into(), stop, released, wanted });
+        let (queues, complaints, allowed, trials, reviews) = Default::default();
         let mut follower = Follower {
             shared: shared.clone(),
             address,
@@ -130,9 +131,8 @@ impl Monitor {
             queues,
             ingress,
             complaints,
-            with_peers,
             allowed,
-            trial,
+            trials,
             reviews,
         };
         match mode {
@@ -150,15 +150,10 @@ impl Monitor {
 
     #[inline]
     pub fn note_peer_beyond(&self, view: &View, device: usize) {
-        if !view.has_peers[device].load(Relaxed) {
-            view.has_peers[device].store(true, Relaxed);
+        if let Some(evidence) = view.evidence.get(device).filter(|it| !it.has_peer.load(Relaxed)) {
+            evidence.has_peer.store(true, Relaxed);
             signal(&self.shared.wanted);
         }
-    }
-
-    pub fn count(&self, frames: u64, acknowledged: u64) {
-        self.shared.frames.fetch_add(frames, Relaxed);
-        self.shared.acknowledged.fetch_add(acknowledged, Relaxed);
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -190,10 +185,10 @@ struct Follower {
     ingress: Option<Attachments>,
     /// What was last logged about each device, about [`ROUTES`] and about [`INGRESS`].
     complaints: HashMap<u32, String>,
-    /// The indices of the devices that have had a peer, and of those that may have rings now.
-    with_peers: HashSet<u32>,
+    /// The indices of the devices that may have rings now.
     allowed: HashSet<u32>,
-    trial: Trial,
+    /// By their device's index.
+    trials: HashMap<u32, Trial>,
     reviews: usize,
 }
 
@@ -239,7 +234,7 @@ impl Follower {
             rustix::io::read(&shared.wanted, &mut [0; 8]).ok();
             let (is_due, cpu_before) = (Instant::now() >= next_review, cpu_time());
             if is_due {
-                self.review_trial();
+                self.review_trials();
             }
             let has_changed = self.publish(self.read_routes());
             let rest = (cpu_time() - cpu_before) * REST_RATIO;
@@ -267,20 +262,25 @@ impl Follower {
         if self.mode == Mode::Chosen {
             netlink::until_whole(rules::check_host)?;
         }
-        if self.trial.has_failed() {
-            return Err(io::Error::other("nothing that AF_XDP sent was acknowledged"));
-        }
         let scope = *self.shared.scope.lock().unwrap_or_else(PoisonError::into_inner);
         Routes::read(self.address, scope)
     }
 
-    fn review_trial(&mut self) {
-        let [frames, acknowledged] = [&self.shared.frames, &self.shared.acknowledged].map(|it| it.load(Relaxed));
-        if self.mode == Mode::Chosen && self.trial.review(frames, acknowledged) {
+    fn review_trials(&mut self) {
+        if self.trials.values_mut().map(Trial::review).filter(|&has_failed| has_failed).count() > 0 {
             tracing::warn!(
                 "AF_XDP seems to reach nobody, and rests for ten minutes. If this recurs, choose UDP sockets"
             );
         }
+    }
+
+    fn may_choose(&mut self, device: &Device) -> bool {
+        let trial = self.trials.entry(device.index).or_default();
+        let (has_peer, has_failed) = (trial.evidence.has_peer.load(Relaxed), trial.has_failed());
+        if has_failed {
+            self.complain(device.index, &io::Error::other(format!("no frame by {} was acknowledged", device.name)));
+        }
+        has_peer && !has_failed && self.is_free_of_rules(device)
     }
 
     fn is_free_of_rules(&mut self, device: &Device) -> bool {
@@ -295,20 +295,19 @@ impl Follower {
             Ok(routes) => self.complaints.retain(|&subject, _| subject != ROUTES || routes.devices.is_empty()),
             Err(error) => self.complain(ROUTES, error),
         }
-        let (routes, old) = (routes.unwrap_or_default(), self.shared.view().clone());
-        let with_peers = old.routes.devices.iter().zip(&old.has_peers).filter(|(_, has)| has.load(Relaxed));
-        self.with_peers.extend(with_peers.map(|(device, _)| device.index));
-        let (mut allowed, mut has_peers, mut queues) = (HashSet::new(), Vec::new(), Vec::new());
+        let routes = routes.unwrap_or_default();
+        let (mut allowed, mut evidence, mut queues) = (HashSet::new(), Vec::new(), Vec::new());
         for device in &routes.devices {
-            let is_wanted = self.mode == Mode::Demanded || self.with_peers.contains(&device.index);
-            let is_allowed = self.mode == Mode::Demanded || is_wanted && self.is_free_of_rules(device);
+            let is_allowed = self.mode == Mode::Demanded || self.may_choose(device);
             allowed.extend(is_allowed.then_some(device.index));
-            has_peers.push(AtomicBool::new(is_wanted));
+            evidence.extend(self.trials.get(&device.index).map(|trial| trial.evidence.clone()));
             let of_port = |port: &Device| self.queues.get(&port.index).filter(|_| is_allowed).cloned();
             queues.push(device.ports().iter().map(of_port).collect());
         }
+        // Containers' devices come and go.
+        self.trials.retain(|_, trial| trial.evidence.has_peer.load(Relaxed) || Arc::strong_count(&trial.evidence) > 1);
         let is_on_sockets = self.mode == Mode::Chosen && allowed.is_empty() && !self.complaints.is_empty();
-        let view = Arc::new(View { routes, is_on_sockets, queues, has_peers });
+        let view = Arc::new(View { routes, is_on_sockets, queues, evidence });
         let mut newest = self.shared.view();
         self.shared.newest.store(Arc::as_ptr(&view).cast_mut(), Relaxed);
         *newest = view;
@@ -326,7 +325,11 @@ impl Follower {
         if self.mode == Mode::Chosen {
             // The rings come first, so a predecessor that has given up its own has usually taken its program away too.
             devices.retain(|device| device.ports().iter().any(|port| self.queues.contains_key(&port.index)));
-            devices.retain(|it| rules::check_ingress(it, ingress.is_on(it)).map_err(|why| refusal = Err(why)).is_ok());
+            devices.retain(|it| {
+                netlink::until_whole(|| rules::check_ingress(it, ingress.is_on(it)))
+                    .map_err(|why| refusal = Err(why))
+                    .is_ok()
+            });
         }
         match ingress.follow(&view.routes, &devices).and(refusal) {
             Ok(()) => _ = self.complaints.remove(&INGRESS),

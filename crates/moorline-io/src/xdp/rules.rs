@@ -5,7 +5,7 @@
 
 use super::devices::Device;
 use super::ingress::bpf;
-use crate::linux::neighbours::ROUTE_LEN;
+use crate::linux::neighbours::{ROUTE_LEN, route_kind};
 use crate::linux::netlink::{Message, Netlink};
 use libc::{NFNL_SUBSYS_NFTABLES, NFT_MSG_GETCHAIN, NFT_MSG_GETRULE};
 use rustix::io::Errno;
@@ -21,14 +21,19 @@ const TC_LEN: usize = 20;
 /// From linux/netfilter/nf_tables.h, linux/xfrm.h and linux/pkt_sched.h.
 const NFTA_CHAIN_POLICY: u16 = 5;
 const XFRM_MSG_GETPOLICY: u16 = 0x15;
+const XFRM_MSG_GETDEFAULT: u16 = 0x28;
+const XFRM_USERPOLICY_BLOCK: u8 = 1;
 const TCA_FQ_FLOW_MAX_RATE: u16 = 7;
 /// Of linux/fib_rules.h, what a rule may have if one question answers for a whole prefix: the addresses, devices, mark and
 /// VRF, and where it leads. Not ports, users or traffic classes.
 const FOLLOWED_IN_RULES: [u16; 14] = [1, 2, 3, 4, 6, 10, 13, 14, 15, 16, 17, 18, 19, 21];
+/// What the kernel's own first rule has: a priority, a table, its maker, and the mark of no suppression.
+const IN_PLAIN_RULES: [u16; 4] = [6, 14, 15, 21];
+const FR_ACT_TO_TBL: u8 = 1;
 /// Of linux/bpf.h, a cgroup's hooks for IP in and out, and for UDP's `sendmsg` and `recvmsg` in both families.
 const CGROUP_HOOKS: [u32; 6] = [0, 1, 14, 15, 19, 20];
 /// These only queue. The frames pass them by, at the price of their fairness on a link that is full.
-const PLAIN_QDISCS: [&[u8]; 6] = [b"noqueue\0", b"mq\0", b"pfifo_fast\0", b"pfifo\0", b"fq_codel\0", b"fq\0"];
+const PLAIN_QDISCS: [&[u8]; 5] = [b"noqueue\0", b"mq\0", b"pfifo_fast\0", b"fq_codel\0", b"fq\0"];
 /// A card has no kind. A tunnel would hash all frames alike, as a bond does.
 const PLAIN_DEVICES: [&str; 5] = ["", "veth", "vlan", "macvlan", "bond"];
 
@@ -53,6 +58,7 @@ pub(super) fn check_host() -> io::Result<()> {
     let is_service = |line: &str| line.starts_with("UDP") || line.starts_with("FWM");
     refuse_if(read_net("ip_vs")?.lines().any(is_service), "IPVS has services")?;
     refuse_if(has_any(netlink::XFRM, XFRM_MSG_GETPOLICY, 0, |_| true).map_err(doubt("IPsec"))?, "IPsec has policies")?;
+    refuse_if(does_ipsec_block().map_err(doubt("IPsec"))?, "IPsec blocks by default")?;
 
     let (routing, mut is_opaque, mut is_spread) = (&mut Netlink::open(None)?, false, false);
     routing.dump(libc::RTM_GETRULE, ROUTE_LEN, |rule| {
@@ -72,9 +78,21 @@ fn read_net(name: &str) -> io::Result<String> {
     }
 }
 
-/// A kernel that lacks the protocol or the subsystem has none.
 fn has_any(protocol: Protocol, kind: u16, fixed_len: usize, is_one: fn(Message<'_>) -> bool) -> io::Result<bool> {
-    match Netlink::open(Some(protocol)).and_then(|netlink| netlink.has_any(kind, fixed_len, is_one)) {
+    ask(protocol, |netlink| netlink.has_any(kind, fixed_len, is_one))
+}
+
+fn does_ipsec_block() -> io::Result<bool> {
+    ask(netlink::XFRM, |mut netlink| {
+        let mut blocks = false;
+        netlink.get(XFRM_MSG_GETDEFAULT, &[0; 4], &[], |it| blocks = it.fixed[..3].contains(&XFRM_USERPOLICY_BLOCK))?;
+        Ok(blocks)
+    })
+}
+
+/// A kernel that lacks the protocol or the question says no.
+fn ask(protocol: Protocol, question: impl FnOnce(Netlink) -> io::Result<bool>) -> io::Result<bool> {
+    match Netlink::open(Some(protocol)).and_then(question) {
         Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::PROTONOSUPPORT | Errno::INVAL)) => Ok(false),
         result => result,
     }
@@ -146,8 +164,42 @@ fn count_tcx(device: u32, hook: u32) -> io::Result<u32> {
 pub(super) fn check_ingress(Device { index, name, .. }: &Device, is_attached: bool) -> io::Result<()> {
     let has_other = count_tcx(*index, bpf::TCX_INGRESS)? > u32::from(is_attached);
     refuse_if(has_other, format!("{name} has another BPF program on its way in"))?;
+    let Inbound { has_rule_ahead, reaches_all } = Inbound::read()?;
+    refuse_if(has_rule_ahead, "a routing rule comes before the local table")?;
     let mode = |of| fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{of}/rp_filter"));
-    refuse_if(mode("all")?.max(mode(name)?) == "1\n", format!("{name} has a strict reverse-path filter"))
+    match mode("all")?.max(mode(name)?).trim() {
+        "0" => Ok(()),
+        "1" => refuse_if(true, format!("{name} has a strict reverse-path filter")),
+        _ => refuse_if(!reaches_all, format!("{name} has a reverse-path filter, and some addresses have no route")),
+    }
+}
+
+/// How routing can refuse a packet for this host.
+struct Inbound {
+    has_rule_ahead: bool,
+    /// Every IPv4 address has a route, so a loose reverse-path filter passes all.
+    reaches_all: bool,
+}
+
+impl Inbound {
+    fn read() -> io::Result<Self> {
+        let (routing, mut has_rule_ahead, mut has_default, mut refuses) =
+            (&mut Netlink::open(None)?, false, false, false);
+        let is_v4 = |it: Message<'_>| it.fixed[0] == libc::AF_INET as u8;
+        let mut unseen = vec![libc::AF_INET as u8, libc::AF_INET6 as u8];
+        routing.dump(libc::RTM_GETRULE, ROUTE_LEN, |rule| {
+            let is_first = unseen.extract_if(.., |family| *family == rule.fixed[0]).count() > 0;
+            let is_plain = rule.attributes().all(|(kind, _)| IN_PLAIN_RULES.contains(&kind));
+            has_rule_ahead |= is_first && !(is_plain && rule.fixed[4] == libc::RT_TABLE_LOCAL);
+            refuses |= is_v4(rule) && rule.fixed[7] != FR_ACT_TO_TBL;
+        })?;
+        routing.dump(libc::RTM_GETROUTE, ROUTE_LEN, |route| {
+            let kind = route_kind(route);
+            has_default |= is_v4(route) && route.fixed[1] == 0 && route.fixed[4] == libc::RT_TABLE_MAIN;
+            refuses |= is_v4(route) && !matches!(kind, libc::RTN_UNICAST | libc::RTN_LOCAL | libc::RTN_BROADCAST);
+        })?;
+        Ok(Self { has_rule_ahead, reaches_all: has_default && !refuses })
+    }
 }
 
 #[test]

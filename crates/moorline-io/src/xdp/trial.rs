@@ -1,5 +1,8 @@
 //! A frame can leave its device and still reach nobody, as in a network that takes only what the host's stack has made.
-//! So rings that were not asked for are on trial, until peers have acknowledged what they sent.
+//! So rings that were not asked for are on trial, until peers have acknowledged what they sent. Each device has its own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// Fewer may all have been for one phone that has gone.
 const FRAMES_MIN: u64 = 16;
@@ -7,14 +10,27 @@ const FRAMES_MIN: u64 = 16;
 const ANSWERED_REVIEWS: u8 = 3;
 const SILENT_REVIEWS: u8 = 2;
 /// Ten minutes. The peers may only have been away.
-pub(super) const REVIEWS_OF_REST: u32 = 600;
+const REVIEWS_OF_REST: u32 = 600;
+
+/// What the workers tell the monitor of a device.
+#[derive(Default)]
+pub(super) struct Evidence {
+    /// A socket has sent by it to an established peer.
+    pub has_peer: AtomicBool,
+    /// Nothing need be counted.
+    pub has_passed: AtomicBool,
+    pub frames: AtomicU64,
+    /// Some of the ACKs of peers that have lately had only its frames.
+    pub answers: AtomicU64,
+}
 
 /// Once it has passed, silence is an outage, after which the server needs its fast path most.
 #[derive(Default)]
 pub(super) struct Trial {
+    pub evidence: Arc<Evidence>,
     /// The totals at the last review that found an ACK.
     frames: u64,
-    acknowledged: u64,
+    answers: u64,
     answered: u8,
     silent: u8,
     rest: u32,
@@ -25,14 +41,18 @@ impl Trial {
         self.rest > 0
     }
 
-    /// Takes the totals of frames sent and of packets acknowledged. Returns whether the rings have just failed.
-    pub fn review(&mut self, frames: u64, acknowledged: u64) -> bool {
+    /// Returns whether the rings have just failed.
+    pub fn review(&mut self) -> bool {
+        let has_failed = self.judge(self.evidence.frames.load(Relaxed), self.evidence.answers.load(Relaxed));
+        self.evidence.has_passed.store(self.answered >= ANSWERED_REVIEWS, Relaxed);
+        has_failed
+    }
+
+    fn judge(&mut self, frames: u64, answers: u64) -> bool {
         let has_sent = frames - self.frames >= FRAMES_MIN;
-        if self.has_failed() {
-            *self = Self { frames, acknowledged, rest: self.rest - 1, ..Self::default() };
-        } else if acknowledged != self.acknowledged {
-            let answered = self.answered.saturating_add(has_sent.into());
-            *self = Self { frames, acknowledged, answered, ..Self::default() };
+        if self.has_failed() || answers != self.answers {
+            self.answered = if self.has_failed() { 0 } else { self.answered.saturating_add(has_sent.into()) };
+            (self.frames, self.answers, self.silent, self.rest) = (frames, answers, 0, self.rest.saturating_sub(1));
         } else if has_sent && self.answered < ANSWERED_REVIEWS {
             self.silent += 1;
             self.rest = if self.silent == SILENT_REVIEWS { REVIEWS_OF_REST } else { 0 };
@@ -45,7 +65,7 @@ impl Trial {
 fn silence_fails_only_rings_that_have_not_been_answered_and_only_for_a_while() {
     let failures = |totals: &[(u64, u64)]| {
         let mut trial = Trial::default();
-        Vec::from_iter((0..).zip(totals).filter(|(_, it)| trial.review(it.0, it.1)).map(|it| it.0))
+        Vec::from_iter((0..).zip(totals).filter(|(_, it)| trial.judge(it.0, it.1)).map(|it| it.0))
     };
     assert_eq!(failures(&[(50, 9), (90, 9), (99, 9)]), [2]);
     assert_eq!(failures(&[(50, 9), (60, 9), (65, 9), (65, 9)]), [0; 0], "few frames prove nothing");
