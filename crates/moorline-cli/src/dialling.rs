@@ -19,9 +19,9 @@ pub struct Dialling {
     /// The name that the certificate must be valid for [default: HOST]
     #[arg(long, value_name = "NAME")]
     server_name: Option<String>,
-    /// The application protocol to ask for
-    #[arg(long, value_name = "NAME", default_value = harbor::ALPN)]
-    alpn: String,
+    /// An application protocol to ask for. The defaults are those of `moorline gateway` and of the library
+    #[arg(long, value_name = "NAME", default_values = [harbor::ALPN, "moorline/1"])]
+    alpn: Vec<String>,
 }
 
 impl Dialling {
@@ -36,7 +36,7 @@ impl Dialling {
         };
         let key_log = crate::logging::key_log(crate::logging::key_log_of_environment().as_deref())?;
         let builder = key_log.into_iter().fold(builder, ClientTlsBuilder::key_log);
-        Ok(builder.alpn([&self.alpn]).build()?)
+        Ok(builder.alpn(&self.alpn).build()?)
     }
 
     /// `server` is HOST:PORT.
@@ -83,7 +83,8 @@ impl Dialling {
             }
             ConnectionError::PeerFailed(theirs) => match Alert::from(theirs.code.tls_alert()?) {
                 Alert::NoApplicationProtocol => {
-                    format!("The server does not speak {:?}. --alpn asks for another protocol.", self.alpn)
+                    let names = Vec::from_iter(self.alpn.iter().map(|name| format!("{name:?}"))).join(" or ");
+                    format!("The server does not speak {names}. --alpn asks for another protocol.")
                 }
                 Alert::CertificateRequired => "The server wants a client certificate.".into(),
                 _ => return None,

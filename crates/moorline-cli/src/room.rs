@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The room
     #[arg(value_name = "NUMBER")]
     room: u64,
-    /// The player's name, which `moorline gateway` takes as the login's token
+    /// The login's token, which `moorline gateway` takes for the player's name
     #[arg(long, value_name = "NAME", value_parser = player)]
     player: String,
     /// The gateways, in the order in which to try them

@@ -1,6 +1,8 @@
 //! `moorline room`.
 
 use crate::site::{Gateway, PATIENCE, Site};
+use moorline::{Bytes, Server, ServerTls};
+use moorline_rooms::{Reply, RoomHandler, Rooms, Terms};
 use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, ChildStdin};
@@ -68,6 +70,28 @@ fn lines_reach_the_other_players_as_text() {
     assert_eq!(site.succeed(&format!("{} --history", words("Cy", &[&gateway]))), heard.join("\n") + "\n");
     let (status, log) = bo.finish();
     assert!(status == Some(0) && log.contains("Ada has joined") && log.contains("Ada has left"), "{log}");
+}
+
+#[test]
+fn it_enters_a_room_of_a_server_that_has_the_librarys_defaults() {
+    struct Open;
+
+    impl RoomHandler for Open {
+        fn on_login(&self, token: &[u8], reply: Reply<Bytes>) {
+            reply.send(Ok(Bytes::copy_from_slice(token)));
+        }
+
+        fn on_join(&self, _: &Bytes, _: u64, reply: Reply<Terms>) {
+            reply.send(Ok(Terms::default()));
+        }
+    }
+
+    let site = Site::new();
+    let [chain, key] = ["cert.pem", "key.pem"].map(|name| std::fs::read(site.path(name)).unwrap());
+    let builder = Server::builder(ServerTls::from_pem(&chain, &key).unwrap().build().unwrap()).workers(1);
+    let server = Rooms::with_handler(Open).serve(builder, "127.0.0.1:0".parse().unwrap()).unwrap();
+    let ada = site.run(&format!("room 7 --player Ada --ca cert.pem --server {}", server.local_addr()), b"ahoy\n");
+    assert!(ada.status.success(), "{ada:?}");
 }
 
 #[test]
