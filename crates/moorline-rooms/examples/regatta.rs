@@ -1,8 +1,11 @@
-//! The program of `docs/guide.md`: login, requests, guild chat, and a match with a game server.
+//! The program of `docs/guide.md`. It plays a match, or with `ADDRESS SEED...` is a gateway of a cluster.
 
 use anyhow::{Context, Result, bail, ensure};
-use moorline::{Bytes, Client, ClientTls, Server, ServerTls};
+use moorline::{Bytes, Client, ClientTls, Server, ServerTls, cluster::Join, files::read_keyring};
 use moorline_rooms::{End, Event, Game, Refusal, RequestId, Room, RoomControl, Rooms, Session, Terms, Verdict};
+use std::{fs, net::SocketAddr, time::Duration};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 const GUILD: u64 = 100;
 const MATCH: u64 = 200;
@@ -45,8 +48,7 @@ async fn hear(room: &Room) -> Result<(Bytes, Bytes)> {
     }
 }
 
-#[tokio::main]
-pub async fn main() -> Result<()> {
+pub async fn play() -> Result<()> {
     let made = rcgen::generate_simple_self_signed(["localhost".into()])?;
     let tls = ServerTls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes())?.build()?;
     let server = Rooms::new(Regatta).serve(Server::builder(tls).workers(1), "127.0.0.1:0".parse()?)?;
@@ -72,4 +74,39 @@ pub async fn main() -> Result<()> {
     // `Ok` says that no message has an unknown fate.
     ada.close().await?;
     Ok(bo.close().await?)
+}
+
+async fn gateway(address: SocketAddr, seeds: &[String]) -> Result<()> {
+    // Raft logs an error for each heartbeat that a stopped gateway misses.
+    tracing_subscriber::fmt().finish().with("info,openraft=off".parse::<Targets>()?).init();
+    let tls = ServerTls::from_pem(&fs::read("cert.pem")?, &fs::read("key.pem")?)?.build()?;
+    let builder = Server::builder(tls)
+        .keyring(read_keyring("keyring")?)
+        .state_dir(format!("state-{}", address.port()))
+        .join_cluster(Join::seeds(seeds));
+    // A first start blocks here until the cluster has been founded.
+    let server = Rooms::new(Regatta).serve(builder, address)?;
+
+    let (mut sigterm, mut was_ready) = (signal(SignalKind::terminate())?, false);
+    while tokio::time::timeout(Duration::from_millis(100), sigterm.recv()).await.is_err() {
+        if let Some(cause) = server.expulsion() {
+            bail!("the cluster has shut this gateway down: {cause}");
+        }
+        // Answer your balancer's checks with this too.
+        if !was_ready && server.health().is_ready() {
+            was_ready = true;
+            println!("{address} is ready");
+        }
+    }
+    // Sends 5,000 phones a second to the other gateways, and blocks until the process may exit.
+    server.evacuate(5000, Duration::from_secs(25));
+    Ok(())
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    match &Vec::from_iter(std::env::args().skip(1))[..] {
+        [address, seeds @ ..] => gateway(address.parse()?, seeds).await,
+        [] => play().await,
+    }
 }

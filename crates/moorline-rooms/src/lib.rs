@@ -28,7 +28,7 @@ pub use wire::{Position, Start};
 #[doc = include_str!("../SESSIONS.md")]
 pub mod sessions {}
 
-/// Keeps the page's program compiling.
+/// Runs the README's program.
 #[cfg(all(doctest, feature = "server"))]
-#[doc = include_str!("../../../docs/cluster.md")]
-struct Cluster;
+#[doc = include_str!(concat!("../", env!("CARGO_PKG_README")))]
+struct Readme;
