@@ -176,6 +176,9 @@ macro_rules! shared_builder_methods {
         /// not pinned runs as a task on the tokio runtime that awaits `connect` or `accept`, while its load is light and
         /// the runtime is prompt. That saves most of a request's time and wake-ups (journal/worker-as-a-task.md). Turn
         /// this on for a runtime whose tasks often block, or that has no I/O driver while another has one.
+        ///
+        /// An `admit` hook or a handler also keeps a worker on its thread. If tokio shares the workers' CPUs and your tasks
+        /// are light, give it few threads.
         pub fn own_threads(mut self, own_threads: bool) -> Self {
             self.settings.own_threads = own_threads;
             self
@@ -197,6 +200,7 @@ macro_rules! shared_builder_methods {
 
         /// Writes a qlog trace of each connection into this directory, for its owner alone. It is slow, so it
         /// suits a few connections. Traces end early while the disk is 16 MiB behind, and after 1 GiB in all.
+        /// After a take-over, a trace goes on in a new file.
         #[cfg(feature = "qlog")]
         pub fn qlog_dir(mut self, path: impl Into<std::path::PathBuf>) -> Self {
             self.settings.qlog_dir = Some(path.into());

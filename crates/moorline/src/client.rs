@@ -231,6 +231,18 @@ impl Client {
     /// [`set_watch`](crate::Turn::set_watch) and [`allow_metered`](crate::Turn::allow_metered). It takes up to 8 networks,
     /// and needs a client that stays bound to a wildcard address. [`Self::rebind`] does not move a connection off one of them. That
     /// call, like listing its network again, has it show the server its present address there.
+    ///
+    /// # Limits
+    /// - A connection cannot move if its server forbids migration, or in the last round trip of its handshake. If its route
+    ///   fails just then, it is told of the silence, and dials try that kind of route last for ten minutes, or until a
+    ///   connection has moved to it.
+    /// - A route that is slow, but never silent, is kept.
+    /// - A connection that has another route checks a lossy one with a full datagram each way, at first every second and
+    ///   then every 8 s.
+    /// - With no unused connection ID left, a connection can still move to TCP, on a network where it has sent by UDP to the
+    ///   same address.
+    /// - If its IP version fails, a connection looks for its server at the name's other addresses. Outside a cluster, its
+    ///   IDs last for three that answer.
     pub fn set_networks(&self, networks: &[Network]) -> io::Result<()> {
         let invalid = |error| io::Error::new(io::ErrorKind::InvalidInput, error);
         if !networks.is_empty() && !self.local_addr().ip().is_unspecified() {

@@ -60,6 +60,11 @@ impl ServerTls {
 
     /// Starts from the contents of PEM files. One file that has both may be passed twice.
     ///
+    /// Put the leaf first. A server refuses its own chain if it is damaged, outside its dates, or has issuers but not the
+    /// leaf's, though only clients can check the last signature. Keys are RSA of 2,048 bits or more, ECDSA or Ed25519,
+    /// unencrypted, in PKCS#8, SEC1 or PKCS#1 form. By default `openssl req -x509` makes an authority's certificate, which
+    /// clients accept only if they pin it (`CaUsedAsEndEntity`).
+    ///
     /// # Errors
     /// If either cannot be read. The error says which, and why.
     pub fn from_pem(cert_pem: &[u8], key_pem: &[u8]) -> Result<ServerTlsBuilder, ConfigError> {

@@ -29,6 +29,11 @@ pub struct FailoverEnded {
 impl Client {
     /// Connects to the first of `addresses` that works, and to the next whenever that one falls silent, drains or
     /// fails. Every server's certificate must be valid for `server_name`.
+    ///
+    /// Outside a cluster, give a match's players the same list, so that they meet again, and give different matches
+    /// different second choices. Each dead address in a list costs a dial's 2 s. In a cluster, set `dials_ahead`, as sessions
+    /// do. In a match with ten messages a second, a keep-alive of 300 ms and a `silence_threshold` of 500 ms find a dead
+    /// gateway sooner.
     pub fn connect_any(&self, addresses: &[SocketAddr], server_name: &str) -> Result<Failover, DialError> {
         self.connect_any_with(self.dials(addresses, server_name), FailoverConfig::default())
     }
