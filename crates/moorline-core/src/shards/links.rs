@@ -195,8 +195,7 @@ impl Shards {
         self.0.links.quiet.load(Relaxed) >= CUT_OFF_TICKS + (self.0.links.slack() / super::stripe::TICK) as u32
     }
 
-    /// Returns whether they hold any bytes.
-    pub(super) fn measure_links(&self, endpoint: &Endpoint) -> bool {
+    pub(super) fn measure_links(&self, endpoint: &Endpoint) {
         let held = self.0.links.peers().values().map(|peer| peer.link.bytes_held()).sum();
         *lock(&self.0.links.charge) = (held > 0).then(|| endpoint.charge(held));
         if held > 0 {
@@ -205,7 +204,6 @@ impl Shards {
         }
         let rtt_max = self.0.links.peers().values().map(|peer| peer.link.rtt()).max();
         self.0.links.rtt_max.store(rtt_max.unwrap_or(0), Relaxed);
-        held > 0
     }
 
     /// At each tick.

@@ -34,10 +34,7 @@ impl Shards {
             return;
         }
         self.publish_figures(cx);
-        // Only a later tick takes that charge back, and every stripe may have come to rest.
-        if self.measure_links(cx.endpoint()) {
-            self.mark(0);
-        }
+        self.measure_links(cx.endpoint());
         if let Some(cluster) = cx.endpoint().cluster().filter(|_| ticked & 1 != 0) {
             self.tend_links(cluster, cx.now);
             self.tend_exit(cx.endpoint(), cluster, cx.now);
