@@ -62,7 +62,7 @@ pub async fn play() -> Result<()> {
     ada_chat.publish("one more race?")?;
     ensure!(hear(&bo_chat).await? == ("Ada".into(), "one more race?".into()));
 
-    let race = RoomControl::new(server.endpoint(), MATCH)?;
+    let race = RoomControl::new(server.endpoint(), MATCH);
     let (referee, bo_race) = (entered(race.join()).await?, entered(bo.join(MATCH)).await?);
     referee.publish("go")?;
     ensure!(hear(&bo_race).await?.1 == "go");

@@ -4,7 +4,7 @@ use super::frames::{self, Frames};
 use super::local;
 use crate::wire::MESSAGE_MAX;
 use crate::{Room, RoomConfig, Start};
-use moorline::{ConfigError, Endpoint};
+use moorline::Endpoint;
 use moorline_log::ledger::Command;
 use std::future::poll_fn;
 use std::task::Poll;
@@ -31,8 +31,8 @@ pub enum ServerError {
 
 impl RoomControl {
     /// The room with this number, by a server's [endpoint](moorline::Server::endpoint).
-    pub fn new(endpoint: &Endpoint, room: u64) -> Result<Self, ConfigError> {
-        Ok(Self(endpoint.room(room, &Frames)))
+    pub fn new(endpoint: &Endpoint, room: u64) -> Self {
+        Self(endpoint.room(room, &Frames))
     }
 
     /// The room's number.

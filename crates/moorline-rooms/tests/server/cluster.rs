@@ -63,7 +63,7 @@ async fn a_game_server_hears_and_kicks_players_of_other_gateways_and_an_evacuati
     let (scene, fleet, target) = (Scene::new(), Fleet::new(), Arc::new(AtomicUsize::new(0)));
     let [first, _second, third] = [0, 1, 2].map(|place| fleet.serve(&scene, place));
     fleet.found().await;
-    let (front, control) = (fleet.balancer(&target), RoomControl::new(third.endpoint(), 1).unwrap());
+    let (front, control) = (fleet.balancer(&target), RoomControl::new(third.endpoint(), 1));
     let mut rooms = Vec::new();
     for (player, at) in [("ada", front), ("bo", front), ("cy", fleet.addresses[1])] {
         rooms.push(entered(scene.steadfast(at, player).join(1)).await);

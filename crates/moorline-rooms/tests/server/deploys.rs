@@ -65,7 +65,7 @@ mod take_overs {
     async fn an_unanswered_request_is_put_to_the_successor_and_a_game_server_goes_on_from_its_position() {
         let scene = Scene::new();
         let old = start(&scene, ANY_PORT);
-        let referee = entered(RoomControl::new(old.endpoint(), 1).unwrap().join()).await;
+        let referee = entered(RoomControl::new(old.endpoint(), 1).join()).await;
         let session = scene.steadfast(old.local_addr(), "ada");
         let (room, request) = (entered(session.join(1)).await, session.request("hold"));
         until(|| scene.rules.count("request") == 1).await;
@@ -74,7 +74,7 @@ mod take_overs {
         room.publish("meanwhile").unwrap();
         soon(room.decided()).await;
         let from = Start::At(referee.position().unwrap());
-        let referee = RoomControl::new(new.endpoint(), 1).unwrap().join_from(from, RoomConfig::default());
+        let referee = RoomControl::new(new.endpoint(), 1).join_from(from, RoomConfig::default());
         expect(&referee, &["in with ada", "ada: meanwhile"]).await;
 
         until(|| scene.rules.count("request") == 2).await;
@@ -153,7 +153,7 @@ mod take_overs {
         let old = scene.rooms().serve(scene.builder().hand_over(|_| _ = tell.send(())), ANY_PORT).unwrap();
         let _new = start(&scene, old.local_addr());
         soon(handed_over).await.unwrap();
-        let room = RoomControl::new(old.endpoint(), 1).unwrap();
+        let room = RoomControl::new(old.endpoint(), 1);
         assert_eq!(soon(room.kick(b"ada")).await, Err(moorline_rooms::ServerError::Unconfirmed));
         expect(&room.join(), &["Closed"]).await;
     }

@@ -177,7 +177,7 @@ async fn another_version_is_told_so_and_frames_may_come_a_byte_at_a_time() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_joiner_that_has_used_up_its_replays_is_told_of_the_gap() {
     let (scene, server) = Scene::started();
-    let control = moorline_rooms::RoomControl::new(server.endpoint(), 1).unwrap();
+    let control = moorline_rooms::RoomControl::new(server.endpoint(), 1);
     let (_keeper, session) = (entered(control.join()).await, scene.session(server.local_addr(), "ada"));
     // On a slow machine the allowance returns as fast as it is used, and every join has the history.
     for _ in 0..5 {

@@ -260,7 +260,6 @@ impl Scene {
         let (room, player) = (self.rooms[stay].number(), self.record().stays[stay].player.clone());
         self.record().banned.push((room, player.clone()));
         let control = RoomControl::new(self.site.world.endpoint(self.machines()[gateway]), room);
-        let control = control.expect("the gateway has rooms");
         self.threads().spawn(0, async move { _ = control.kick(&player).await });
     }
 
