@@ -67,8 +67,9 @@ pub use upkeep::{Budget, Memory};
 /// Microseconds on the caller's clock, which never runs backwards.
 pub type Micros = u64;
 
-/// How many shards a cluster is founded with: enough to give each worker of 100 gateways a few.
-pub const SHARDS: u16 = 2048;
+/// How many shards a cluster is founded with. Each of 100 gateways then leads two or three. More would only be colder in the
+/// caches: journal/cost-of-the-log.md.
+pub const SHARDS: u16 = 256;
 
 /// How long a gateway may go unheard before its copies are replaced. A wrong guess costs only their work.
 pub const SILENT_AFTER: Micros = 400_000;

@@ -14,14 +14,14 @@ fn refusal<T: std::fmt::Debug>(outcome: Result<T, Error>) -> Refusal {
 fn status_shows_who_is_silent_and_how_many_copies_are_up() {
     let mut world = World::cluster(3);
     let [leader, other, dead] = world.voters().try_into().unwrap();
-    assert_eq!(world.status(other).shards_by_copies, Some([0, 0, 0, 2048]));
+    assert_eq!(world.status(other).shards_by_copies, Some([0, 0, 0, 256]));
     let (leader, number) = (world.id(leader).number, world.id(dead).number);
     world.kill(dead);
     world.run(1000);
     let status = world.status(other);
-    assert_eq!((status.leader, status.shards_by_copies), (Some(leader), Some([0, 0, 2048, 0])));
+    assert_eq!((status.leader, status.shards_by_copies), (Some(leader), Some([0, 0, 256, 0])));
     for gateway in status.gateways {
-        let expected = if gateway.number == number { (State::Silent, 0) } else { (State::Up, 2048) };
+        let expected = if gateway.number == number { (State::Silent, 0) } else { (State::Up, 256) };
         assert_eq!((gateway.state, gateway.copies), expected);
     }
 }

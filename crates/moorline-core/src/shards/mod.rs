@@ -31,7 +31,7 @@ use crate::endpoint::{Mail, SeatIndex, WeakEndpoint, lock};
 use crate::{Endpoint, Instant, Micros, StreamId};
 use directory::Directory;
 use links::{Inbox, Links};
-use moorline_log::{Id, Node, Part, Report, RoomId, SHARDS};
+use moorline_log::{Id, Node, Part, Report, RoomId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
@@ -82,6 +82,11 @@ struct Setup<'a> {
 }
 
 impl Shards {
+    /// A gateway with no cluster has no shards to spread, so each stripe has one.
+    pub fn lone(endpoint: &Endpoint, seed: [u8; 32]) -> Self {
+        Self::new(endpoint, None, STRIPES as u16, seed)
+    }
+
     /// With an `id` it is in a cluster, and waits for a plan of so many shards.
     pub fn new(endpoint: &Endpoint, id: Option<Id>, shard_count: u16, seed: [u8; 32]) -> Self {
         let (mut rng, by_connection) = (StdRng::from_seed(seed), Arc::default());
@@ -205,7 +210,7 @@ fn part(index: usize, shards: u16) -> Part {
 impl Endpoint {
     /// A cluster starts them with its endpoint, and a lone gateway at its first room.
     fn start_shards(&self) -> &Shards {
-        let shards = self.shards_or(|seed| Shards::new(self, None, SHARDS, seed));
+        let shards = self.shards_or(|seed| Shards::lone(self, seed));
         if !shards.0.has_players.load(Relaxed) && !shards.0.has_players.swap(true, Relaxed) {
             // Workers that ended or handed over before this found no shards to stop.
             if self.is_shut_down() && self.cluster().is_none() || self.late().is_some() {
