@@ -58,7 +58,8 @@ pub(super) struct LocalRoom {
 
 #[derive(Default)]
 struct Shard {
-    rooms: BTreeMap<RoomId, LocalRoom>,
+    /// A tree would cost a cache miss for each level. The map's order is random, so nothing may depend on it.
+    rooms: foldhash::HashMap<RoomId, LocalRoom>,
     /// Ticks since its feed last brought anything. Counting them, a pause of this gateway's ends nothing.
     quiet: u32,
     /// How many of the last of those found one of its copies with no link, and no repair in prospect.
@@ -196,7 +197,9 @@ impl Rooms {
         room.seats.remove(&index);
         room.line.retain(|&it| it != index);
         if room.seats.is_empty() {
-            self.shard(id).rooms.remove(&id);
+            let rooms = &mut self.shard(id).rooms;
+            rooms.remove(&id);
+            rooms.shrink_to(2 * rooms.len());
             self.figures.rooms -= 1;
         }
         self.postponed.remove(&index);
@@ -223,7 +226,7 @@ impl Rooms {
 
     fn lose_shard(&mut self, shard: usize, cause: Loss, is_hit: impl Fn(RoomId) -> bool) {
         let rooms = self.shards[shard].rooms.iter().filter(|&(&id, _)| is_hit(id));
-        let seats = Vec::from_iter(rooms.flat_map(|(_, room)| room.seats.iter().copied()));
+        let seats = BTreeSet::from_iter(rooms.flat_map(|(_, room)| room.seats.iter().copied()));
         let before = self.figures.members_lost;
         seats.into_iter().for_each(|index| self.lose(index, cause));
         if let lost @ 1.. = self.figures.members_lost - before {

@@ -27,6 +27,7 @@ pub use lags::Lag;
 pub use saved::Histories;
 
 use crate::{Ages, Effects, Millis, Room, RoomId, Source, Step, mix};
+use crate::wire::put as encode;
 use history::History;
 use lags::Lags;
 use rules::Context;
@@ -142,8 +143,4 @@ impl Room for Ledger {
     fn restore(bytes: &[u8]) -> Option<Self> {
         saved::read(bytes)
     }
-}
-
-fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("a vector takes any bytes");
 }

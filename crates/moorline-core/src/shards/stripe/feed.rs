@@ -116,6 +116,7 @@ impl Rooms {
     fn on_entry(&mut self, id: RoomId, index: u64, entry: &Entry<'_>, sender: Option<SeatIndex>) {
         let shard = &mut self.shards[usize::from(id.shard(self.shard_count)) / STRIPES];
         let Some(room) = shard.rooms.get_mut(&id) else { return };
+        room.group.prefetch();
         room.position.index = index;
         let (was_backed_up, mut backlog) = (room.is_backed_up, 0);
         match (room.format, entry) {

@@ -109,18 +109,21 @@ impl Stripe {
         let (mut doubted, was_paused) = (BTreeSet::new(), self.was_paused(self.now));
         for index in 0..self.rooms.shards.len() {
             let shard = &mut self.rooms.shards[index];
-            let Some((&room, _)) = shard.rooms.first_key_value() else { continue };
+            if shard.rooms.is_empty() {
+                continue;
+            }
             shard.quiet += 1;
             shard.catching_up = if was_paused { 2 } else { shard.catching_up };
             shard.catching_up = shard.catching_up.saturating_sub((!shard.is_probed).into());
             if (shard.quiet >= PROBE_TICKS || shard.catching_up > 0) && !std::mem::replace(&mut shard.is_probed, true) {
+                let room = *shard.rooms.keys().min().expect("it has rooms");
                 self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
             }
             if shard.quiet < PROBE_TICKS {
                 shard.unlinked = 0;
                 continue;
             }
-            let copies = &self.node.row(self.node.shard_of(room)).copies;
+            let copies = &self.node.row((index * STRIPES + self.rooms.stripe) as u16).copies;
             let others = || copies.iter().copied().filter(|&copy| copy != cluster.id());
             doubted.extend(others().filter(|_| shard.quiet > PROBE_TICKS && shard.quiet % PING_TICKS == 1));
             let is_linked = |copy: Id| self.links.contains_key(&copy);
