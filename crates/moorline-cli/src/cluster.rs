@@ -19,6 +19,9 @@ pub enum Arguments {
         /// The first number to give to gateways that have no --id. Keep it clear of another cluster's with this keyring
         #[arg(long, value_name = "NUMBER", default_value_t = cluster::FIRST_NUMBER)]
         first_number: u16,
+        /// How many logs order the rooms, for good: a multiple of 16. Give four for each gateway that the cluster may grow to
+        #[arg(long, value_name = "N", default_value_t = cluster::SHARDS)]
+        shards: u16,
     },
     /// List the gateways, and count the shards' copies. It fails if the cluster has no leader
     Status {
@@ -81,9 +84,9 @@ impl Target {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
-        Arguments::Init { target, first_number } => {
+        Arguments::Init { target, first_number, shards } => {
             let (gateway, keyring) = target.open()?;
-            let founded = cluster::init(gateway, &keyring, first_number)?;
+            let founded = cluster::init(gateway, &keyring, first_number, shards)?;
             for seed in &founded.silent_seeds {
                 tracing::warn!("the seed {seed} has not answered: make sure that it has no cluster already");
             }

@@ -145,6 +145,7 @@ pub enum Order {
     Init {
         id: u64,
         first_number: u16,
+        shards: u16,
     },
     /// The orders that can do harm name their cluster, since another may have the same keyring.
     Remove {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use thiserror::Error;
 use tokio::time::{Instant, sleep};
 
-pub use moorline_log::State;
+pub use moorline_log::{SHARDS, State};
 
 /// Above the numbers that operators usually choose.
 pub const FIRST_NUMBER: u16 = 1000;
@@ -99,6 +99,8 @@ pub enum Refusal {
     TooManyRecoveries,
     #[error("the gateway that answers, at {0}, is not of the cluster that was named")]
     OtherCluster(SocketAddr),
+    #[error("a cluster cannot have {0} shards: give a multiple of 16, from 16 to 2,048")]
+    Shards(u16),
 }
 
 /// Why an operator's call has failed.
@@ -137,8 +139,10 @@ pub struct Founded {
 
 /// Founds a cluster at that gateway, unless it or any of its seeds knows one. Gateways that have no number of their own
 /// are given those from `first_number` up, usually [`FIRST_NUMBER`].
-pub fn init(gateway: SocketAddr, keyring: &Keyring, first_number: u16) -> Result<Founded, Error> {
-    call(gateway, keyring, async |it| it.init(first_number).await)
+///
+/// The count of `shards` is for good. [`SHARDS`] suits up to 16 gateways, and larger clusters want four for each.
+pub fn init(gateway: SocketAddr, keyring: &Keyring, first_number: u16, shards: u16) -> Result<Founded, Error> {
+    call(gateway, keyring, async |it| it.init(first_number, shards).await)
 }
 
 /// What that gateway knows of its cluster.
@@ -212,8 +216,8 @@ impl Operator {
         Ok(status.ok_or(Refusal::NoCluster)?)
     }
 
-    pub async fn init(&self, first_number: u16) -> Result<Founded, Error> {
-        self.found(Order::Init { id: rand::random(), first_number }).await
+    pub async fn init(&self, first_number: u16, shards: u16) -> Result<Founded, Error> {
+        self.found(Order::Init { id: rand::random(), first_number, shards }).await
     }
 
     pub async fn remove(&self, cluster: u64, number: u16) -> Result<(), Error> {

@@ -7,6 +7,7 @@ use crate::operator::{Gateway, Refusal, Status};
 use crate::peers::Turn;
 use crate::state::{ClusterId, DiskId, State};
 use futures_util::future::join_all;
+use moorline_log::{NODES, SHARDS_MAX};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -16,7 +17,9 @@ const REMOVE_LIMIT: Duration = Duration::from_secs(3);
 pub async fn obey(node: &Node, order: Order) -> Outcome {
     let outcome = match order {
         Order::Status => Ok(Outcome::Status(status(node))),
-        Order::Init { id, first_number } => init(node, ClusterId { id, recoveries: 0, draw: 0 }, first_number).await,
+        Order::Init { id, first_number, shards } => {
+            init(node, ClusterId { id, recoveries: 0, draw: 0 }, first_number, shards).await
+        }
         Order::Remove { cluster, number } => remove(node, cluster, number).await.map(|()| Outcome::Done),
         Order::Recover { cluster, lost } => recover(node, cluster, lost).await,
     };
@@ -54,7 +57,10 @@ fn status(node: &Node) -> Option<Status> {
     })
 }
 
-async fn init(node: &Node, cluster: ClusterId, first_number: u16) -> Result<Outcome, Refusal> {
+async fn init(node: &Node, cluster: ClusterId, first_number: u16, shards: u16) -> Result<Outcome, Refusal> {
+    if !(NODES..=SHARDS_MAX).contains(&shards) || !shards.is_multiple_of(NODES) {
+        return Err(Refusal::Shards(shards));
+    }
     let address = node.peers.me.address;
     match node.peers.cluster {
         Some(ours) if ours == cluster => return Ok(Outcome::Begun { cluster, address, silent_seeds: Vec::new() }),
@@ -79,7 +85,7 @@ async fn init(node: &Node, cluster: ClusterId, first_number: u16) -> Result<Outc
             None => silent_seeds.push(address.to_string()),
         }
     }
-    if !node.peers.turn(Turn::Found(cluster, State::new(moorline_log::SHARDS, first_number))) {
+    if !node.peers.turn(Turn::Found(cluster, State::new(shards, first_number))) {
         return Err(Refusal::AlreadyFounded(address));
     }
     tracing::info!("an operator has founded a cluster here");

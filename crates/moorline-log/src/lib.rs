@@ -67,9 +67,15 @@ pub use upkeep::{Budget, Memory};
 /// Microseconds on the caller's clock, which never runs backwards.
 pub type Micros = u64;
 
-/// How many shards a cluster is founded with. Each of 100 gateways then leads two or three. More would only be colder in the
-/// caches: journal/cost-of-the-log.md.
-pub const SHARDS: u16 = 256;
+/// How many shards a cluster is founded with by default. More spread a large cluster's work and repairs, but each is colder in
+/// the caches: journal/cost-of-the-log.md.
+pub const SHARDS: u16 = 64;
+
+/// The most that a cluster can have.
+pub const SHARDS_MAX: u16 = 2048;
+
+/// How many nodes a gateway runs, which gives each worker of a large machine about one. It divides the count of shards.
+pub const NODES: u16 = 16;
 
 /// How long a gateway may go unheard before its copies are replaced. A wrong guess costs only their work.
 pub const SILENT_AFTER: Micros = 400_000;

@@ -20,14 +20,15 @@ const PASSES_MAX: usize = 8;
 /// Which shards a node has: those whose number leaves `index` when divided by `count`.
 ///
 /// A gateway runs `count` nodes, which share nothing, and each speaks only with its like at other gateways. So all
-/// gateways of a cluster must agree on `count` and `shards`.
+/// gateways of a cluster must agree on `count`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     /// Which node this is.
     pub index: u16,
     /// How many nodes a gateway has.
     pub count: u16,
-    /// How many shards there are, which is the number of rows in the plan.
+    /// How many shards there are, which is the number of rows in the plan. A node's first plan may have fewer, if
+    /// `count` divides both numbers.
     pub shards: u16,
 }
 
@@ -139,16 +140,34 @@ impl<R: Room> Node<R> {
 
     /// Takes a committed plan. One that is no newer than the last is ignored.
     pub fn adopt(&mut self, plan: &Plan, now: Micros) {
-        let Common { me, part, links, roster, .. } = &mut self.common;
-        if plan.version <= roster.version {
+        if plan.version <= self.common.roster.version {
             return;
         }
+        if plan.rows.len() != usize::from(self.common.part.shards) {
+            self.keep_shards(plan.rows.len() as u16);
+        }
+        let Common { me, part, links, roster, .. } = &mut self.common;
         roster.adopt(*me, plan, now);
         links.prune(roster, now);
         for (place, shard) in part.shards().enumerate() {
             let row = plan.rows.get(usize::from(shard)).filter(|row| row.epoch > self.shards[place].row.epoch);
             self.new_rows.extend(row.map(|row| (place, row.clone())));
             self.ready.push(place);
+        }
+    }
+
+    /// Nothing has been sent of the queues, since no plan has listed this process.
+    fn keep_shards(&mut self, count: u16) {
+        let Common { part, roster, .. } = &mut self.common;
+        assert!(roster.version == 0 && count < part.shards && count.is_multiple_of(part.count), "{count} shards");
+        part.shards = count;
+        let taps = Vec::from_iter(self.shards.iter_mut().map(|shard| std::mem::take(&mut shard.tap)));
+        self.shards.truncate(part.shards().count());
+        self.shards.shrink_to_fit();
+        (self.ready, self.blocked, self.shard_memory) = Default::default();
+        self.shards.iter_mut().for_each(|shard| shard.memory = Memory::default());
+        for tap in taps {
+            tap.into_commands(|room, own| self.submit(room, own.token, |out| out.extend(own.command)));
         }
     }
 

@@ -34,7 +34,7 @@ impl RoomId {
 
     /// Its shard, among that many. All gateways and releases must agree on this.
     pub fn shard(self, shards: u16) -> u16 {
-        (((crate::mix(self.name()) >> 32) * u64::from(shards)) >> 32) as u16
+        ((crate::mix(self.name()) >> 32) as u32 % u32::from(shards)) as u16
     }
 }
 

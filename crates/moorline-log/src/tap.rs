@@ -146,6 +146,10 @@ impl Tap {
         *self = Self { attempt: self.attempt, ..Self::default() };
     }
 
+    pub fn into_commands(mut self, mut take: impl FnMut(RoomId, Own)) {
+        while self.pop(0, &mut take).is_some() {}
+    }
+
     fn pop(&mut self, now: Micros, tell: impl FnOnce(RoomId, Own)) -> Option<()> {
         let token = self.tokens.pop_front()?;
         let mut rest = self.queue.all();

@@ -550,3 +550,21 @@ fn saved_rooms_that_cannot_be_read_are_refused() {
     assert_eq!(error(ONE_SHARD, &[SAVED_V1, &[0]].concat()), Some(RestoreError::Malformed));
     (0..SAVED_V1.len()).for_each(|end| assert_eq!(error(ONE_SHARD, &SAVED_V1[..end]), Some(RestoreError::Malformed)));
 }
+
+#[test]
+fn commands_that_wait_for_the_first_plan_keep_their_order_if_that_has_fewer_shards() {
+    let mut node = Node::<Chain>::new(id(0), Part { index: 0, count: 1, shards: 64 }, HISTORY_MS);
+    let (mut heard, room_of) = (Vec::new(), |command: u64| RoomId::Players(command % 20));
+    (0..100).for_each(|command| submit(&mut node, room_of(command), command, Act::Say, 0));
+    flush(&mut node, SECOND, &mut heard);
+
+    let address = ([127, 0, 0, 1], 0).into();
+    let members = vec![Member { id: id(0), since: 0, zone: 0, address, lease_s: 0, state: State::Up }];
+    let rows = (0..3).map(|shard| (shard, Row { log: 1, copies: [id(0)][..].into(), ..Row::default() })).collect();
+    let mut plan = Plan::new(3);
+    plan.apply(1, &Change { members, rows, ..Change::default() });
+    node.adopt(&plan, SECOND);
+    flush(&mut node, 2 * SECOND, &mut heard);
+    assert_eq!(heard.len(), 100);
+    assert!((0..100).all(|command| heard.contains(&Heard::Item(command, command / 20 + 1))));
+}

@@ -151,7 +151,7 @@ async fn main() -> Result<()> {
         builder.join_cluster(Join::seeds(list.values())).listen_with(list[&id], options)
     };
     let [first, second, third] = [start(1)?, start(2)?, start(3)?];
-    cluster::init(list[&1], &keyring, cluster::FIRST_NUMBER)?;
+    cluster::init(list[&1], &keyring, cluster::FIRST_NUMBER, cluster::SHARDS)?;
     while ![&first, &second, &third].iter().all(|server| server.health().is_ready()) {
         sleep(Duration::from_millis(100)).await;
     }

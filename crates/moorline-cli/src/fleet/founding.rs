@@ -28,7 +28,7 @@ pub fn found(supervisor: &mut Supervisor) -> Result<()> {
     let members =
         |index: usize| scrape(&addresses[index].to_string()).map(|it| it.value(Metric::ClusterMembers.name()));
     (0..count).try_for_each(|index| until("a gateway does not serve", &|| members(index).is_ok()))?;
-    cluster::init(addresses[0], &keyring, cluster::FIRST_NUMBER)?;
+    cluster::init(addresses[0], &keyring, cluster::FIRST_NUMBER, cluster::SHARDS)?;
     let has_all = |index| members(index).is_ok_and(|members| members as usize == count);
     (0..count).try_for_each(|index| until("a gateway does not count all the others", &|| has_all(index)))?;
     let voters = [5, 3].into_iter().find(|&voters| voters <= count).unwrap_or(1);

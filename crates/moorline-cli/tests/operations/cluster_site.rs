@@ -30,7 +30,7 @@ impl Cluster {
         gateways.iter_mut().for_each(Gateway::await_serving);
         cluster.site.succeed(&cluster.order("init", 0));
         gateways.iter().for_each(await_ready);
-        cluster.await_status(0, |it| it["shards_by_copies_up"][PLACES.min(3)] == 256 && it["voters"] == PLACES);
+        cluster.await_status(0, |it| it["shards_by_copies_up"][PLACES.min(3)] == 64 && it["voters"] == PLACES);
         (cluster, gateways)
     }
 

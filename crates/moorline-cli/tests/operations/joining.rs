@@ -77,7 +77,7 @@ fn gateways_that_stop_cleanly_leave_and_the_last_goes_on() {
         gateway.signal(Signal::TERM);
         assert_eq!(gateway.await_exit().code(), Some(0));
     }
-    cluster.await_status(2, |it| it["gateways"].as_array().unwrap().len() == 1 && it["shards_by_copies_up"][1] == 256);
+    cluster.await_status(2, |it| it["gateways"].as_array().unwrap().len() == 1 && it["shards_by_copies_up"][1] == 64);
     gateways[2].signal(Signal::TERM);
     assert_eq!(gateways[2].await_exit().code(), Some(0));
 }
@@ -110,7 +110,7 @@ fn after_a_power_cut_rooms_wait_for_a_gateway_that_stays_away_until_it_is_remove
     gateways[0].await_log("wait for the silent gateways [2]");
     assert!(cluster.site.succeed(&cluster.order("status", 0)).contains("waiting  for gateways 2:"));
     cluster.site.succeed(&(cluster.named_order("remove", 0) + " 2"));
-    cluster.await_status(1, |it| it["shards_by_copies_up"][2] == 256);
+    cluster.await_status(1, |it| it["shards_by_copies_up"][2] == 64);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_recovery_names_the_lost_voters_first_and_rooms_work_after_it() {
     until("it lists them", || cluster.site.fail(&cluster.named_order("recover", 0)).contains("add --lost 1,2"));
     assert!(cluster.site.fail(&cluster.order("status", 0)).contains("hears no leader"));
     cluster.site.succeed(&cluster.named_order("recover --lost 2,1", 0));
-    cluster.await_status(0, |it| it["recoveries"] == 1 && it["shards_by_copies_up"][1] == 256);
+    cluster.await_status(0, |it| it["recoveries"] == 1 && it["shards_by_copies_up"][1] == 64);
     let client = cluster.site.client();
     block_on(async {
         let connection = survivor.connect(&client).await;

@@ -131,7 +131,7 @@ fn a_killed_gateway_costs_its_player_no_line() {
     let is_whole = || {
         let status = site.run(&format!("cluster status --json {} --secret-file keyring", addresses[0]), b"").stdout;
         let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
-        status["shards_by_copies_up"][3] == 256 && status["voters"] == 3
+        status["shards_by_copies_up"][3] == 64 && status["voters"] == 3
     };
     let deadline = Instant::now() + 3 * PATIENCE;
     while !is_whole() {

@@ -15,7 +15,7 @@ fn empty_disks_wait_until_one_is_told_to_found() {
     assert!(world.all().into_iter().all(|it| !world.standing(it).has_cluster && world.process(it).id().is_none()));
     assert!(matches!(world.order(0, async |it| it.status().await), Err(Error::Refused(Refusal::NoCluster))));
 
-    let founded = world.order(1, async |it| it.init(40).await).unwrap();
+    let founded = world.order(1, async |it| it.init(40, moorline_log::SHARDS).await).unwrap();
     assert_eq!((founded.status.leader, founded.silent_seeds.len()), (Some(40), 0));
     world.settle(3000);
     assert_eq!(Vec::from_iter(world.plan().members.keys().copied()), [40, 41, 42]);
@@ -24,14 +24,14 @@ fn empty_disks_wait_until_one_is_told_to_found() {
 #[test]
 fn a_cluster_is_founded_only_once() {
     let mut world = World::cluster(2);
-    let refused = world.order(1, async |it| it.init(FIRST_NUMBER).await);
+    let refused = world.order(1, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await);
     assert!(matches!(refused, Err(Error::Refused(Refusal::AlreadyFounded(_)))));
 
     // It is told before it has even looked its seeds up.
     world.net.wires().look_up_ms = 1050;
     let late = world.add();
     world.start(late);
-    let refused = world.order(late, async |it| it.init(FIRST_NUMBER).await);
+    let refused = world.order(late, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await);
     assert!(matches!(refused, Err(Error::Refused(Refusal::AlreadyFounded(it))) if it != world.address(late)));
 }
 
@@ -41,9 +41,9 @@ fn two_gateways_that_are_told_at_once_never_found_two_clusters() {
         let mut world = started(3);
         world.net.wires().delay_ms = 10;
         world.run(200);
-        let first = world.begin_order(0, async |it| it.init(FIRST_NUMBER).await);
+        let first = world.begin_order(0, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await);
         world.run(gap_ms);
-        let second = world.order(1, async |it| it.init(FIRST_NUMBER).await);
+        let second = world.order(1, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await);
         assert!(world.finish_order(first).is_err() || second.is_err(), "{gap_ms} ms apart");
     }
 }
@@ -54,7 +54,7 @@ fn founding_names_the_seeds_that_it_could_not_ask() {
     world.kill(1);
     world.machines[0].settings.seeds.push("absent.test:4433".into());
     world.start(0);
-    let founded = world.order(0, async |it| it.init(FIRST_NUMBER).await).unwrap();
+    let founded = world.order(0, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await).unwrap();
     assert_eq!(founded.silent_seeds, ["absent.test:4433".into(), world.address(1).to_string()]);
 }
 
@@ -64,7 +64,7 @@ fn a_seed_joins_a_cluster_that_was_founded_elsewhere() {
     let only_seed = world.address(0);
     world.net.wires().names.insert(SEEDS.into(), vec![only_seed]);
     world.run(2000);
-    world.order(2, async |it| it.init(FIRST_NUMBER).await).unwrap();
+    world.order(2, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await).unwrap();
     world.settle(5000);
 }
 
@@ -89,7 +89,7 @@ fn two_clusters_with_one_keyring_stay_apart_and_nobody_picks_between_them() {
     world.machines[other].settings.seeds.clear();
     world.cut(&[other], &[0, 1, 2]);
     world.start(other);
-    world.order(other, async |it| it.init(FIRST_NUMBER).await).unwrap();
+    world.order(other, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await).unwrap();
     world.heal();
     world.cut_one_way(&[0, 1, 2], &[torn]);
     world.cut_one_way(&[other], &[torn]);
@@ -121,7 +121,7 @@ fn votes_spread_to_a_zone_that_comes_later() {
         world.machines[machine].settings.zone = zone.into();
         world.start(machine);
         if machine == 0 {
-            world.order(0, async |it| it.init(FIRST_NUMBER).await).unwrap();
+            world.order(0, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await).unwrap();
         }
         world.settle(10_000);
     }
@@ -140,4 +140,16 @@ fn a_gateway_that_cannot_be_reached_where_it_says_is_not_admitted() {
     world.run(3000);
     assert!(world.standing(misplaced).has_leader);
     assert!(world.plans.values().all(|plan| plan.members.len() <= 2));
+}
+
+#[test]
+fn the_founder_chooses_the_count_of_shards() {
+    let mut world = started(2);
+    for bad in [0, 24, 2064] {
+        let refused = world.order(0, async move |it| it.init(FIRST_NUMBER, bad).await);
+        assert!(matches!(refused, Err(Error::Refused(Refusal::Shards(it))) if it == bad));
+    }
+    world.order(0, async |it| it.init(FIRST_NUMBER, 48).await).unwrap();
+    world.settle(3000);
+    assert_eq!(world.plan().rows.len(), 48);
 }

@@ -14,14 +14,14 @@ fn refusal<T: std::fmt::Debug>(outcome: Result<T, Error>) -> Refusal {
 fn status_shows_who_is_silent_and_how_many_copies_are_up() {
     let mut world = World::cluster(3);
     let [leader, other, dead] = world.voters().try_into().unwrap();
-    assert_eq!(world.status(other).shards_by_copies, Some([0, 0, 0, 256]));
+    assert_eq!(world.status(other).shards_by_copies, Some([0, 0, 0, 64]));
     let (leader, number) = (world.id(leader).number, world.id(dead).number);
     world.kill(dead);
     world.run(1000);
     let status = world.status(other);
-    assert_eq!((status.leader, status.shards_by_copies), (Some(leader), Some([0, 0, 256, 0])));
+    assert_eq!((status.leader, status.shards_by_copies), (Some(leader), Some([0, 0, 64, 0])));
     for gateway in status.gateways {
-        let expected = if gateway.number == number { (State::Silent, 0) } else { (State::Up, 256) };
+        let expected = if gateway.number == number { (State::Silent, 0) } else { (State::Up, 64) };
         assert_eq!((gateway.state, gateway.copies), expected);
     }
 }
@@ -195,7 +195,7 @@ fn one_order_is_served_by_one_gateway() {
     }
     let [first, second] = [0, 1].map(|it| world.address(it));
     world.net.wires().recording = Some(Vec::new());
-    let order = world.begin_order(0, async |it| it.init(1).await);
+    let order = world.begin_order(0, async |it| it.init(1, moorline_log::SHARDS).await);
     let sent = |world: &World| world.net.wires().recording.replace(Vec::new()).unwrap();
     world.until(100, "it is challenged", |world| {
         world.net.wires().recording.iter().flatten().any(|it| it.from == first)

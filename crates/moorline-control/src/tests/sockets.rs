@@ -38,7 +38,7 @@ fn a_gateway_joins_by_name_and_keeps_its_number_through_a_restart() {
     })
     .unwrap();
     assert!(joiner.await_control(Duration::from_millis(50)).unwrap().is_none());
-    operator::init(address, &keyring, 70).unwrap();
+    operator::init(address, &keyring, 70, operator::SHARDS).unwrap();
     assert_eq!(joiner.await_control(PATIENCE).unwrap().unwrap().id().number, 71);
     assert!(operator::status(address, &keyring).unwrap().gateways.iter().all(|it| it.address.ip().is_loopback()));
 

@@ -157,7 +157,7 @@ impl World {
         (0..count).for_each(|_| _ = self.add());
         self.all().into_iter().rev().take(count).for_each(|it| self.start(it));
         if is_new {
-            self.order(0, async |it| it.init(FIRST_NUMBER).await).unwrap();
+            self.order(0, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await).unwrap();
         }
         self.settle(20_000);
     }

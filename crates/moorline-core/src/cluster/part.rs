@@ -53,9 +53,6 @@ pub struct ClusterSetup {
     pub shared_port: u16,
     /// Whether this machine can send from a shared address just now. Workers ask it. By default it can.
     pub is_local: fn(IpAddr) -> bool,
-    /// How many rows the control's plans have. Only a simulator has reason to change it.
-    #[doc(hidden)]
-    pub shards: u16,
     /// Only `default` names this function, so a program that is only a client links no cluster and no TLS server.
     start: Start,
 }
@@ -70,7 +67,6 @@ impl Default for ClusterSetup {
             shared_addresses: Vec::new(),
             shared_port: 0,
             is_local: |_| true,
-            shards: moorline_log::SHARDS,
             start: Share::for_all,
         }
     }
@@ -162,7 +158,7 @@ fn link_config(players: &EndpointConfig) -> EndpointConfig {
 impl Share {
     fn for_all(
         endpoint: &Endpoint,
-        ClusterSetup { control, mut users, shared_addresses, shared_port, is_local, shards, .. }: ClusterSetup,
+        ClusterSetup { control, mut users, shared_addresses, shared_port, is_local, .. }: ClusterSetup,
         wakers: Vec<Waker>,
         rng: &mut StdRng,
     ) -> Result<Vec<Box<dyn Part>>, ConfigError> {
@@ -170,7 +166,7 @@ impl Share {
         users.extend(has_moves.then(|| Arc::new(Courier(endpoint.clone())) as _));
         let control = control.ok_or_else(|| ConfigError("a cluster needs a control".into()))?;
         let id = control.id();
-        let shards = endpoint.shards_or(|seed| Shards::new(endpoint, Some(id), shards, seed)).clone();
+        let shards = endpoint.shards_or(|seed| Shards::new(endpoint, Some(id), seed)).clone();
         endpoint.set_spanning(shards.clone());
         users.push(Arc::new(shards::Courier(shards.clone())));
         let (settings, purposes) = (endpoint.settings(), BTreeSet::from_iter(users.iter().map(|user| user.purpose())));

@@ -211,7 +211,7 @@ mod tests {
     #[test]
     fn a_member_that_is_cut_off_does_not_move_before_its_stream_is_reset() {
         let (endpoint, mut partitions) = Endpoint::new(EndpointSetup::new(2)).unwrap();
-        let shards = endpoint.shards_or(|seed| Shards::lone(&endpoint, seed));
+        let shards = endpoint.shards_or(|seed| Shards::new(&endpoint, None, seed));
         endpoint.set_spanning(shards.clone());
         // Its partition never runs, so its stream hears of nothing.
         let (key, group) = (endpoint.directory().register(1, 1).unwrap(), endpoint.cluster_group(7));

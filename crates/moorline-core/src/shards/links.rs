@@ -159,7 +159,7 @@ impl Shards {
             match input {
                 Input::Saved(saved, histories) => self.restore(index, stripe, &saved, *histories),
                 Input::Plan(plan) => {
-                    assert_eq!(plan.rows.len(), self.0.shard_count.into(), "the cluster has another number of shards");
+                    stripe.rooms.keep_shards(plan.rows.len() as u16);
                     stripe.node.adopt(&plan, now.0);
                     has_plan = true;
                 }

@@ -31,16 +31,17 @@ use crate::endpoint::{Mail, SeatIndex, WeakEndpoint, lock};
 use crate::{Endpoint, Instant, Micros, StreamId};
 use directory::Directory;
 use links::{Inbox, Links};
-use moorline_log::{Id, Node, Part, Report, RoomId};
+use moorline_log::{Id, NODES, Node, Part, Report, RoomId, SHARDS_MAX};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use stripe::{Share, Stripe};
 
-/// Node `i` speaks only with its siblings' node `i`, so this is part of the links' protocol. It gives each worker of a large
-/// machine about one.
-const STRIPES: usize = 16;
+/// Node `i` speaks only with its siblings' node `i`, so this is part of the links' protocol.
+const STRIPES: usize = NODES as usize;
+/// A gateway with no cluster has no shards to spread.
+const LONE_SHARDS: u16 = NODES;
 
 /// Clones are the same, and any thread may use them.
 #[derive(Clone)]
@@ -48,7 +49,6 @@ pub(crate) struct Shards(Arc<Shared>);
 
 struct Shared {
     endpoint: WeakEndpoint,
-    shard_count: u16,
     slots: Box<[Slot]>,
     /// A bit for each stripe that has work.
     marked: AtomicU32,
@@ -82,13 +82,9 @@ struct Setup<'a> {
 }
 
 impl Shards {
-    /// A gateway with no cluster has no shards to spread, so each stripe has one.
-    pub fn lone(endpoint: &Endpoint, seed: [u8; 32]) -> Self {
-        Self::new(endpoint, None, STRIPES as u16, seed)
-    }
-
-    /// With an `id` it is in a cluster, and waits for a plan of so many shards.
-    pub fn new(endpoint: &Endpoint, id: Option<Id>, shard_count: u16, seed: [u8; 32]) -> Self {
+    /// With an `id` it is in a cluster, whose first plan will say how many shards there are.
+    pub fn new(endpoint: &Endpoint, id: Option<Id>, seed: [u8; 32]) -> Self {
+        let shard_count = if id.is_some() { SHARDS_MAX } else { LONE_SHARDS };
         let (mut rng, by_connection) = (StdRng::from_seed(seed), Arc::default());
         let share = Share::new(endpoint.config().memory_budget);
         let setup = Setup { endpoint, shard_count, by_connection: &by_connection, share };
@@ -103,7 +99,6 @@ impl Shards {
         };
         Self(Arc::new(Shared {
             endpoint: endpoint.downgrade(),
-            shard_count,
             slots: (0..STRIPES).map(slot).collect(),
             marked: AtomicU32::new(0),
             by_connection,
@@ -133,7 +128,7 @@ impl Shards {
     }
 
     fn with_room<R>(&self, room: RoomId, work: impl FnOnce(&mut Stripe) -> R) -> Option<R> {
-        self.with(part(0, self.0.shard_count).index_of(room).into(), work)
+        self.with(room.shard(NODES).into(), work)
     }
 
     fn for_each_stripe(&self, mut work: impl FnMut(&mut Stripe)) {
@@ -210,7 +205,7 @@ fn part(index: usize, shards: u16) -> Part {
 impl Endpoint {
     /// A cluster starts them with its endpoint, and a lone gateway at its first room.
     fn start_shards(&self) -> &Shards {
-        let shards = self.shards_or(|seed| Shards::lone(self, seed));
+        let shards = self.shards_or(|seed| Shards::new(self, None, seed));
         if !shards.0.has_players.load(Relaxed) && !shards.0.has_players.swap(true, Relaxed) {
             // Workers that ended or handed over before this found no shards to stop.
             if self.is_shut_down() && self.cluster().is_none() || self.late().is_some() {

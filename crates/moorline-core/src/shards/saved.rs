@@ -12,7 +12,7 @@ use moorline_log::ledger::Histories;
 impl Shards {
     /// Those of this partition's stripes.
     pub(crate) fn own_shards(&self, cx: &Context) -> Vec<u16> {
-        (0..self.0.shard_count).filter(|&shard| usize::from(shard) % STRIPES % cx.partitions == cx.partition).collect()
+        (0..super::LONE_SHARDS).filter(|&shard| usize::from(shard) % STRIPES % cx.partitions == cx.partition).collect()
     }
 
     /// Appends the histories of a shard's rooms while they are still served. They are most of what passes, and would take a
@@ -46,7 +46,7 @@ impl Shards {
 
     /// In the stripe's first turn, which keeps this out of the freeze.
     pub(super) fn restore(&self, index: usize, stripe: &mut Stripe, saved: &[u8], mut histories: Histories) {
-        let (part, complete) = (part(index, self.0.shard_count), |room: &mut _| histories.complete(room));
+        let (part, complete) = (part(index, super::LONE_SHARDS), |room: &mut _| histories.complete(room));
         match Node::restore_with(part, saved, stripe.limits, stripe.now.0, complete) {
             Ok(node) => {
                 stripe.node = node;

@@ -109,7 +109,7 @@ pub(super) struct Stripe {
 /// All but the node, which lends itself to the callback of its events.
 pub(super) struct Rooms {
     stripe: usize,
-    shard_count: u16,
+    pub shard_count: u16,
     shards: Vec<Shard>,
     pub seats: Slab<Seat>,
     by_connection: Arc<super::Directory>,
@@ -154,6 +154,17 @@ pub(super) struct Rooms {
 impl Rooms {
     fn shard(&mut self, room: RoomId) -> &mut Shard {
         &mut self.shards[usize::from(room.shard(self.shard_count)) / STRIPES]
+    }
+
+    /// The first plan may have fewer than were expected.
+    pub fn keep_shards(&mut self, count: u16) {
+        if std::mem::replace(&mut self.shard_count, count) != count {
+            let kept = self.shards[..usize::from(count) / STRIPES].iter();
+            let kept = kept.map(|it| Shard { is_stranded: it.is_stranded, ..Shard::default() }).collect();
+            for (id, room) in std::mem::replace(&mut self.shards, kept).into_iter().flat_map(|it| it.rooms) {
+                self.shard(id).rooms.insert(id, room);
+            }
+        }
     }
 
     fn find(&mut self, room: RoomId) -> Option<&mut LocalRoom> {

@@ -96,7 +96,7 @@ impl Shards {
         report.is_slow = is_slow.unwrap_or(reports[index].is_slow);
         report.is_finished = index == 0 && self.0.exit.is_finished();
         if is_slow.is_some() {
-            let rows = (index as u16..self.0.shard_count).step_by(STRIPES).map(|shard| stripe.node.row(shard));
+            let rows = (index as u16..stripe.rooms.shard_count).step_by(STRIPES).map(|shard| stripe.node.row(shard));
             let mut led = rows.filter(|row| row.leader() == Some(cluster.id()));
             stripe.rooms.figures.shards_led = led.clone().count() as u64;
             stripe.is_awaited = led.any(|row| row.recruit.is_some() || row.is_sealed);

@@ -26,8 +26,8 @@ pub use history::{HistoryLimits, Replay, Replayed};
 pub use lags::Lag;
 pub use saved::Histories;
 
-use crate::{Ages, Effects, Millis, Room, RoomId, Source, Step, mix};
 use crate::wire::put as encode;
+use crate::{Ages, Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
 use lags::Lags;
 use rules::Context;

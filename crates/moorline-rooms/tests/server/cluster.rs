@@ -36,9 +36,10 @@ impl Fleet {
     }
 
     async fn found(&self) {
-        block_in_place(|| cluster::init(self.addresses[0], &keyring(), cluster::FIRST_NUMBER)).unwrap();
+        block_in_place(|| cluster::init(self.addresses[0], &keyring(), cluster::FIRST_NUMBER, cluster::SHARDS))
+            .unwrap();
         let status = || block_in_place(|| cluster::status(self.addresses[0], &keyring()));
-        until(|| status().is_ok_and(|status| status.shards_by_copies == Some([0, 0, 0, 256]))).await;
+        until(|| status().is_ok_and(|status| status.shards_by_copies == Some([0, 0, 0, 64]))).await;
     }
 
     /// One client's way to the gateway at the place in `target`, until that is dropped. Any gateway may answer.

@@ -33,8 +33,6 @@ const DEAF_AFTER: Micros = 4 * BEAT_EVERY;
 /// A silent voter is then replaced, if there is another.
 const REPLACED_AFTER: Micros = 5 * SECOND;
 const VOTERS_MAX: usize = 5;
-/// Enough that each gateway leads a few.
-const SHARDS: u16 = 64;
 
 /// The simulated control plane of a [`Site`](super::Site).
 pub struct Raft {
@@ -136,7 +134,7 @@ impl Raft {
         Self {
             delay_max: DELAY_MAX,
             is_down: false,
-            plan: Arc::new(Plan::new(SHARDS)),
+            plan: Arc::new(Plan::new(moorline_log::SHARDS)),
             processes,
             disks,
             ended,
@@ -149,12 +147,6 @@ impl Raft {
             now: 0,
             rng: StdRng::seed_from_u64(seed.rotate_left(17)),
         }
-    }
-
-    /// Gives a cluster that has no member yet so many shards.
-    pub fn set_shards(&mut self, shards: u16) {
-        assert!(self.plan.members.is_empty(), "the cluster has been founded");
-        self.plan = Arc::new(Plan::new(shards));
     }
 
     /// The latest that is committed.

@@ -135,7 +135,6 @@ impl Site {
         adjust(&mut setup);
         if let Some(cluster) = &mut setup.cluster {
             let lease = ClusterSetup::lease_for(setup.config.transport.idle_timeout);
-            cluster.shards = self.raft.plan().rows.len() as u16;
             cluster.control = Some(self.raft.start(host, machine, lease.as_secs() as u32));
         }
         (machine.couriers, machine.is_alive) = (couriers, true);

@@ -41,7 +41,7 @@ fn a_server_serves_before_its_cluster_is_founded_and_is_ready_only_after() {
     pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
     assert!(!server.health().is_ready() && !server.cluster_monitor().unwrap().standing().has_cluster);
 
-    cluster::init(site.seed, &site.keyring, cluster::FIRST_NUMBER).unwrap();
+    cluster::init(site.seed, &site.keyring, cluster::FIRST_NUMBER, cluster::SHARDS).unwrap();
     let unnumbered = site.gateway("b").serve(ANY_PORT, echo).unwrap();
     eventually(|| server.health().is_ready() && unnumbered.health().is_ready());
     eventually(|| server.cluster_members() == Some(vec![1, cluster::FIRST_NUMBER]));

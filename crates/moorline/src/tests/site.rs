@@ -50,7 +50,7 @@ impl Site {
 
     /// Returns once all are ready, each has every other in its view, and every shard has all its copies.
     pub fn found(&self, gateways: &[Health]) {
-        cluster::init(self.list[&0], &keyring(), cluster::FIRST_NUMBER).unwrap();
+        cluster::init(self.list[&0], &keyring(), cluster::FIRST_NUMBER, cluster::SHARDS).unwrap();
         let copies = self.list.len().min(3);
         let has_all_copies = |it: &Endpoint| {
             it.cluster().unwrap().plan().is_some_and(|plan| plan.rows.iter().all(|row| row.copies.len() == copies))
