@@ -16,7 +16,7 @@ use super::slow_members::Finding;
 use crate::cpu::prefetch::prefetch;
 use crate::endpoint::Key;
 use crate::{Charge, StreamId};
-use inserts::Inserts;
+use inserts::{Inserts, Prefix};
 use line::Line;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -79,6 +79,7 @@ pub(super) struct Entry {
     /// `None` once the member gets no more.
     pub cursor: Option<u64>,
     rare: Option<Box<Rare>>,
+    prefix: Prefix,
     /// Where the connection was last seen.
     pub partition: u16,
     pub place: Place,
@@ -260,6 +261,7 @@ impl Roster {
             stream,
             cursor,
             rare: None,
+            prefix: Prefix::default(),
             partition: 0,
             place,
             strikes: 0,
@@ -389,7 +391,10 @@ impl Roster {
     pub fn insert(&mut self, index: Index, bytes: &[u8]) {
         let (head, entry) = (self.log.head(), &mut self.entries[index as usize]);
         if entry.cursor.is_some() && entry.end().is_none() && !bytes.is_empty() {
-            entry.rare.get_or_insert_default().inserts.push(head, bytes);
+            let is_next = entry.cursor == Some(head) && entry.rare.is_none();
+            if !(is_next && entry.prefix.push(bytes)) {
+                entry.rare.get_or_insert_default().inserts.push(head, bytes);
+            }
         }
     }
 
@@ -402,12 +407,17 @@ impl Roster {
     #[inline]
     pub fn due_insert(&self, index: Index) -> Option<&[u8]> {
         let entry = &self.entries[index as usize];
-        entry.rare.as_ref()?.inserts.due_at(entry.cursor?)
+        let cursor = entry.cursor?;
+        entry.prefix.get().or_else(|| entry.rare.as_ref()?.inserts.due_at(cursor))
     }
 
     /// The stream has taken so much of [`Self::due_insert`].
     pub fn advance_insert(&mut self, index: Index, len: usize) {
-        self.entry(index).rare.take_if(|rare| {
+        let entry = self.entry(index);
+        if entry.prefix.get().is_some() {
+            return entry.prefix.advance(len);
+        }
+        entry.rare.take_if(|rare| {
             rare.inserts.advance(len);
             rare.is_needless() && len > 0
         });

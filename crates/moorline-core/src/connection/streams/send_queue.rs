@@ -63,6 +63,10 @@ impl SendQueue {
     pub fn push(&mut self, stream: StreamId, len: usize, may_pass: bool, behind_repairs: bool) {
         if self.is_empty() && !behind_repairs && (1..=Tagged::VALUE_MAX).contains(&len) {
             self.lone = Tagged::new(stream, len);
+        } else if let Some(lone) = self.lone().filter(|lone| lone.id() == stream && !behind_repairs)
+            && (lone.value() + len) as u64 <= super::SMALL_WRITE_MAX
+        {
+            self.lone = Tagged::new(stream, lone.value() + len);
         } else {
             crate::cpu::usual::cold_path();
             self.push_among_others(stream, len, may_pass, behind_repairs);

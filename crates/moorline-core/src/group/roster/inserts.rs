@@ -3,7 +3,34 @@
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 
-/// In the order of their offsets. Most are a one-byte confirmation.
+/// Those that come before all else that the member is owed. Most are a one-byte confirmation, which then allocates nothing.
+#[derive(Default)]
+pub(super) struct Prefix {
+    bytes: [u8; 7],
+    len: u8,
+}
+
+impl Prefix {
+    #[inline]
+    pub fn get(&self) -> Option<&[u8]> {
+        (self.len > 0).then(|| &self.bytes[..self.len.into()])
+    }
+
+    /// Returns whether they fit.
+    pub fn push(&mut self, bytes: &[u8]) -> bool {
+        let Some(place) = self.bytes[self.len.into()..].get_mut(..bytes.len()) else { return false };
+        place.copy_from_slice(bytes);
+        self.len += bytes.len() as u8;
+        true
+    }
+
+    pub fn advance(&mut self, len: usize) {
+        self.bytes.rotate_left(len);
+        self.len -= len as u8;
+    }
+}
+
+/// The rest, in the order of their offsets.
 #[derive(Default)]
 pub(super) struct Inserts(VecDeque<(u64, SmallVec<[u8; 8]>)>);
 

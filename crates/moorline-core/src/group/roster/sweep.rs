@@ -106,6 +106,6 @@ impl Roster {
     #[inline]
     pub fn plain_run(&self, index: Index) -> Option<Range<u64>> {
         let entry = &self.entries[index as usize];
-        Some(entry.cursor.filter(|_| entry.rare.is_none())?..self.log.head())
+        Some(entry.cursor.filter(|_| entry.rare.is_none() && entry.prefix.get().is_none())?..self.log.head())
     }
 }
