@@ -75,6 +75,10 @@ impl<R: Room> Copy<R> {
 
     /// For a follower, as `apply`.
     pub fn catch_up(&mut self, now: Micros, space: &mut Workspace<R>) -> bool {
+        let mut ahead = self.log.piece(self.applied);
+        while let Some(Entry::Queued { bytes, .. }) = wire::take(&mut ahead) {
+            self.machine.prefetch_all(bytes);
+        }
         let has_more = self.apply(self.commit, now, space);
         self.log.forget_before(self.applied);
         has_more

@@ -74,6 +74,9 @@ impl Leader {
                 gateway.owe(source, &mut copy.machine.owed);
             }
             Frame::Publish { source, offset, bytes } if is_attached(source) => {
+                if from != cx.me {
+                    copy.machine.prefetch_all(bytes);
+                }
                 wire::put(&Entry::Queued { at: copy.clock(cx.now), source, offset, bytes }, copy.log.writer());
             }
             Frame::Fed { source, cursor } if is_attached(source) => {

@@ -5,8 +5,10 @@ use crate::reader::Reader;
 
 use crate::wire::{self, Entry, NUMBER_MAX, Record};
 use crate::{Effects, Map, Micros, Millis, Room, RoomId, Source, Step};
+use indexmap::map::RawEntryApiV1;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 /// How far the log has got in one gateway's queue.
@@ -93,6 +95,22 @@ impl<R: Room> Machine<R> {
     pub fn install(&mut self, id: RoomId, room: R) {
         self.room_bytes += room.bytes_held();
         self.rooms.insert(id, room);
+    }
+
+    /// A gateway's rooms fit no cache. The name is not compared, which would wait for the very line that is asked for.
+    pub fn prefetch(&self, room: RoomId) {
+        if let Some((id, room)) = self.rooms.raw_entry_v1().from_hash(self.rooms.hasher().hash_one(room), |_| true) {
+            let lines =
+                (0..size_of::<R>()).step_by(64).map(|at| std::ptr::from_ref(room).cast::<u8>().wrapping_add(at));
+            lines.chain([std::ptr::from_ref(id).cast()]).for_each(branches::prefetch_read_data::<u8, 0>);
+        }
+    }
+
+    /// The same for the rooms of a queue's records.
+    pub fn prefetch_all(&self, mut records: &[u8]) {
+        while let Some(Record { room, .. }) = wire::take(&mut records) {
+            self.prefetch(room);
+        }
     }
 
     pub fn apply(&mut self, entry: Entry, space: &mut Workspace<R>) {

@@ -183,6 +183,14 @@ impl<R: Room> Node<R> {
         self.ready.push(place);
     }
 
+    /// Starts to load the room into the cache, if this node will soon apply a command for it.
+    pub fn prefetch(&self, room: RoomId) {
+        let shard = &self.shards[self.place_of(self.shard_of(room))];
+        if let Some(copy) = shard.copy().filter(|_| shard.row.leader() == Some(self.common.me)) {
+            copy.machine.prefetch(room);
+        }
+    }
+
     /// Whether the queue of that room's shard is short. It gets shorter only as its commands come back.
     pub fn has_room(&self, room: RoomId) -> bool {
         self.shards[self.place_of(self.shard_of(room))].tap.has_room()

@@ -97,6 +97,7 @@ impl Spanning for Shards {
         assert!(message.len() <= MESSAGE_LEN_MAX, "a message to a cluster's group must not be over 256 MiB");
         let publish = |stripe: &mut Stripe| {
             let index = seat.unwrap_or_else(|| stripe.own_seat(group, None));
+            stripe.prefetch(RoomId::Group(group.name()), index);
             let has_overrun = stripe.admit(index, message.len(), task)?;
             let raw = stripe.seat(index).as_raw();
             raw.has_overrun = has_overrun;

@@ -71,7 +71,9 @@ pub struct Room {
 ///
 /// It does not pass to another gateway or process. Reset the stream there, so that the member joins again.
 pub struct Seat {
-    group: Group,
+    /// These two spare each message a look at the room's group, which is seldom in the cache.
+    shards: Shards,
+    name: u64,
     index: SeatIndex,
     /// The code with which a drop resets the stream.
     code: u64,
@@ -150,7 +152,12 @@ impl Room {
         };
         let index = with(&self.group, add).flatten().unwrap_or_default();
         seat.into_iter().for_each(|mut refused| _ = refused.lose(&self.group, Loss::Stopped));
-        Seat { group: self.group.clone(), index, code: self.group.endpoint().config().transport.dropped_code }
+        Seat {
+            shards: shards(&self.group).clone(),
+            name: self.name(),
+            index,
+            code: self.group.endpoint().config().transport.dropped_code,
+        }
     }
 
     /// Submits a `Post`, a `Kick`, a `Close` or a `Mark`. After [`Full`] the `task` is woken once there is room.
@@ -178,6 +185,10 @@ impl Room {
 }
 
 impl Seat {
+    fn with<R>(&self, work: impl FnOnce(&mut Stripe) -> R) -> Option<R> {
+        self.shards.with_room(RoomId::Players(self.name), work)
+    }
+
     /// Submits the seat's next message. A replay skips it after `lifetime_ms`, unless that is 0. Call it only once the
     /// seat has had its welcome, or for a first join. A seat that has had its last call takes anything, and drops it.
     ///
@@ -199,6 +210,7 @@ impl Seat {
         command: impl FnOnce(u64, u64) -> Command<'a>,
     ) -> Result<(), Full> {
         let submit = |stripe: &mut Stripe| {
+            stripe.prefetch(RoomId::Players(self.name), self.index);
             if stripe.seat(self.index).may_say() {
                 stripe.admit(self.index, len, task)?;
                 let command = command(self.index.into(), stripe.seat(self.index).next_number());
@@ -206,22 +218,22 @@ impl Seat {
             }
             Ok(())
         };
-        with(&self.group, submit).unwrap_or(Ok(()))
+        self.with(submit).unwrap_or(Ok(()))
     }
 
     /// Has the unread bytes of its stream offered again within 100 ms, for a layer that limits the member's rate.
     pub fn postpone_reading(&self) {
-        with(&self.group, |stripe| stripe.rooms.postponed.insert(self.index));
+        self.with(|stripe| stripe.rooms.postponed.insert(self.index));
     }
 
     /// Has the fates of its messages so far sent as soon as they are known.
     pub fn ask(&self) {
-        with(&self.group, |stripe| stripe.seat(self.index).ask());
+        self.with(|stripe| stripe.seat(self.index).ask());
     }
 
     /// Gives the seat up, behind its messages. [`Listener::on_ended`] follows, unless it is dropped first.
     pub fn leave(&self) {
-        with(&self.group, |stripe| stripe.end_turn(self.index, Command::Leave, true));
+        self.with(|stripe| stripe.end_turn(self.index, Command::Leave, true));
     }
 
     /// Drops it, and resets its stream with `code`, unless it has ended.
@@ -232,7 +244,7 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        with(&self.group, |stripe| stripe.drop_player(self.index, self.code));
+        self.with(|stripe| stripe.drop_player(self.index, self.code));
     }
 }
 
@@ -244,6 +256,6 @@ impl fmt::Debug for Room {
 
 impl fmt::Debug for Seat {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Seat").field(&self.group.name()).field(&self.index).finish()
+        formatter.debug_tuple("Seat").field(&self.name).field(&self.index).finish()
     }
 }

@@ -13,6 +13,7 @@ use super::STRIPES;
 use super::rooms::{Format, Listener, Loss};
 use super::seat::{Feed, Handle, Kind, OnDone, Raw, Seat, Turn};
 use crate::cluster::Link;
+use crate::cpu::prefetch::prefetch;
 use crate::endpoint::{Operation, SeatIndex};
 use crate::{Charge, Group, Instant, Micros};
 use backlog::{Backlog, Queued};
@@ -291,6 +292,16 @@ impl Stripe {
 
     pub fn seat(&mut self, index: SeatIndex) -> &mut Seat {
         &mut self.rooms.seats[index as usize]
+    }
+
+    /// Starts to load what a message of that seat needs, so that the cache misses overlap.
+    pub fn prefetch(&mut self, room: RoomId, index: SeatIndex) {
+        self.rooms.seats.get(index as usize).into_iter().for_each(prefetch);
+        self.node.prefetch(room);
+        if let Some(room) = self.rooms.find(room) {
+            prefetch(room);
+            room.group.prefetch();
+        }
     }
 
     /// With a `join`, the seat gets a turn.
