@@ -6,7 +6,7 @@
 
 use moorline_log::ledger::{Command, Events, HistoryLimits, Join, Ledger, Start};
 use moorline_log::{
-    Change, Event, Id, Member, Node, Part, Plan, Planner, Report, RoomId, SHARDS, SILENT_AFTER, Sighting, State,
+    Change, Event, Id, Member, NODES, Node, Part, Plan, Planner, Report, RoomId, SHARDS, SILENT_AFTER, Sighting, State,
 };
 use std::hint::black_box;
 use std::time::Instant;
@@ -15,7 +15,6 @@ use std::time::Instant;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const NODES: u16 = 16;
 /// History is full by then.
 const WARM_ROUNDS: u64 = 12_000;
 const ROUNDS: u64 = 2000;
@@ -141,7 +140,7 @@ fn measure(gateways: usize, shards: u16, rate: usize) {
 
 /// The planner runs on the control's thread, so it must be quick beside an election's timeout.
 fn measure_planner() {
-    let plan = placed(100, SHARDS);
+    let plan = placed(100, moorline_log::SHARDS_MAX);
     let report = Report::default();
     let sighting = |gateway| Sighting {
         id: id(gateway),

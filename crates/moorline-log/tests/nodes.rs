@@ -555,7 +555,7 @@ fn saved_rooms_that_cannot_be_read_are_refused() {
 fn commands_that_wait_for_the_first_plan_keep_their_order_if_that_has_fewer_shards() {
     let mut node = Node::<Chain>::new(id(0), Part { index: 0, count: 1, shards: 64 }, HISTORY_MS);
     let (mut heard, room_of) = (Vec::new(), |command: u64| RoomId::Players(command % 20));
-    (0..100).for_each(|command| submit(&mut node, room_of(command), command, Act::Say, 0));
+    (0..100).for_each(|command| submit(&mut node, room_of(command), command, Act::Join, 0));
     flush(&mut node, SECOND, &mut heard);
 
     let address = ([127, 0, 0, 1], 0).into();

@@ -309,7 +309,7 @@ fn chaos(seed: u64) -> Result<Wait, Failure> {
 
 /// Growth from 3 gateways to 100, with all shards, and then a kill.
 fn large(seed: u64) -> Result<Wait, Failure> {
-    let mut world = World::new(seed, moorline_log::SHARDS, 3);
+    let mut world = World::new(seed, moorline_log::SHARDS_MAX, 3);
     world.rate = 5000;
     for count in [3, 10, 30, 100] {
         (world.gateways.len() as u16..count).for_each(|number| world.start(number));

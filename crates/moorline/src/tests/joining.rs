@@ -67,7 +67,7 @@ fn a_gateway_whose_only_worker_is_stuck_still_founds_leads_and_admits() {
     let _connection = pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
     gate.wait();
     let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-        cluster::init(site.seed, &site.keyring, 2).unwrap();
+        cluster::init(site.seed, &site.keyring, 2, cluster::SHARDS).unwrap();
         let _other = site.gateway("b").serve(ANY_PORT, echo).unwrap();
         std::thread::sleep(Duration::from_secs(1));
         eventually(|| site.states() == [(1, State::Up), (2, State::Up)]);
@@ -98,7 +98,7 @@ fn portable_and_supplied_sockets_found_join_and_leave() {
             false => builder.workers(2).serve_on(UdpSocket::bind(address).unwrap(), echo).unwrap(),
         };
         let founder = serve(site.gateway("a").gateway_id(1), site.seed);
-        cluster::init(site.seed, &site.keyring, 2).unwrap();
+        cluster::init(site.seed, &site.keyring, 2, cluster::SHARDS).unwrap();
         let joiner = serve(site.gateway("b"), ANY_PORT);
         eventually(|| founder.health().is_ready() && joiner.health().is_ready());
         let client = client().bind(ANY_PORT).unwrap();
