@@ -325,7 +325,8 @@ impl Handler for LinkHandler {
             connection.abort(0, "the peer has not proved the keyring in time");
         } else if probes > PROBES_MAX + 2 * micros(stats.rtt) / PROBE_EVERY {
             connection.abort(0, "the sibling does not answer");
-        } else if is_waiting {
+        } else if is_waiting || stats.held_bytes > 0 {
+            // What this very turn has written is not in flight yet.
             if is_silent {
                 connection.ping();
                 connection.probe_silent_peer();
