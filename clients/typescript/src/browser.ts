@@ -155,7 +155,10 @@ class WebStream implements Stream {
       try {
         piece = (await (await this.#halves).reader.read()).value;
       } catch (error) {
-        code = (error as Partial<WebTransportError> | undefined)?.streamErrorCode ?? undefined;
+        const { source, streamErrorCode } = (error ?? {}) as Partial<WebTransportError>;
+        // Streams fail before `closed` settles, and only that has the gateway's code.
+        if (source === "session") return;
+        code = streamErrorCode ?? undefined;
       }
       if (!piece) {
         if (this.#isWanted) this.events.onEnd(code);

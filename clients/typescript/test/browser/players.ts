@@ -148,3 +148,27 @@ export async function features(urls: string[]): Promise<void> {
   expect("a login with no name", refusal, "login-denied");
   await Promise.all([ada.close(), bo.close(), device.close()]);
 }
+
+/** A malformed frame ahead of each login has the gateway close with a code before it answers, as a ban would. */
+export async function closedInLogin(urls: string[]): Promise<void> {
+  const Plain = WebTransport;
+  globalThis.WebTransport = class extends Plain {
+    constructor(url: string | URL, options?: WebTransportOptions) {
+      super(url, options);
+      const garble = async () => {
+        await this.ready;
+        const { writable } = await this.createBidirectionalStream();
+        await writable.getWriter().write(Uint8Array.of(0xf7, 0x72, 0x6f, 0x6d, 15));
+        await this.closed;
+        // By then the session has heard of the close.
+        await sleep(0);
+        session.abort();
+      };
+      garble().catch(() => undefined);
+    }
+  };
+  const session = dial(urls, "Eve");
+  const { cause } = await session.ended;
+  globalThis.WebTransport = Plain;
+  expect("the end of a session that is closed with a code", cause, "disconnected");
+}

@@ -111,11 +111,11 @@ await Lab.play(async (lab) => {
   const [gateways, page] = await Promise.all([lab.cluster(), lab.page()]);
   const call = page.module<typeof Players>("players.js");
   await call("trust", lab.hash);
-  await call(
-    "features",
-    gateways.map(({ url }) => url),
-  );
+  const urls = gateways.map(({ url }) => url);
+  await call("features", urls);
   passed("requests, presence, history, limits and a second device");
+  await call("closedInLogin", urls);
+  passed("a close with a code, in the login");
 
   await converse(lab, page, gateways, async (playGoesOn) => {
     const [first, second, third] = gateways;
