@@ -289,7 +289,8 @@ pub extern "C" fn moorline_session_close(session: Session, graceful: bool) -> St
 }
 
 /// Frees its rooms, requests and connections too. If it is still open, it closes gracefully for as long as its client
-/// lives, and nobody is told how that went.
+/// lives, and nobody is told how that went. It can ask for no token then, so without a fixed one, what has yet to be sent
+/// is lost unless it is logged in and stays so. Close it first, and poll until SESSION_ENDED.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_session_free(session: Session) -> Status {
     call(|registry| {

@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod auto;
+mod auto_gaps;
 mod hosts;
 mod neighbours;
 mod network;
