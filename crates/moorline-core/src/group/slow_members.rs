@@ -173,7 +173,7 @@ impl Record {
         }
     }
 
-    /// A burst leaves every member behind a quicker one, and a home or a link may have made the burst.
+    /// A burst leaves every member behind a quicker one, and a shard or a link may have made the burst.
     fn spare_if_catching_up(&mut self, seen: &Sighting) {
         let share = if seen.keeps_log_full || self.holds_up { SHARE_IN_THE_WAY } else { SHARE };
         let has_gained = self.behind_at_half_time.is_some_and(|then| seen.behind < then - then / share);

@@ -1,4 +1,4 @@
-//! Faults of a room's copies, among phones that talk, judged by the seeds' checker. Homes and keepers failed most of these.
+//! Faults of a room's copies, among phones that talk, judged by the seeds' checker.
 
 mod splits;
 mod stops;

@@ -30,7 +30,7 @@ fn a_newcomer_hears_nothing_old_although_a_member_that_is_behind_has_just_moved_
     let mut stage = Stage::new();
     let (mover, newcomer, mut publisher) = (stage.member(1), stage.connect(2), stage.group(2).publisher());
     assert!(stage.site.cluster(stage.gateways[2]).logs_kept().is_empty());
-    // Gateway 1 is the second keeper, so its cut begins once it has the entry.
+    // Gateway 1 has a copy of the log, so its cut begins once it has the entry.
     stage.site.wires.borrow_mut().faults.insert((stage.gateways[1], stage.gateways[0]), Some(50 * MS));
     publisher.publish(b"old").unwrap();
     stage.run(30 * MS);

@@ -1,4 +1,4 @@
-//! Members on the shards, where homes and keepers differed or had a known issue.
+//! Scripted scenes of members on the shards.
 
 mod outages;
 
