@@ -62,6 +62,9 @@ impl ServerBuilder {
     /// Without a [number](Self::gateway_id), the cluster gives one to the state directory. **The first start then blocks
     /// until it has**, so [`init`] must be called from another thread or process. Later starts never wait.
     ///
+    /// With portable sockets, or one that you supply, the workers pass Raft's messages on, so a stuck or flooded worker makes
+    /// its gateway look dead.
+    ///
     /// Raft's own log lines have the target `openraft`, and are best filtered out.
     pub fn join_cluster(mut self, join: Join) -> Self {
         self.join = Some(join);
