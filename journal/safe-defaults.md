@@ -25,9 +25,38 @@ Those of [streams, closes and drains](safe-defaults-in-streams.md) and of [take-
 | Restart hints keep phones' addresses in memory-backed files. | They serve P2, only their owner can read them, and `--no-restart-hints` turns them off. |
 | A dropped reader makes many peers give up an upload. | Both ends get an error. The alternative confirmed discarded bytes to quinn. |
 
-## Not safe yet
+## With no safe default
 
-| Default | What ends it |
+These are a model's arguments, and nothing was built for them.
+
+### `close` and `delivered` are `Ok` before a gateway has relayed anything
+
+To be safe they would have to wait until the server has done whatever it does with the bytes. Take two servers whose handlers take a message and return. One is finished with it.
+The other has given it to a task, which will store or publish it. The library sees the same in both, so only the application can say when the wait is over.
+
+| Option | Verdict |
 |---|---|
-| `close` and `delivered` are `Ok` before a gateway has relayed anything. | An ACK cannot say more. Rooms that resume confirm from the log. |
-| Quiet phones that all turn busy break P5's 3 s. With no receive limit, peers can fill the budget. | [Admission by cost](bounded-queue.md) and [floors](places-and-backlogs.md) have narrowed both, and ended neither. |
+| Wait for the application's word | No other stack's server has that word, and no program of 0.2.1 says it. Every close would fail after `close_timeout`. |
+| Withhold the ACK until the log has what a handler published in its turn | It stalls the phone's other streams in a cut ([known-3](limits-of-raw-groups.md#known-3-a-killed-gateway-loses-what-it-has-acknowledged)), and misses the task. |
+| Withhold only the answer to the close | It misses the task too. `Ok` would then mean "relayed" or "acknowledged" by how the server is written, which the phone cannot see. |
+
+So they say what an ACK says. Where the library is the application, the default is safe: a session's `close` is `Ok` only once the log has every message. A raw room's FIN says the same.
+
+### Quiet phones that all turn busy break P5's 3 s
+
+A phone is admitted while it is quiet, and P5 forbids ending it later. If all N then speak, one waits for the N − 1 turns of the others. A turn's length is the handler's and the host's,
+and neither is known at admission: a host that will keep its core and one whose quota will fall look alike. So no limit keeps 3 s on every host.
+
+A limit can keep it for a stated host. For an echo that is 20,000 on a whole core, and 5,000 on a quarter of one. But a core carries 27,400 of Harbor's phones within 10 ms,
+so even the first refuses phones that it would serve on time, every day, and is still unsafe for a dearer handler. Passing the bound costs time, and no message.
+[Admission](bounded-queue.md#admission) goes by the cost that it can measure. An operator who knows the rest sets `connections_per_worker_max`.
+
+### With no receive limit, peers can fill the budget
+
+A default `receive_limit` would not stop them, and would add a worse fault.
+
+- To keep them out, it must be under the budget's share of each place: 3 KiB for four workers' 262,144 places in three quarters of 1 GiB. That is two packets in a round trip, and no whole message of over 1.5 KiB.
+  Any larger one only changes how many connections it takes, and [one connection counts for one window](places-and-backlogs.md#places) already.
+- With any limit, an application that reads its streams in order can wait for bytes that wait for it, with no error ([why](places-and-backlogs.md#bytes-that-the-application-leaves)). That breaks P1 in silence.
+
+A full budget refuses dials, or ends connections with an error. So the default takes the fault that is told.
