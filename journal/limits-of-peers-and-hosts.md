@@ -47,5 +47,5 @@ Only the application knows whether that is worth it, and it says so by `set_keep
 |---|---|
 | known-27, work of over a second | It assumes one commit for all. The old process lives on, so it could serve that connection by way of its successor, and pass it once it is parked. The wait for a held stream is a limit. |
 | The slow room | It holds for a lone gateway or a dead path. In a cluster the siblings know of the death within a second, and could tell the phone on an idle second connection, or from a shared address. |
-| dials-2 | The resets are alike, but the phone then dials that gateway. The handshake could name the gateway's incarnation, and a changed one would send the phone to the next. |
+| dials-2 | The resets are alike, but the phone then dials that gateway. The handshake could name the gateway's incarnation, and a changed one would send the phone to the next. [That was built](bugs/dials-2-short-suspend-parts-a-match.md#a-longer-absence). |
 | known-29 | A helper process could do the disk's writes. Or the successor could start on plain sockets and take the queues later, and an abstract socket tells dying from living across PID namespaces. |

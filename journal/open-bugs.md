@@ -83,8 +83,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| dials-2 | A phone that sleeps or is cut off for … | `so_is_one_after_a_longer_suspend_if_the_server_did_fail` |
-| wakers-1 | A failover on TCP can skip a healthy first … | **None.** |
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 |  | A session in a slow room notices a dead … | **None.** [A cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |

@@ -20,3 +20,10 @@ A failover gives a second dial only after an absence of `SLEEP_MIN`, 5 s, which 
 **Fix.** A dial that runs out of time gets its second one after an absence of half its limit, which is 1 s, in place of the fixed 5 s. There is still only one for each address in a round, so [dials-7](dials-7-long-frames-keep-a-dead-server.md)'s tests pass.
 
 **Test.** `a_failover_that_loses_its_tunnel_in_a_short_suspend_keeps_to_its_first_server` was expected to fail. Its ferry ends the tunnel, in place of a new address.
+
+## A route that dies as the handshake ends
+
+A connection may not move until its handshake is confirmed (RFC 9000 9), so it fell silent, and the failover took that for the server's failure. A new dial can take another route.
+So a server whose connection falls silent unconfirmed gets one more dial before the next is tried. A server that really dies in that round trip costs its phone that dial's 2 s.
+
+`a_failover_whose_route_dies_as_its_handshake_ends_keeps_to_its_first_server` failed without it, and `but_leaves_one_that_never_confirms_a_handshake` bounds it.

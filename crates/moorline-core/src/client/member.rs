@@ -237,9 +237,10 @@ impl Member {
         let Some(mut state) = Self::state_as_candidate(&self.failover, turn).filter(|_| !turn.is_closing()) else {
             return false;
         };
+        let incarnation = turn.connection.server_incarnation();
         if state.current.as_ref().is_some_and(|current| !current.is_silent) {
             self.failover.dismiss(state.candidate.take());
-        } else if state.order.begins_again(&self.target) {
+        } else if state.order.begins_again(&self.target, incarnation) {
             self.failover.dismiss(state.candidate.take());
             self.failover.dial(state, 0);
         } else if let Some(current) = &state.current {
@@ -248,7 +249,7 @@ impl Member {
             self.limit_standby(turn);
         } else {
             state.current = state.candidate.take().map(Current::new);
-            state.order.on_taken_up(self.target.clone());
+            state.order.on_taken_up(self.target.clone(), incarnation);
             return true;
         }
         false
@@ -336,6 +337,9 @@ impl Member {
             // One that a drain's notice has made ready may be in the same tunnel. Only a new handshake rules that out.
             self.failover.dismiss(state.candidate.take());
             let wait = state.order.on_lost(turn.now() - since);
+            if let Role::InUse { is_confirmed: false, .. } = self.role {
+                state.order.redial_home();
+            }
             self.failover.dial(state, wait);
         }
     }

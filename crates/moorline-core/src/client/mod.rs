@@ -121,7 +121,8 @@ impl Current {
 impl Endpoint {
     /// Connects to the first of `dials` that works, and goes on to the next whenever that one falls silent, drains or
     /// fails. A silent connection is kept unless another server answers while it does not. One whose server drains is
-    /// kept until that closes it, and the next is made ready meanwhile.
+    /// kept until that closes it, and the next is made ready meanwhile. After an absence of its own it returns to the
+    /// same server, unless that has restarted under its number or host name.
     ///
     /// [`Service::accept`] makes the handler of each connection that is taken up, after the last one's `on_closed`.
     /// Nothing is sent again on the new one, and what its server sends is acknowledged only once it has been taken up.

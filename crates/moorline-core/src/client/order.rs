@@ -5,6 +5,7 @@
 
 use super::FailoverConfig;
 use crate::connection::Target;
+use crate::keys::Incarnation;
 use crate::{ConnectionError, Dial, Micros, Refused, SECOND, micros};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -18,6 +19,9 @@ pub(super) struct Order {
     dials: Vec<Dial>,
     /// The server that was last taken up.
     home: Option<Target>,
+    /// The one that it named then.
+    incarnation: Incarnation,
+    has_redialled_home: bool,
     round: Round,
     /// The list has been replaced since the last dial was made, so that dial says nothing about this round.
     is_dial_outdated: bool,
@@ -48,6 +52,8 @@ impl Order {
         Self {
             dials,
             home: None,
+            incarnation: Incarnation::default(),
+            has_redialled_home: false,
             round,
             is_dial_outdated: false,
             rounds_failed: 0,
@@ -100,8 +106,9 @@ impl Order {
         wait
     }
 
-    pub fn on_taken_up(&mut self, target: Target) {
-        self.home = Some(target);
+    pub fn on_taken_up(&mut self, target: Target, incarnation: Incarnation) {
+        self.has_redialled_home &= self.home.as_ref() == Some(&target);
+        (self.home, self.incarnation) = (Some(target), incarnation);
     }
 
     /// The connection has ended or fallen silent, this long after it was taken up. Returns the wait.
@@ -109,9 +116,16 @@ impl Order {
         self.begin_at(self.home().map_or(0, |home| home + 1));
         self.rounds_failed = 0;
         if age >= LASTING {
-            self.backoff = self.backoff_min;
+            (self.backoff, self.has_redialled_home) = (self.backoff_min, false);
         }
         self.draw_wait()
+    }
+
+    /// The connection that was lost could not yet leave a dead route, and a new dial can. So its server gets one.
+    pub fn redial_home(&mut self) {
+        if !std::mem::replace(&mut self.has_redialled_home, true) {
+            self.begin_at(self.home().unwrap_or(0));
+        }
     }
 
     /// The same for a drain's close. That is no sign of trouble, and a rolling restart may follow a client down its list, so
@@ -178,8 +192,17 @@ impl Order {
 
     /// A client that comes out of a tunnel reaches whichever address it was just trying. Returns true if it should
     /// drop that one and begin again where it last was. The dials keep their longer limit, since a slow path looks the same.
-    pub fn begins_again(&mut self, reached: &Target) -> bool {
+    ///
+    /// If that server has restarted meanwhile, the client's partners have gone on to the next, which is then its home too.
+    pub fn begins_again(&mut self, reached: &Target, incarnation: Incarnation) -> bool {
         let home = self.home().unwrap_or(0);
+        let has_restarted = self.home.as_ref() == Some(reached) && incarnation.is_restart_of(self.incarnation);
+        let next = (home + 1) % self.dials.len();
+        if has_restarted && next != home && (self.was_cut_off || self.round.first == home) {
+            (self.home, self.incarnation) = (Some(self.dials[next].target()), Incarnation::default());
+            self.begin_at(next);
+            return true;
+        }
         let is_astray = self.was_cut_off && self.dials[home].target() != *reached;
         if is_astray {
             self.begin_at(home);

@@ -3,5 +3,6 @@
 mod fleet;
 mod packet;
 
+pub(crate) use fleet::Incarnation;
 pub use fleet::*;
 pub use packet::*;

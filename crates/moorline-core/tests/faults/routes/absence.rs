@@ -1,6 +1,6 @@
 //! A client's own long frame or suspend says nothing about its servers.
 
-use super::ferry::{Ferry, trust_ferry};
+use super::ferry::{Ferry, pass_udp, trust_ferry};
 use super::*;
 use moorline_core::keys::Identity;
 use moorline_core::{FailoverConfig, Lookup, Turn};
@@ -169,11 +169,68 @@ fn a_reset_after_a_suspend_that_was_too_short_for_a_timeout_is_a_servers_failure
     }
 }
 
-/// A reset does not say whether the connection expired or was lost.
+/// The client sleeps, or is cut off, for longer than its idle timeout.
+fn be_away(seconds: u64, is_asleep: bool, meanwhile: impl FnOnce(&mut World)) -> World {
+    let mut world = World::pair(|_| {});
+    let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    dial_first_of_two(&mut world, first);
+    world.run_for(2 * SECOND);
+    world.lose(|_| true);
+    meanwhile(&mut world);
+    world[CLIENT].paused = is_asleep;
+    world.run_for(seconds * SECOND);
+    world[CLIENT].paused = false;
+    world.heal();
+    world.run_for(30 * SECOND);
+    assert_eq!(world[CLIENT].accepted().len(), 2);
+    world
+}
+
+fn absences() -> impl Iterator<Item = (u64, bool)> {
+    [35, 40, 45, 50, 300].into_iter().flat_map(|it| [(it, true), (it, false)])
+}
+
+/// A reset does not say whether the connection expired or was lost, but the next handshake does.
 #[test]
-#[should_panic(expected = "it has parted from its match")]
-fn so_is_one_after_a_longer_suspend_if_the_server_did_fail() {
-    assert!(!returns_to_a_server_that_failed(35, false), "it has parted from its match");
+fn so_is_one_after_a_longer_absence_if_the_server_has_restarted() {
+    for (seconds, is_asleep) in absences() {
+        let mut world = be_away(seconds, is_asleep, |world| world.restart_server(|_| {}));
+        assert!(!is_at_first(&mut world), "it has parted from its match: {seconds} s, {is_asleep}");
+    }
+}
+
+#[test]
+fn but_not_if_it_has_been_taken_over() {
+    for (seconds, is_asleep) in absences() {
+        let mut world = be_away(seconds, is_asleep, |world| {
+            let heritage = world[SERVER].endpoint.heritage();
+            world.restart_server(|setup| {
+                setup.partitions += 1;
+                heritage.pass_to(setup, None).unwrap();
+            });
+            world[SERVER].endpoint.begin_accepting();
+        });
+        assert!(is_at_first(&mut world), "{seconds} s, {is_asleep}");
+    }
+}
+
+#[test]
+fn nor_if_its_address_now_leads_to_another_of_a_fleet() {
+    for (seconds, is_asleep) in absences() {
+        let other = |world: &mut World| world.restart_server(|setup| setup.identity = Identity::Numbered(3));
+        assert!(is_at_first(&mut be_away(seconds, is_asleep, other)), "{seconds} s, {is_asleep}");
+    }
+}
+
+#[test]
+fn a_restarted_server_is_taken_after_an_absence_if_no_other_answers() {
+    for (seconds, is_asleep) in absences() {
+        let mut world = be_away(seconds, is_asleep, |world| {
+            world.restart_server(|_| {});
+            world.kill(HostId(2));
+        });
+        assert!(is_at_first(&mut world), "{seconds} s, {is_asleep}");
+    }
 }
 
 fn returns_to_a_server_that_failed(seconds_asleep: u64, is_owed_an_ack: bool) -> bool {
@@ -324,4 +381,34 @@ fn a_failover_that_sleeps_in_each_dial_still_leaves_a_dead_server() {
     }
     world.run_for(3 * RTT);
     assert_eq!((world[CLIENT].failures().len(), world[CLIENT].accepted().len()), (1, 1));
+}
+
+/// The last packets of its handshake are lost with its route, and until they are not it may not move.
+#[test]
+fn a_failover_whose_route_dies_as_its_handshake_ends_keeps_to_its_first_server() {
+    for is_tcp in [true, false] {
+        let mut world = World::pair(trust_ferry);
+        let ferry = Ferry::new(&mut world);
+        pass_udp(&mut world, move |_| !is_tcp);
+        let first = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        dial_first_of_two(&mut world, first);
+        while world[CLIENT].accepted().is_empty() {
+            assert!(world.now < Instant(10 * SECOND));
+            ferry.run_for(&mut world, MS);
+        }
+        ferry.state().is_cut_off = is_tcp;
+        pass_udp(&mut world, move |_| is_tcp);
+        ferry.run_for(&mut world, 8 * SECOND);
+        assert!(is_at_first(&mut world), "it has skipped a healthy server: {is_tcp}");
+    }
+}
+
+#[test]
+fn but_leaves_one_that_never_confirms_a_handshake() {
+    let mut world = World::pair(|_| {});
+    let server = world[SERVER].address;
+    world.lose(move |it| it.from == server && !it.has_level(Level::Initial));
+    let first = Dial::new(world.client_tls(), server, NAME);
+    dial_first_of_two(&mut world, first);
+    assert!(!is_at_first(&mut world));
 }
