@@ -85,7 +85,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
-|  | A session in a slow room notices a dead … | **None.** [A cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |
+|  | A session in a slow room is late to … | **None.** [What narrowed it](sessions.md#slower-rooms), and [a cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |
 | checks-2 | If only a route's way up dies, a watched … | Case `checks-2` |
 | known-62 | A client whose chain is over 8 KiB never … | `a_client_with_a_large_chain_resumes` |

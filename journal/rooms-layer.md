@@ -70,3 +70,9 @@ The layer keeps such a stream from the application until it knows whose it is, a
 | **Leave it out if the application ignores openings** | Chosen, and `moorline gateway` says so. A successor with rooms looks for the mark at any stream's start. |
 
 For any other application the close stays, and is explicit. aioquic's connection passed from this release to 0.2.1 with such a stream, and was closed before the change.
+
+## What joining again costs
+
+With two workers on CPUs of their own, on a busy machine, the worst delays in three take-overs were 141, 111 and 141 ms among 5,000 phones, and 27, 23 and 15 ms with raw groups. Among 8,000, under a profiler, they were 173 to 180 ms.
+Some 7,500 joins then kept both workers three quarters busy for 160 ms. The profile is flat: fresh pages take 9%, and nothing else 4%. So no tuning cures it, and it grows with the phones.
+Having quiet rooms wait would only move the delay to them. The cure is for a seat to pass with its stream and cursor, which was not built.

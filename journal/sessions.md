@@ -38,7 +38,7 @@ From the kill until the phone is back in its room, as p50 / p99 in milliseconds.
 | Both | 658 / 787 | 657 / 849 |
 
 The pulse first only probed a flow that had stopped. Its second rule, which suspects a message's missing ACK, was added for slower rooms. Those still depend on the phone's
-next message: two players who each speak once a second, at random, take 1.4 s at p50 and 4.9 s at p99. Probing them sooner would break the bound on packets.
+next message: two players who each speak once a second, at random, take 1.4 s at p50 and 4.9 s at p99. [That was narrowed later](#slower-rooms).
 
 On real processes, six gateways with 3,000 phones of `harbor.toml` and a 40 ms round trip shared a busy machine, in a debug build. The phones' own lag made these runs invalid for delay.
 Each ran `moorline phones --rooms --cluster --expect-outages`, and none lost, repeated or reordered a message, or had a gap or an unknown fate.
@@ -94,3 +94,23 @@ Saving a room across a restart of the app, tickets that spare the account servic
 - A late joiner whose replay allowance was used up heard no history and no gap. A phone inferred a gap from WELCOME's position, and a join from the oldest entry names none. Such a WELCOME now has its own kind, SKIP.
 - `position()` was past a gap before that event had been taken, so a snapshot could hide the gap from a successor.
 - A game server on a gateway that was cut off asked to join ten times a second. Each was refused, and yet queued for the log. At the heal all their replays were charged, and the real join got a gap. A refused join is no longer submitted.
+
+## Slower rooms
+
+We had argued that probing a slow room would break the bound of a tenth more datagrams. That holds for a target of 1.5 s, and not for every gain. A flow was probed only if three of its gaps took under a second,
+and only arrivals counted. Now it is probed while the radio is awake anyway, which removes that threshold, and the phone's own messages count, since their ACKs say as much.
+
+Back in the room after a kill, as p50 / p99 in ms among 240 simulated phones, and datagrams over those of raw groups. A p99 is the third worst, so it moves by some tenths of a second with the draw.
+
+| | 2 players, 1 a second each | 2 players, 2 a second | Datagrams of the first | The most, in seven kinds of room |
+|---|---|---|---|---|
+| As it was | 1,446 / 5,024 | 1,045 / 2,477 | 1.00 | 1.02 |
+| Probed while awake | 1,367 / 5,024 | 1,002 / 2,125 | 1.03 | 1.05 |
+| And own messages count | 1,195 / 3,270 | 925 / 1,710 | 1.05 | 1.08 |
+| That, with a probe by 2 s at the latest | 1,195 / 2,818 | 925 / 1,710 | 1.05 | 1.08 |
+| That, by 1.5 s | 1,193 / 3,236 | 925 / 1,710 | 1.06 | **1.11** |
+| That, for flows up to a fifth slower | 1,195 / 3,270 | 925 / 1,710 | 1.05 | **1.11** |
+| **The third, with a pause counting for up to 5 s in place of 2** | 1,213 / 3,870 | | 1.05 | |
+
+The last was kept. With 2 s, a burst of five messages in a quiet room would be followed by a probe. A latest time would be one more threshold, for a gain within the noise.
+The TypeScript client keeps the old rule, since a page probes after each of its messages and every 5 s.

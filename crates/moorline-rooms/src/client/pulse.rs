@@ -9,12 +9,10 @@ use moorline_core::{Instant, Micros};
 const GAPS: u64 = 3;
 /// A cellular link's own stalls are mostly shorter.
 const PAUSE_MIN: Micros = 250_000;
-/// A slower flow is left to the transport.
-const PAUSE_MAX: Micros = 1_000_000;
-/// A radio that has received within this time is still awake.
+/// A radio that has received within this time is still awake. A flow with longer pauses is left to the transport.
 const AWAKE: Micros = 2_500_000;
 const ANSWER_TIME_MIN: Micros = 400_000;
-const GAP_MAX: Micros = 2 * PAUSE_MAX;
+const GAP_MAX: Micros = 2 * AWAKE;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
@@ -51,7 +49,7 @@ impl Pulse {
     pub fn on_arrival(&mut self, now: Instant) {
         if now > self.last_arrival {
             self.gap = (3 * self.gap + (now - self.last_arrival).min(GAP_MAX)) / 4;
-            self.stage = if GAPS * self.gap <= PAUSE_MAX { Stage::Listening } else { Stage::Resting };
+            self.stage = if GAPS * self.gap <= AWAKE { Stage::Listening } else { Stage::Resting };
             self.last_arrival = now;
         }
     }
@@ -61,7 +59,12 @@ impl Pulse {
         if self.unanswered.is_none_or(|(sent, _)| sent <= last_heard) {
             // A packet that came in this very turn is no answer.
             let is_awake = now - last_heard < AWAKE;
-            self.unanswered = is_awake.then(|| (now + 1, now + answer_time.max(ANSWER_TIME_MIN)));
+            let answer_time = answer_time.max(ANSWER_TIME_MIN);
+            self.unanswered = is_awake.then(|| (now + 1, now + answer_time));
+            // Where its ACK is due before a probe would leave, that says as much as an arrival.
+            if answer_time < GAPS * self.gap {
+                self.on_arrival(now);
+            }
         }
     }
 
@@ -123,7 +126,7 @@ mod tests {
 
     #[test]
     fn neither_a_slow_flow_nor_a_short_burst_is_ever_probed() {
-        assert_eq!(after_arrivals(100, 500_000).0.deadline(), Instant::NEVER);
+        assert_eq!(after_arrivals(100, 1_000_000).0.deadline(), Instant::NEVER);
         assert_eq!(after_arrivals(5, 1_000).0.deadline(), Instant::NEVER);
     }
 }

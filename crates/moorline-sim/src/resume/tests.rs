@@ -126,6 +126,22 @@ fn so_do_they_if_the_next_gateway_on_their_lists_dies_too() {
     }
 }
 
+/// Neither speaks after the kill, so no message goes unanswered.
+#[test]
+fn two_players_who_each_speak_once_a_second_notice_a_dead_gateway_without_another_message() {
+    for turns in 40..44 {
+        let mut scene = rooms_of(2, 1, 4, 0, &SessionConfig::default());
+        for turn in 0..turns {
+            say(&scene, turn % 2);
+            scene.run_for(500 * MS).unwrap();
+        }
+        scene.site.kill(scene.machines()[0]);
+        scene.run_for(2 * SECOND).unwrap();
+        assert_eq!(count(&scene, 0, |it| *it == Event::Back), 1, "it is still away after {turns} turns");
+        finish(scene);
+    }
+}
+
 #[test]
 fn an_idle_session_sends_only_its_connections_keep_alives() {
     let (mut scene, rng) = (rooms_of(2, 1, 1, 0, &SessionConfig::default()), &mut StdRng::seed_from_u64(0));
