@@ -22,11 +22,12 @@ FIRST_PORT, STREAMS = 5000, 3
 class Witness:
     def __init__(self, program: str, own_ip: str, seconds: str, *gateways: str) -> None:
         self.program, self.own_ip, self.gateways = program, own_ip, gateways
-        self.began, self.end = time.monotonic(), time.monotonic() + float(seconds)
+        self.end = time.monotonic() + float(seconds)
         self.ports = itertools.count(FIRST_PORT)
         self.admitted: dict[int, str] = {}
         self.in_doubt: set[int] = set()
         self.removed: set[int] = set()
+        self.seen: dict[int, set[int]] = {}
         self.broken: set[str] = set()
         self.cluster = self.status()["cluster"]
 
@@ -70,27 +71,30 @@ class Witness:
             time.sleep(0.05)
         return None
 
+    def members(self) -> set[int]:
+        """Empty unless the gateway that is asked has a leader."""
+        if not (status := self.status()):
+            return set()
+        members = {each["number"] for each in status["gateways"]}
+        if self.seen.setdefault(status["version"], members) != members or status["cluster"] != self.cluster:
+            self.broken.add(f"two plans have version {status['version']}")
+        return members
+
     def read(self) -> None:
-        """A status may be stale, so the changes are looked for in the last."""
-        seen: dict[int, set[int]] = {}
-        led_at, reads = time.monotonic(), 0
-        while time.monotonic() < self.end + 3:
+        while time.monotonic() < self.end:
             time.sleep(0.02)
-            if not (status := self.status()):
-                continue
-            if time.monotonic() - led_at > 1:
-                print(f"{led_at - self.began:5.1f} s: no status with a leader for {time.monotonic() - led_at:.1f} s")
-            led_at, reads = time.monotonic(), reads + 1
-            members = {each["number"] for each in status["gateways"]}
-            if seen.setdefault(status["version"], members) != members or status["cluster"] != self.cluster:
-                self.broken.add(f"two plans have version {status['version']}")
-        last = seen[max(seen)]
+            self.members()
+
+    def judge(self) -> None:
+        """A status may be a moment old, so this waits until the last change has reached every gateway."""
+        time.sleep(2)
+        last = next(filter(None, (self.members() for _ in range(10))), set())
         kept = self.admitted.keys() - self.removed - self.in_doubt
         self.broken |= {f"{it} was admitted, and is gone" for it in kept - last}
         self.broken |= {f"{it} was removed, and is back" for it in self.removed & last}
-        if time.monotonic() - led_at > 3:
+        if not last:
             self.broken.add("the cluster has no leader at the end")
-        print(f"{len(self.admitted)} admitted, {len(self.removed)} removed, {reads} reads of {len(seen)} versions")
+        print(f"{len(self.admitted)} admitted, {len(self.removed)} removed, {len(self.seen)} versions read")
 
 
 def main() -> int:
@@ -100,6 +104,7 @@ def main() -> int:
     with ThreadPoolExecutor(STREAMS + 1) as pool:
         for task in [pool.submit(work) for work in [witness.read, *[witness.write] * STREAMS]]:
             task.result()
+    witness.judge()
     for each in sorted(witness.broken):
         print("BROKEN", each)
     return int(bool(witness.broken) or not witness.removed)
