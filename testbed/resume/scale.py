@@ -175,6 +175,7 @@ def print_waits(verdict: check.Verdict, scenes: list[Scene], gateways: int) -> N
 
 
 def record(lab: LoadedLab, options: argparse.Namespace) -> tuple[list[Scene], list[str]]:
+    lab.init_flags = f"--shards {options.shards}" if options.shards else ""
     lab.start()
     recorders = [lab.load(options)] if options.load else []
     words = ["cert.pem", *map(str, (options.gateways, options.phones, options.seconds)), "shared"]
@@ -200,6 +201,7 @@ def main() -> int:
         parser.add_argument(name, type=Path)
     parser.add_argument("scenes", choices=SCENES, nargs="+")
     parser.add_argument("--gateways", type=int, default=100, help="in three zones")
+    parser.add_argument("--shards", type=int)
     parser.add_argument("--phones", type=int, default=400, help="the recorder's")
     parser.add_argument("--seconds", type=int, default=50, help="of the record, which must outlast the scenes")
     parser.add_argument("--load", type=Path, help="a workload")

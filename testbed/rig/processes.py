@@ -65,6 +65,7 @@ class Site(contextlib.ExitStack):
     """A directory with a certificate and a keyring. Leaving it kills every process that it started."""
 
     cluster_id: str
+    init_flags = ""
 
     def __init__(self, moorline: Path, directory: Path, certificate_flags: str = "") -> None:
         super().__init__()
@@ -92,5 +93,5 @@ class Site(contextlib.ExitStack):
 
     def found(self, numbers: Sequence[int]) -> None:
         wait_until("all have started", lambda: all(page(number, "/healthz") is not None for number in numbers))
-        self.cluster_id = self.order("init", numbers[0]).split()[2]
+        self.cluster_id = self.order("init", numbers[0], self.init_flags).split()[2]
         wait_until("all are ready", lambda: all(map(is_ready, numbers)))
