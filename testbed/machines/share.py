@@ -61,6 +61,7 @@ def main() -> None:
     parser.add_argument("--begin", type=float, required=True, help="the Unix time at which every gateway starts")
     parser.add_argument("--members", type=int, required=True, help="how many gateways the cluster has, or 0 for none")
     parser.add_argument("--found", metavar="HOST:PORT", help="on one machine: found the cluster there")
+    parser.add_argument("--init-flags", default="", help="for `moorline cluster init`")
     parser.add_argument("--form-s", type=float, default=25, help="the phones start this long after --begin")
     parser.add_argument("--end-s", type=float, default=130, help="the gateway is killed this long after --begin")
     parser.add_argument("--phones", type=int, default=50_000)
@@ -83,7 +84,7 @@ def main() -> None:
         if options.found:
             time.sleep(1)
             subprocess.run(
-                [options.moorline, "cluster", "init", options.found, "--secret-file", "keyring"], check=True, timeout=20
+                [options.moorline, "cluster", "init", options.found, "--secret-file", "keyring", *options.init_flags.split()], check=True, timeout=20
             )
         while time.time() < options.begin + options.form_s and "formed_s" not in record:
             if (now := metrics()) and now["cluster_members"] >= options.members:
