@@ -41,7 +41,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | copies-1, 2 | A cluster's rooms can wait … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
-|  | 100 gateways on one overloaded machine were not ready … | **None.** `testbed/cluster/idle.py PROGRAM 100` plays it. |
+|  | One slow machine delays every gateway's rooms … | **None.** [A hundred machines](a-hundred-gateways.md#a-hundred-machines). |
 | known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |

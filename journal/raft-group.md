@@ -111,7 +111,7 @@ Members and numbers are kept, since any gateway may still have connections. Surv
 
 Each process held 52 to 92 MiB. Stopping 60 of the 100 at once took 3.4 s, and each further step down to 3 took 1.1 s. All exited with 0, and none was left silent.
 
-**A hundred have not been shown to work well.** In two runs after that cure they were not all ready within 120 s. In the second, with a load average of 340, forty took 43 s too.
+**A hundred did not work well there**, though [they do with cores to spare](a-hundred-gateways.md). In two runs after that cure they were not all ready within 120 s. In the second, with a load average of 340, forty took 43 s too.
 The processes then probably had less CPU than they need when idle, and a voter's share was no larger than a watcher's. Raft's messages wait in one queue with the beats, and its timeouts are fixed, so such voters elect no leader.
 Whether that is the whole cause needs a quiet machine. If it is, serve Raft's messages first, or lengthen the beat as the cluster grows.
 

@@ -84,7 +84,17 @@ def main() -> None:
         if options.found:
             time.sleep(1)
             subprocess.run(
-                [options.moorline, "cluster", "init", options.found, "--secret-file", "keyring", *options.init_flags.split()], check=True, timeout=20
+                [
+                    options.moorline,
+                    "cluster",
+                    "init",
+                    options.found,
+                    "--secret-file",
+                    "keyring",
+                    *options.init_flags.split(),
+                ],
+                check=True,
+                timeout=20,
             )
         while time.time() < options.begin + options.form_s and "formed_s" not in record:
             if (now := metrics()) and now["cluster_members"] >= options.members:
