@@ -10,6 +10,9 @@ use std::collections::VecDeque;
 /// Publishers should wait while a queue holds this much: two seconds of a full gateway's traffic, or a long message.
 const QUEUE_FULL: usize = 256 << 10;
 
+/// Followers apply 16 KiB at a time. A cursor that is told well before then spares them writing most of its feed.
+const TOLD_EVERY: usize = 1 << 10;
+
 #[derive(Default)]
 pub(crate) struct Tap {
     /// Records, until their answers come back in the feed.
@@ -58,7 +61,7 @@ impl Tap {
         if !self.tokens.is_empty() {
             self.waiting_since.get_or_insert(cx.now);
         }
-        if self.bytes_untold >= wire::PIECE {
+        if self.bytes_untold >= TOLD_EVERY {
             self.tell_cursor(row, cx);
         }
         let (Some(leader), Some(source), true) = (row.leader(), cx.roster.own(), self.is_used()) else { return false };
