@@ -105,5 +105,5 @@ fn known_issue_saturated_links_make_long_waits() {
 #[test]
 #[should_panic(expected = "stalls made others wait")]
 fn known_issue_stalls_in_turn_add_up() {
-    play("stalls", 5326).unwrap();
+    play("stalls", 5059).unwrap();
 }
