@@ -60,6 +60,20 @@ fn six_times_the_capacity_is_answered_because_phones_repeat_what_was_dropped_in_
     assert!(unanswered < 150_000 / 10 && held < 400 * 4_000, "{unanswered} messages and {held} bytes wait");
 }
 
+/// A member is sent many times what it says. All of it has been paid for, so a turn that kept it back would save nothing.
+#[test]
+fn long_rounds_keep_back_none_of_what_small_rooms_have_relayed() {
+    let mut world = gateway(40);
+    let talkers = dial_crowd(&mut world, 400, 0.2);
+    talkers.record().request = Request::Hall(8);
+    world.run_for(SECOND);
+    talkers.record().per_second = 10.0;
+    world.run_for(8 * SECOND);
+    expect_slowed_only(&talkers);
+    let (heard, owed) = (talkers.record().delays.len(), 400 * 10 * 8 * (1 + 7 * 8));
+    assert!(heard > owed * 2 / 3, "{heard} of {owed}");
+}
+
 /// Each ACK follows several messages that were already on their way.
 #[test]
 fn a_thinned_queue_keeps_the_acks_of_a_phone_that_is_far_away() {
