@@ -52,6 +52,7 @@ The six scripts of [real hosts](real-hosts.md) were run again on this build, the
 | Hole in the first form | Now |
 |---|---|
 | The trial counted all of a worker's ACKs. One peer on loopback passed it, and the gateway was then mute to all others for good. We had known, and had thought of only a cluster's links | The loop reports the route of one ACK in each round. It counts for that route's device, unless the socket has sent that peer bulk within a second. A sample can only err toward sockets |
+| After that fix, a neighbour on the same link still answered for phones beyond the router | The first frame for a peer behind a router begins the trial again, and only such peers count from then on. A second trial for neighbours would fail on one dead sibling. Frames that reach some routed networks and not others are still not noticed |
 | `ip xfrm policy setdefault in block` is no policy, so it was passed by | It is asked for |
 | A rule ahead of the local table, or a null route with a loose reverse-path filter, refuses a source. The ring still took its packets | Sockets receive on such a host |
 | A `pfifo`'s limit | It counts as a rule, since only a person sets one |

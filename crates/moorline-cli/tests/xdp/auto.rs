@@ -7,8 +7,11 @@ use crate::{IPV4, IPV6, Lab, SENT};
 use moorline::Connection;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 const RECEIVED: &str = "xdp_datagrams_received_total";
+/// The gateway looks again each second.
+const REVIEWS: Duration = Duration::from_secs(5);
 const ON_SOCKETS: &str = "UDP sockets send in place of AF_XDP";
 
 fn lab(network: Network) -> Lab {
@@ -62,7 +65,7 @@ fn it_takes_a_device_with_the_first_peer_beyond_it_and_not_for_one_on_loopback()
         // More than the two reviews of a start.
         for _ in 0..25 {
             assert_echoes(&connection).await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            sleep(Duration::from_millis(100)).await;
         }
         assert!(!lab.network.gateway.run("cat /proc/net/protocols").lines().any(has_xdp_sockets));
         for ends in [IPV4, IPV6] {
@@ -119,7 +122,7 @@ fn a_firewall_that_was_there_first_sees_every_packet() {
         let (_client, connection) = lab.dial().await;
         for _ in 0..25 {
             assert_eq!(lab.passes_sockets(&connection).await, [true, true]);
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            sleep(Duration::from_millis(100)).await;
         }
     });
     assert_eq!([SENT, RECEIVED].map(|name| lab.metric(name)), [0, 0]);
@@ -190,14 +193,14 @@ fn frames_that_reach_nobody_are_noticed_and_cost_no_byte() {
         tokio::spawn(async move {
             loop {
                 assert_echoes(&near).await;
-                tokio::time::sleep(Duration::from_millis(5)).await;
+                sleep(Duration::from_millis(5)).await;
             }
         });
         let (_client, connection) = lab.dial().await;
         let ((mut send, mut recv), mut sent) = (open(&connection, &[b"E"]).await, 0);
         while lab.metric(SENT) < 50 {
             send.send_all(b"x").await.unwrap();
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            sleep(Duration::from_millis(10)).await;
             sent += 1;
         }
         send.finish().unwrap();
@@ -222,7 +225,7 @@ fn frames_that_are_answered_stay_beside_a_busier_peer_on_loopback() {
             for _ in 0..10 {
                 assert_echoes(&near).await;
             }
-            tokio::time::sleep(Duration::from_millis(40)).await;
+            sleep(Duration::from_millis(40)).await;
         }
         assert_eq!(lab.passes_sockets(&far).await, [false, false]);
     });
@@ -242,7 +245,7 @@ fn it_follows_itself_and_every_other_datapath_in_a_deploy() {
             });
             while !deploy.is_finished() {
                 send.send_all(b"x").await.unwrap();
-                tokio::time::sleep(Duration::from_millis(1)).await;
+                sleep(Duration::from_millis(1)).await;
                 sent += 1;
             }
             deploy.await.unwrap();
@@ -251,4 +254,36 @@ fn it_follows_itself_and_every_other_datapath_in_a_deploy() {
             lab.await_sockets(&connection, [datapath == "udp"; 2]).await;
         });
     }
+}
+
+/// The router takes only the hop limit that the gateway's stack has been given, but only for what is beyond it.
+#[test]
+fn frames_that_reach_nobody_are_noticed_beside_a_neighbour_that_answers() {
+    let network = Network::new(1);
+    network.gateway.run("sysctl -qw net.ipv4.ip_default_ttl=99");
+    network.router.run("nft 'add table t; add chain t c { type filter hook input priority 0; }'");
+    network.router.run("nft add rule t c ip daddr 100.64.0.1 udp sport 4433 ip ttl != 99 drop");
+    let site = Site::new();
+    let lab = Lab { gateway: Mutex::new(start(&site, &network, "--workers 1")), site, network };
+    let [near, far] = ["10.0.0.2:0", IPV4[0]].map(|address| lab.client(address, |builder| builder));
+    block_on(async {
+        let far = far.connect(IPV4[1].parse().unwrap(), "localhost").await.unwrap();
+        let near = near.connect(IPV4[1].parse().unwrap(), "localhost").await.unwrap();
+        let (mut send, mut recv) = open(&far, &[b"E"]).await;
+        let mut step = async || {
+            _ = (send.try_send(b"x"), far.send_datagram("x".into()));
+            assert_echoes(&near).await;
+            sleep(Duration::from_millis(10)).await;
+        };
+        while lab.metric(SENT) < 10 {
+            step().await;
+        }
+        let until = Instant::now() + 2 * REVIEWS;
+        while Instant::now() < until {
+            step().await;
+        }
+        send.finish().unwrap();
+        let echo = tokio::time::timeout(REVIEWS, recv.recv_to_end(1 << 20)).await;
+        assert!(matches!(echo, Ok(Ok(_))), "the gateway stays mute");
+    });
 }

@@ -3,7 +3,6 @@
 #![cfg(target_os = "linux")]
 
 mod auto;
-mod auto_gaps;
 mod hosts;
 mod neighbours;
 mod network;

@@ -57,8 +57,8 @@ impl View {
     }
 
     #[inline]
-    pub fn on_trial(&self, device: usize) -> Option<&Evidence> {
-        self.evidence.get(device).map(|it| &**it).filter(|it| !it.has_passed.load(Relaxed))
+    pub fn evidence(&self, device: usize) -> Option<&Evidence> {
+        self.evidence.get(device).map(|it| &**it)
     }
 
     /// Workers take a bond's members in turn, so a connection's packets stay on one link and a batch on one ring.

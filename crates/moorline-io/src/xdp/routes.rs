@@ -32,6 +32,7 @@ const SPECIAL: [(IpAddr, u8); 5] = [
 pub(super) struct Hop {
     /// Its place in [`Routes::devices`].
     pub device: usize,
+    pub address: IpAddr,
     pub macs: Macs,
     pub mtu: usize,
     is_stale: AtomicBool,
@@ -156,8 +157,9 @@ impl Routes {
         let place = self.devices.iter().position(|device| device.index == index).filter(|_| is_known(neighbour))?;
         let device = &self.devices[place];
         let macs = [neighbour.attribute(NDA_LLADDR)?, &device.mac].concat().try_into().ok()?;
-        self.neighbours.insert((index, neighbour.address(NDA_DST)?), self.hops.len());
-        self.hops.push(Hop { device: place, macs, mtu: device.mtu, is_stale: AtomicBool::new(state == NUD_STALE) });
+        let (address, is_stale) = (neighbour.address(NDA_DST)?, AtomicBool::new(state == NUD_STALE));
+        self.neighbours.insert((index, address), self.hops.len());
+        self.hops.push(Hop { device: place, address, macs, mtu: device.mtu, is_stale });
         Some(())
     }
 }

@@ -17,11 +17,36 @@ const REVIEWS_OF_REST: u32 = 600;
 pub(super) struct Evidence {
     /// A socket has sent by it to an established peer.
     pub has_peer: AtomicBool,
-    /// Nothing need be counted.
-    pub has_passed: AtomicBool,
-    pub frames: AtomicU64,
+    /// A frame has gone to a peer behind a router. A neighbour's ACKs say nothing of that way, and no longer count.
+    has_far_peer: AtomicBool,
+    has_passed: AtomicBool,
+    frames: AtomicU64,
     /// Some of the ACKs of peers that have lately had only its frames.
-    pub answers: AtomicU64,
+    answers: AtomicU64,
+}
+
+impl Evidence {
+    #[inline]
+    pub fn is_wanted(&self) -> bool {
+        !self.has_passed.load(Relaxed)
+    }
+
+    /// Takes the frames for neighbours, and those for peers behind a router.
+    #[inline]
+    pub fn count_frames(&self, [near, far]: [u32; 2]) {
+        if far > 0 && !self.has_far_peer.load(Relaxed) {
+            self.has_far_peer.store(true, Relaxed);
+        }
+        if self.is_wanted() {
+            self.frames.fetch_add(if self.has_far_peer.load(Relaxed) { far } else { near }.into(), Relaxed);
+        }
+    }
+
+    pub fn count_answer(&self, is_far: bool) {
+        if self.is_wanted() && is_far == self.has_far_peer.load(Relaxed) {
+            self.answers.fetch_add(1, Relaxed);
+        }
+    }
 }
 
 /// Once it has passed, silence is an outage, after which the server needs its fast path most.
@@ -31,6 +56,7 @@ pub(super) struct Trial {
     /// The totals at the last review that found an ACK.
     frames: u64,
     answers: u64,
+    is_of_far_peers: bool,
     answered: u8,
     silent: u8,
     rest: u32,
@@ -43,7 +69,11 @@ impl Trial {
 
     /// Returns whether the rings have just failed.
     pub fn review(&mut self) -> bool {
-        let has_failed = self.judge(self.evidence.frames.load(Relaxed), self.evidence.answers.load(Relaxed));
+        let [frames, answers] = [&self.evidence.frames, &self.evidence.answers].map(|it| it.load(Relaxed));
+        if self.evidence.has_far_peer.load(Relaxed) && !std::mem::replace(&mut self.is_of_far_peers, true) {
+            (self.answered, self.silent) = (0, 0);
+        }
+        let has_failed = self.judge(frames, answers);
         self.evidence.has_passed.store(self.answered >= ANSWERED_REVIEWS, Relaxed);
         has_failed
     }
