@@ -6,6 +6,7 @@ mod auto;
 mod hosts;
 mod neighbours;
 mod network;
+mod polling;
 mod receiving;
 #[allow(dead_code, reason = "these tests need only part of it")]
 #[path = "../operations/site.rs"]

@@ -5,7 +5,7 @@
 use super::refusal::{optional, required};
 use super::{SOCKET_BUFFER, SocketOptions};
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET, c_int};
-use moorline_core::driver::SocketStats;
+use moorline_core::driver::{BATCH, SocketStats};
 use socket2::Socket;
 use std::io;
 use std::net::SocketAddr;
@@ -42,6 +42,17 @@ pub(crate) fn configure(socket: &Socket, address: SocketAddr, options: SocketOpt
 pub(crate) fn allow_routed_sources(socket: &Socket) {
     if socket.domain().is_ok_and(|domain| domain == socket2::Domain::IPV6) {
         optional("IPV6_FREEBIND", "an address that is local by a route cannot answer", socket.set_freebind_v6(true));
+    }
+}
+
+/// Has a read that finds the socket empty poll the device's queue once. Otherwise a datagram waits there for a deferred
+/// interrupt, and a room's message in a cluster does so five times (journal/the-clusters-delay.md).
+pub(crate) fn poll_device_on_reads(socket: &Socket) {
+    // The last two need CAP_NET_ADMIN. The sockets never block, so the time is only a switch.
+    for (name, value) in [(libc::SO_BUSY_POLL, 1), (libc::SO_PREFER_BUSY_POLL, 1), (libc::SO_BUSY_POLL_BUDGET, BATCH)] {
+        if let Err(error) = set(socket, SOL_SOCKET, name, &(value as c_int)) {
+            tracing::debug!(%error, option = name, "the system refuses an option of busy polling");
+        }
     }
 }
 
