@@ -125,7 +125,6 @@ impl ClusterUser for Courier {
                     shards.mark(index.into());
                 }
             }
-            [0xf3, ref stamp @ ..] => crate::hop_trace::note(20, crate::hop_trace::wall() - u64::from_le_bytes(stamp.try_into().unwrap())),
             [PING] => _ = link.send(PURPOSE, &[PONG]),
             [STATUS, status] => {
                 links.peers_mut().entry(link.peer()).and_modify(|peer| peer.status = Status::from(status));
@@ -187,9 +186,6 @@ impl Shards {
                 _ = cluster.link_to(peer);
                 return 0;
             };
-            if index == 0 && crate::hop_trace::knob(7) > 0 {
-                _ = link.send_parts(PURPOSE, &[&[0xf3], &crate::hop_trace::wall().to_le_bytes()]);
-            }
             let is_sent = |piece: &&[u8]| link.send_parts(PURPOSE, &[&[index as u8], piece]).is_ok();
             bytes.chunks(PIECE_LEN).take_while(is_sent).map(<[u8]>::len).sum()
         });

@@ -45,8 +45,7 @@ impl Coalescing {
             self.choose(now, connections);
             (self.window_start, self.rests, self.gathered) = (now, 0, 0);
         }
-        let cycle = if crate::hop_trace::knob(2) > 0 { crate::hop_trace::knob(2) } else { self.cycle };
-        match SLICE.min(cycle.saturating_sub(worked)) {
+        match SLICE.min(self.cycle.saturating_sub(worked)) {
             _ if !self.pausing || is_lull => Rest::Sleep,
             // A shorter pause saves less than it costs.
             pause if pause >= SLICE / 5 => Rest::Pause(pause),
