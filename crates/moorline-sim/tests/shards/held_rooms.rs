@@ -159,3 +159,34 @@ fn a_member_moves_over_a_slow_link_while_the_leader_is_short_of_memory() {
     assert_eq!(endings[0], None);
     assert_eq!(endings[1], None, "it has lost its place");
 }
+
+/// A known issue: a `Hold` lasts a minute, though its move has ended, and spares 256 KiB of each room whatever the budget.
+#[test]
+#[should_panic(expected = "the history of ended moves has passed the budget")]
+fn moves_that_have_ended_leave_the_copies_within_their_budget() {
+    const BUDGET: u64 = 4 << 20;
+    const ROOMS: u64 = 30;
+    let peaks = [false, true].map(|moves| {
+        let mut stage = Stage::with_budget(BUDGET as usize);
+        let members = Vec::from_iter((0..ROOMS).map(|room| {
+            let member = stage.connect(1);
+            member.join(stage.endpoint(1).cluster_group(room));
+            member
+        }));
+        stage.run(SECOND);
+        members.iter().filter(|_| moves).for_each(|it| it.cue(|turn, _| turn.move_to_gateway(2)));
+        stage.run(SECOND);
+        assert_eq!(stage.count(Metric::ClusterMovesAdopted), if moves { ROOMS } else { 0 });
+        let mut peak = 0;
+        for _ in 0..200 {
+            (0..ROOMS).for_each(|room| stage.endpoint(0).cluster_group(room).publish(&[b'.'; 2500]).unwrap());
+            stage.run(100 * MS);
+            peak = peak.max(stage.endpoint(0).total(Metric::HeldBytes));
+        }
+        stage.run(SECOND);
+        members.iter().for_each(|it| assert_eq!((it.heard().len(), it.ending()), (500_000, None)));
+        peak
+    });
+    assert!(peaks[0] < BUDGET * 3 / 4, "{peaks:?}");
+    assert!(peaks[1] < BUDGET, "the history of ended moves has passed the budget: {peaks:?}");
+}
