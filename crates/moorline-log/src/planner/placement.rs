@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const COPIES: usize = 3;
 
-/// A gateway is the recruit of one shard in so many at once, before it takes more for shards that have all their copies.
-/// Snapshots come as fast as it reads them, and its phones wait meanwhile.
-const RECRUITED_ONE_IN: usize = 32;
+/// How many recruits a gateway has at once, before it takes more for shards that have all their copies.
+const RECRUITS_MAX: usize = 64;
 
 type Copies = SmallVec<[Id; COPIES]>;
 
@@ -233,7 +232,7 @@ impl<'a> Placement<'a> {
         match copies {
             ..2 => usize::MAX,
             2 if !self.is_overloaded => usize::MAX,
-            _ => self.plan.rows.len().div_ceil(RECRUITED_ONE_IN),
+            _ => RECRUITS_MAX,
         }
     }
 
@@ -245,7 +244,7 @@ impl<'a> Placement<'a> {
         let gain = |place: usize| {
             let mut others = copies.clone();
             let old = others.remove(place);
-            let new = self.best(shard, copies, &others, self.recruits_max(COPIES))?;
+            let new = self.best(shard, copies, &others, RECRUITS_MAX)?;
             (self.cost(new, &others) < self.cost(old, &others)).then_some(new)
         };
         (0..copies.len()).find_map(gain)
