@@ -101,9 +101,26 @@ The hosts took 0.2 to 0.5 of a vCPU from the median machine, and up to 2.7 from 
 
 The hundred formed in 0.2 and 1.7 s. The killed zone had Raft's leader, and all 34 were out 0.47 s later. Nobody else was called silent, no stream was reset, and nothing was wrong or stalled.
 
-**Rooms are as slow as the slowest machines.** A message waits for three copies anywhere in the cluster, so three slow machines of 100 are in every gateway's p99, though not in its echoes'. A copy is benched only when it is 250 ms late.
+**Rooms are as slow as the slowest machines.** A message waits for three copies anywhere in the cluster, so a few slow machines of 100 are in every gateway's p99, though not in its echoes'. We infer that from those two rows, and did not trace it. A copy is benched only when it is 250 ms late.
 
 ## A rolling restart
 
 Six gateways at 69% of their cores, with 30,000 Harbor phones behind a consistent hash, in a valid run: p99 was 25 ms and the worst 359. Four with 6,000 phones had 46 ms at worst, and four at 95% had 1,136.
 **The aim of 50 ms is missed.** At 69%, each stop makes one second with a worst of 140 to 360 ms, as it begins. The other seconds, with all the moves and forwarding, stay under 55 ms, but for one.
+
+A profile of that second shows the leaver's zone mate at 100% for 0.2 s. It gets all of the leaver's copies, as fast as it can read them, and its phones wait meanwhile.
+
+The planner allows a gateway 64 recruits at once. That was one in 32 of 2,048 shards, and **limits nothing at 64 shards**, in an overload either. We tried one in 32 again, and reverted it:
+
+| in turn, on a busy machine, all invalid | worst, ms |
+|---|---|
+| All at once | 990, 456 |
+| Two at once | 682, 796,  |
+
+That shows nothing, and with 2,048 shards the same seconds had 200 to 600 ms too. It also ends the panic of `known_issue_saturated_links_make_long_waits` at its seed. Next, time it on a quiet machine, and then pace by bytes the snapshots of shards that have three copies.
+
+## Left as it was
+
+- **One stalled shard still holds up all of a gateway's moves.** A mover may next publish in any group, and must not pass what its source had accepted there. To hold it up only for that shard, the target would have to wait for the source's word, which [was rejected](moves-behind-a-barrier.md#the-options).
+- **Moves are not noted in the restart hints**, so a restart beside a silent gateway [still holds its resets](limits-of-control.md#resets-after-a-restart-beside-a-silent-gateway).
+- **`endpoint/` still imports `cluster/`**, for the public `EndpointSetup::cluster` and `Endpoint::cluster`.

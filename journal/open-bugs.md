@@ -43,7 +43,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | copies-1, 2 | A cluster's rooms can wait … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 | known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
 |  | One slow machine delays every gateway's rooms … | **None.** [A hundred machines](a-hundred-gateways.md#a-hundred-machines). |
-| known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), and [the runs](replacements-traced.md#at-80-load). |
+| known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), [the runs](replacements-traced.md#at-80-load), and [those at 70%](a-hundred-gateways.md#a-rolling-restart). |
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
 | known-58 | In an overload the allocator can keep three quarters … | Case `memory` |
