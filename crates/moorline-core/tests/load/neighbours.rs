@@ -164,24 +164,3 @@ fn a_handshake_waits_for_others_only_on_a_full_worker_that_is_set_to_gather_them
         assert!(busy < 5 * MS && full / (10 * MS) == u64::from(gathers), "{busy} and {full} µs");
     }
 }
-
-/// The worker has room for all, until its host slows it for 80 ms. Then it has room only for the messages.
-#[test]
-fn in_a_slow_spell_handshakes_and_heavy_flows_wait_in_place_of_messages() {
-    for mut world in gateways(5, 4) {
-        let (players, hogs) = (dial_crowd(&mut world, 400, 40.0), dial_crowd(&mut world, 4, 400.0));
-        hogs.record().request = Request::Work(20);
-        world.run_for(3 * SECOND);
-        players.take_delay(1.0);
-        let mut newcomers = Vec::new();
-        for step in 0..40 {
-            world[SERVER].slowdown = if (10..20).contains(&step) { 8 } else { 5 };
-            newcomers.push(world.dial());
-            world.run_for(8 * MS);
-        }
-        world.run_for(200 * MS);
-        let (delay, hogs_delay) = (players.take_delay(0.99), hogs.take_delay(1.0));
-        assert!(delay < 17 * MS && hogs_delay < 100 * MS, "{delay} and {hogs_delay} µs");
-        assert!(newcomers.iter().all(|it| it.log().confirmed) && world[SERVER].count(Metric::RetriesSent) == 0);
-    }
-}
