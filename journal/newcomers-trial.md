@@ -28,11 +28,13 @@ Nothing was lost, and nothing stopped the reader for good. These cost it time or
 
 The new guide's commands were then run as written, with 200 lines through a kill and a deploy, and all arrived in order. A test plays the guide's match and compiles its gateway, but does not run that.
 
-## Left open
+## A false warning
 
 When all three gateways were stopped within a second of a session's leave, one logged `shutting down with bytes that peers have not acknowledged; close or drain first connections=1`, and exited with 0.
-That came in both full runs, and in 1 of 4 short ones. It came in none of 4 with 3 s between, and none of 17 with no phone. Every line had been confirmed, so the advice misleads.
-The guess is a link's bytes for a gateway that has just exited, but the connection was not identified. Silencing it for links would also silence the library's only log line when a shutdown drops unconfirmed messages, so it stays.
+That came in both full runs and in 2 of 16 short ones, and in none of 17 with no phone. Every line had been confirmed. A debug log showed a gateway with no phones, so the bytes were a link's, as the other gateways exited.
+
+Links no longer give that warning. But it was also the only line that a dropped `Server` logged of unconfirmed messages, so the shards now warn of those themselves. The warning then came in none of 24 short runs.
+The first test stopped three idle gateways, and passed without the change. The one that was kept pauses two gateways, and stops the third with a message.
 
 ## The size
 

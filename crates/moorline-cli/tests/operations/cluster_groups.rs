@@ -65,6 +65,15 @@ fn a_gateway_that_is_stopped_with_unconfirmed_messages_fails_and_says_so() {
 }
 
 #[test]
+fn a_shutdown_warns_of_unconfirmed_messages_and_not_of_the_bytes_on_its_links() {
+    let (_cluster, mut leaver, _others) = stop_with_a_message("--drain-timeout 100ms");
+    leaver.signal(Signal::TERM);
+    leaver.await_exit();
+    let log = leaver.rest_of_log();
+    assert!(log.contains("messages that a room's log has not confirmed") && !log.contains("with bytes"), "{log}");
+}
+
+#[test]
 fn a_stopping_gateway_outlasts_its_overtime_for_an_acknowledged_message() {
     let (_cluster, mut leaver, others) = stop_with_a_message("--drain-timeout 100ms --overtime 100ms");
     // It says so every 5 s.

@@ -74,7 +74,9 @@ impl Shards {
     }
 
     pub(super) fn note_dropped(&self) {
-        self.0.exit.has_dropped.store(true, Relaxed);
+        if !self.0.exit.has_dropped.swap(true, Relaxed) {
+            tracing::warn!("shutting down with messages that a room's log has not confirmed");
+        }
     }
 
     /// Players keep their own messages, so those do not count.
