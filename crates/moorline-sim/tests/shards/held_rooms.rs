@@ -190,3 +190,32 @@ fn moves_that_have_ended_leave_the_copies_within_their_budget() {
     assert!(peaks[0] < BUDGET * 3 / 4, "{peaks:?}");
     assert!(peaks[1] < BUDGET, "the history of ended moves has passed the budget: {peaks:?}");
 }
+
+/// A known issue: a feed of 64 KiB is never dropped for memory, and a silent gateway has one in every shard.
+#[test]
+#[should_panic(expected = "its players would be refused")]
+fn what_a_dead_gateway_has_missed_leaves_room_for_its_players() {
+    const BUDGET: u64 = 4 << 20;
+    const ROOMS: u64 = 120;
+    let held = [false, true].map(|dies| {
+        let mut stage = Stage::with_budget(BUDGET as usize);
+        for room in 0..ROOMS {
+            stage.connect(1).join(stage.endpoint(1).cluster_group(room));
+        }
+        stage.run(SECOND);
+        if dies {
+            stage.site.kill(stage.gateways[1]);
+        }
+        let mut least = u64::MAX;
+        for tick in 0..100 {
+            (0..ROOMS).for_each(|room| stage.endpoint(0).cluster_group(room).publish(&[b'.'; 300]).unwrap());
+            stage.run(100 * MS);
+            if tick >= 80 {
+                least = least.min(stage.endpoint(0).total(Metric::HeldBytes));
+            }
+        }
+        least
+    });
+    assert!(held[0] < BUDGET * 3 / 4, "{held:?}");
+    assert!(held[1] < BUDGET * 3 / 4, "its players would be refused: {held:?}");
+}
