@@ -41,7 +41,7 @@ The shards were 64, 64, 160 and 400. *Others* are messages between phones whose 
 | The leader's zone | | 0.52, 0.64, 0.61 | 0.49, 0.57, 0.52 | 0.62, 0.88, 0.86 |
 | A publication at 4,500 a second in all: workers' µs, and datagrams with the phones' | 244, 6.6 | 673, 12.4 | 1,047, 15.5 | 1,495, 18.1 |
 
-- **The 1.63 s is not traced.** Eleven more kills among four gave 0.42 s at most. The killed gateway's own sessions take that long, so it may have been one of those that the script took for another's.
+- **The 1.63 s is not traced.** Twenty more kills among four gave 0.47 s at most. The killed gateway's own sessions take just that long, but we found no way for the script to mistake one for another's.
 - **The last row misled us.** The load is fixed, so each of 100 gateways wakes with cold caches for one datagram. [With a load for each](#a-hundred-machines), the cost grows by a quarter.
 - When one gateway was killed every 7 s, its sessions waited up to 13 s from the fifth time on. We take that for their back-off, which only a lasting connection ends.
 - With 2,048 shards, the others waited 0.74, 0.70 and 1.10 s among 100.
@@ -115,7 +115,7 @@ The planner allows a gateway 64 recruits at once. That was one in 32 of 2,048 sh
 | in turn, on a busy machine, all invalid | worst, ms |
 |---|---|
 | All at once | 990, 456 |
-| Two at once | 682, 796,  |
+| Two at once | 682, 796, 264 |
 
 That shows nothing, and with 2,048 shards the same seconds had 200 to 600 ms too. It also ends the panic of `known_issue_saturated_links_make_long_waits` at its seed. Next, time it on a quiet machine, and then pace by bytes the snapshots of shards that have three copies.
 
