@@ -85,3 +85,17 @@ Letting such a tunnel's first challenge skip the search's backoff was tried, and
 A probe cannot tell a network that will last from one that is about to go, nor this server from another of the same name. Only a challenge can, and each address takes an ID (RFC 9000 9.5).
 So with four spares, four strangers that answer first hide the server. A network must be tried within P5's 2 s, so four visits of that length use the IDs up.
 Keeping the last from a network until it has outlasted its former visit would save a phone from visits of 1 s. It was not built: it would keep a phone off a network that works for a second at a time.
+
+## Challenges by the other IP version
+
+A server keeps challenging the address that a client has left, until the new one answers. Each response costs the client an ID, so it keeps its last ones back. But it knew that address for another only by its network or its socket's word,
+and two tunnels, or a socket that does not say, differ only in the server's IP version. In `--ferry` seed 77310226 five such challenges came at once, and the phone then had no ID for the route that worked, for 15 s until the run ended.
+Another IP version now counts as another address.
+
+We first guessed that the ID of the response was still assigned to that route, and let the search take it. The seed still failed: a client retires that ID at once.
+`challenges_by_the_ip_version_that_a_client_has_left_leave_it_an_id_to_go_back` failed without the fix. Other changes had altered the seed by then, so it proves nothing now.
+
+## A slower backoff
+
+For [what is left of dials-11](bugs/dials-11-server-has-no-id-for-the-tunnel.md), a search's challenges were let back off one or two steps later, or half as fast. `and_on_a_longer_path` still failed.
+With the backoff capped at 250 or 500 ms it did too, and so did `nor_does_one_that_answers_probes_but_loses_the_answers_to_challenges`. So the backoff's pace is not its whole cause.

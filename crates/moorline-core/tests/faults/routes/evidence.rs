@@ -160,6 +160,37 @@ fn networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids() {
     assert!(game.play(SECOND) < 2 * TICK, "the match stands still, although a listed network works");
 }
 
+/// The server follows a move to IPv4, which then dies, and keeps challenging the route by IPv6.
+#[test]
+fn challenges_by_the_ip_version_that_a_client_has_left_leave_it_an_id_to_go_back() {
+    let mut world = World::pair(|_| {});
+    let (v4, v6) = (world[SERVER].address, "[2001:db8::1]:443".parse().unwrap());
+    (world[CLIENT].has_ipv6, world[CLIENT].sees_local_address) = (true, false);
+    world[CLIENT].address = CLIENT.address();
+    let (own, seen) = (world[CLIENT].address, world.new_address());
+    let pass = |world: &mut World, passes: fn(&Datagram, bool) -> bool| {
+        world.set_link(move |it| {
+            let is_v6 = it.to == v6 || it.to == seen;
+            let fate = if passes(it, is_v6) { Fate::Pass } else { Fate::Lose };
+            if is_v6 {
+                (it.from, it.to) = if it.to == v6 { (seen, v4) } else { (v6, own) };
+            }
+            fate
+        });
+    };
+    pass(&mut world, |_, _| true);
+    let (client, _) = dial(&mut world, &[v6, v4]);
+    world.quieten();
+    pass(&mut world, |it, is_v6| !(is_v6 || is_up(it) && it.has(|frame| matches!(frame, Frame::PathResponse(_)))));
+    world.upload(&client, 100);
+    world.expect(2 * SECOND, |_| !client.log().paths.is_empty());
+    pass(&mut world, |it, is_v6| is_v6 && it.has(|frame| matches!(frame, Frame::PathChallenge(_))) && !is_up(it));
+    let (stream, server) = (world.upload(&client, 100), world[SERVER].accepted().remove(0));
+    world.run_for(3 * SECOND);
+    pass(&mut world, |_, is_v6| is_v6);
+    assert!(world.run_until(3 * SECOND, |_| server.read_len(stream) == 100), "it stalls beside a route that works");
+}
+
 #[test]
 fn a_socket_or_a_listing_that_keeps_changing_in_an_outage_leaves_an_id_for_its_end() {
     for (rounds, breaks) in (1..14).flat_map(|it| [(it, false), (it, true)]) {
