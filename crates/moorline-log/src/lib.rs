@@ -83,12 +83,6 @@ pub const SILENT_AFTER: Micros = 400_000;
 /// Its order does not depend on its hashes, so seeds repeat. Its hashes are keyed, since phones choose rooms' names.
 type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 
-/// Starts to load so many bytes into the cache.
-fn prefetch<T>(start: *const T, len: usize) {
-    let offsets = (0..len).step_by(64).chain(len.checked_sub(1));
-    offsets.for_each(|at| branches::prefetch_read_data::<u8, 0>(start.cast::<u8>().wrapping_add(at)));
-}
-
 /// SplitMix64's finalizer.
 fn mix(value: u64) -> u64 {
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -98,11 +98,12 @@ impl<R: Room> Machine<R> {
     }
 
     /// A gateway's rooms fit no cache. The name is not compared, which would wait for the very line that is asked for.
-    pub fn prefetch(&self, room: RoomId) -> Option<&R> {
-        let (id, room) = self.rooms.raw_entry_v1().from_hash(self.rooms.hasher().hash_one(room), |_| true)?;
-        crate::prefetch(id, 1);
-        crate::prefetch(room, size_of::<R>());
-        Some(room)
+    pub fn prefetch(&self, room: RoomId) {
+        if let Some((id, room)) = self.rooms.raw_entry_v1().from_hash(self.rooms.hasher().hash_one(room), |_| true) {
+            let lines =
+                (0..size_of::<R>()).step_by(64).map(|at| std::ptr::from_ref(room).cast::<u8>().wrapping_add(at));
+            lines.chain([std::ptr::from_ref(id).cast()]).for_each(branches::prefetch_read_data::<u8, 0>);
+        }
     }
 
     /// The same for the rooms of a queue's records.

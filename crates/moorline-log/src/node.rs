@@ -187,7 +187,7 @@ impl<R: Room> Node<R> {
     pub fn prefetch(&self, room: RoomId) {
         let shard = &self.shards[self.place_of(self.shard_of(room))];
         if let Some(copy) = shard.copy().filter(|_| shard.row.leader() == Some(self.common.me)) {
-            copy.machine.prefetch(room).into_iter().for_each(R::prefetch);
+            copy.machine.prefetch(room);
         }
     }
 

@@ -158,9 +158,6 @@ pub trait Room: Sized {
     /// that are owed. Every copy calls this about once a second.
     fn trim(&mut self, now: Millis, ages: Ages, settings: &Self::Settings) -> usize;
 
-    /// Starts to load the heap memory that a command usually needs.
-    fn prefetch(&self) {}
-
     /// Whether to forget the room. It is asked after each command, and must not depend on what `trim` has done.
     fn is_over(&self) -> bool;
 

@@ -297,11 +297,11 @@ impl Stripe {
     /// Starts to load what a message of that seat needs, so that the cache misses overlap.
     pub fn prefetch(&mut self, room: RoomId, index: SeatIndex) {
         self.rooms.seats.get(index as usize).into_iter().for_each(prefetch);
+        self.node.prefetch(room);
         if let Some(room) = self.rooms.find(room) {
             prefetch(room);
             room.group.prefetch();
         }
-        self.node.prefetch(room);
     }
 
     /// With a `join`, the seat gets a turn.

@@ -129,10 +129,6 @@ impl History {
         self.chunks_len + self.chunks.capacity() * size_of::<Chunk>() + self.tail.capacity()
     }
 
-    pub fn prefetch(&self) {
-        crate::prefetch(self.tail.as_ptr_range().end, 128);
-    }
-
     /// Returns its index.
     pub fn push(&mut self, now: Millis, record: Record<'_>, len_max: usize) -> u64 {
         let now = now.max(self.head.at);

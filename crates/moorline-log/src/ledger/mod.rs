@@ -128,13 +128,6 @@ impl Room for Ledger {
         if is_held { self.history.footprint() } else { 0 }
     }
 
-    fn prefetch(&self) {
-        // Only players' messages look for their seats.
-        let seats = self.seats.all().get(..4).unwrap_or(self.seats.all());
-        crate::prefetch(seats.as_ptr(), if self.is_group { 0 } else { size_of_val(seats) });
-        self.history.prefetch();
-    }
-
     fn is_over(&self) -> bool {
         self.seats.all().is_empty()
     }

@@ -134,9 +134,7 @@ impl Session {
 
     pub fn prefetch(&self) {
         let start = std::ptr::from_ref(&self.streams).cast::<u8>();
-        [0, 64, size_of_val(&self.streams) - 1]
-            .into_iter()
-            .for_each(|at| branches::prefetch_read_data::<u8, 0>(start.wrapping_add(at)));
+        [0, 64].into_iter().for_each(|at| branches::prefetch_read_data::<u8, 0>(start.wrapping_add(at)));
     }
 
     pub fn on_data(&mut self, shared: &Shared, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
