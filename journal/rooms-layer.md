@@ -79,19 +79,21 @@ Having quiet rooms wait would only move the delay to them. The cure is for a sea
 
 ## Beside raw groups
 
-`moorline phones` and `fleet` played `harbor.toml` for 14 s with `--failover`, and then with `--rooms`, on a busy machine and in `quick` builds. The aim is 1.1 times the CPU and packets. No run broke a promise, but the phones' lag made many invalid for delay.
+`moorline phones` and `fleet` played `harbor.toml` for 14 s with `--failover`, and then with `--rooms`, on a busy machine and in `quick` builds unless a row says otherwise. The aim is 1.1 times the CPU and packets. No run broke a promise, but the phones' lag made many invalid for delay.
 
 | µs a delivered message | Raw | Rooms | Ratio |
 |---|---|---|---|
 | Lone, 10,000 phones, at first | 10.4 | 12.0 | 1.16 |
 | With the changes below, in turn, on cores that builds shared | 11.6, 11.0, 10.4, 10.5, 10.1 | 12.3, 12.3, 12.0, 12.3, 10.9 | 1.06 to 1.16 |
 | The same side by side, on cores of their own | 11.7, 10.5, 10.7 | 13.3, 12.1, 11.8 | 1.14, 1.15, 1.10 |
+| The same in a release build | 10.8, 11.2, 10.7 | 11.8, 12.1, 12.1 | 1.09, 1.08, 1.13 |
 | Four gateways, 8,000 each, one run | 17.0 | 17.9 | 1.05 |
+| The same in a release build | 16.0 | 16.9 | 1.06 |
 
-Packets were 0.98 to 1.00 times raw groups' in all. Memory was 115 to 119 MiB for 85 to 89 alone, with history still growing.
+Packets were 0.98 to 1.01 times raw groups' in all. Memory was 115 to 119 MiB for 85 to 89 alone, with history still growing.
 
 A confirmation of one byte allocated twice, and made a second run in the send queue. It now lies in the member's roster entry. With that, 16 shards and [the prefetches](cost-of-the-log.md#in-a-real-gateway), the extra user time fell from 1,700 samples to 1,320 to 1,430, and 1,820 in one run.
-The changes were not measured apart. **A lone gateway still misses the aim.** A lone raw group has no log, while a room's message passes a queue, a log, a ledger and a feed, and misses the cache at its session, its seat, its room and its ledger.
+The changes were not measured apart. **A lone gateway is at the aim, with no slack.** Its rooms' p99 was also worse in that release build: 11, 31 and 14 ms for 5, 12 and 4, though 3 to 6 for 5 to 7 in the row above. That is not traced. A lone raw group has no log, while a room's message passes a queue, a log, a ledger and a feed, and misses the cache at its session, its seat, its room and its ledger.
 That is about 6 µs, in a flat profile. A node that applied its own commands at once when it has the only copy would save perhaps a third of it, for a second path through the log.
 
-When one of four gateways with 5,000 phones each was killed, 40 ms away and with default settings, its 596 phones in matches heard their rooms again after 722 ms at p50, 888 at p99 and 1,014 at worst. That was one run.
+When one of four gateways with 5,000 phones each was killed, 40 ms away and with default settings, its 596 phones in matches heard their rooms again after 722 ms at p50, 888 at p99 and 1,014 at worst. That was one run. In two with a release build, p99 was 890 and 857 ms.
