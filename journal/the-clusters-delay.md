@@ -73,3 +73,32 @@ These were only reasoned:
 Probably no commit did. Between the two benchmarks of [where the time goes](where-the-time-goes.md), the unchanged 0.2.1 became 7 to 13% dearer, and we 7%. That took a core at 10,000 phones from about 88% busy to 94%, where a queue grows steeply.
 One build on one machine shows as much: at 11,000 its p99 was 12 ms at 92% busy, and 39 to 48 ms at 97%, when the host took more. The two commits were not run against each other.
 So "delay is the limit, and not CPU" held at 4,000. Near the target both are.
+
+## What a core holds
+
+Release builds of 5c980406 (0.2.1) and 82dd8dce, as root, in runs of 30 s, with three scenes side by side on the quiet machine. 82dd8dce also has the cheaper logs. No run broke a promise.
+For the first five of twelve batches the host took a tenth to a fifth of all cores, and the generator called every run invalid. Those are in brackets.
+
+| Phones a core | | p50, ms | p99, ms | Busy | Held |
+|---|---|---|---|---|---|
+| Cluster of four, sockets | 8,000 | 2.0 to 2.2 | 7.3, 7.5, 4.0, 4.0 | 0.85 | Yes |
+| | **8,500** | 2.5, 2.1 | 9.8, 5.4 | 0.88 | **Yes** |
+| | 9,000 | 3.2 | (207), 15.4 | 0.91 | No |
+| | 10,000 and 11,000 | | (181, 34) and (278, 183) | | No valid run |
+| The same with 0.2.1 | 10,000 | 8.8, 7.5 | (181), 20.9, 14.4 | 0.84 | No |
+| Cluster of four, `xdp-both` | 10,000 | 2.1 | 3.8 | 0.75 | One run |
+| | 12,000 | 2.5, 2.7 | (98), 9.3, 12.9 | 0.84 | One of three |
+| | 14,000 | | (357, 202) | | No valid run |
+| Three gateways of two workers, sockets | 9,000 | 3.3, 2.8 | (30), 10.0, 5.8 | 0.89 | One of three |
+| Alone, sockets | **14,000** | 1.2 | 2.7, 2.4 | 0.80 | **Yes** |
+| | 16,000 | 2.0, 1.6 | 22.4, 10.9 | 0.93 | No |
+| The same with 0.2.1 | 14,000 | 1.4, 1.2 | 10.2, 2.6 | 0.82 | One of two |
+| | 16,000 | 1.6 | (49), 10.5 | 0.93 | No |
+
+The aim was 13,000 where a lone core holds 21,700, and 23,000 by AF_XDP. Here a lone core holds 14,000 to 16,000, which makes that 8,400 to 9,600, and 14,800 to 17,000.
+So sockets reach the low end, and **AF_XDP misses by a fifth or more**. Steps of 2,000 and a noisy host allow no finer word.
+
+At 10,000, packets from and to phones were within 0.5% of 0.2.1's. Its handshakes took 1.5 to 1.8 ms and its downloads 7.0 to 9.4, where ours took 1.8 and 9.6 in the least disturbed run.
+
+**The limit is now CPU.** A message costs 23 µs at 8,500, against 12.4 alone at 14,000, and a core that is over nine tenths busy loses its tail. AF_XDP saves on phones' packets, and nothing in the shards.
+The next steps are the shards' sixth of a core, the control thread's 2%, and the links, whose sends grow with the number of rounds.

@@ -123,4 +123,4 @@ The same first three scenes, on 5c980406 and b47dac23, which has the bounded que
 | | µs a message | 19.3, 18.6, 18.5 | 20.6, 20.3, 20.3 |
 | | MiB in all | 533, 537, 533 | 753, 756, 758 |
 
-The tail at 10,000 was 1.3 times 0.2.1's at df18cdbc, and is now 2.7 times. Which change did that is not traced. At 4,000 a publication takes 1.05 sends between gateways, for 0.55.
+The tail at 10,000 was 1.3 times 0.2.1's at df18cdbc, and is now 2.7 times. [Probably no change did that](the-clusters-delay.md#what-doubled-the-tail). At 4,000 a publication takes 1.05 sends between gateways, for 0.55.
