@@ -36,7 +36,9 @@ Passing the logs' share is normal, since history fills whatever it is given. So 
 | Before | 16, 2,218 | 28, 105 | 6, 3 |
 | Long feeds and held history are weighed by themselves, against half of what all else leaves | 10, 2,117 | | |
 | And no shard is charged for what it keeps when idle, and the last 5 s of history are owed | 12, 615 | 0, 49 | 8, 2 |
-| **And those 5 s yield before what is owed** | Not run | | |
+| **And those 5 s yield before what is owed** | 199, 705 | 0, 25 | 0, 0 |
+
+The last row came after the change to 64 shards, on a busier machine. A dropped feed now resets the members of 32 times as many rooms, which is probably why its first cell is worse.
 
 We had guessed that the first change would do. But the tables took 2 to 4 MB, so "what all else leaves" was little, and they passed for pressure too.
 They are bounded by the shards and gateways, as a connection's state is by its place. One age for each budget also replaced the feeds' three steps of patience.

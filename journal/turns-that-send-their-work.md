@@ -49,6 +49,25 @@ Figures are single runs of `quick` builds on a shared machine. The same build co
 
 No threshold went, and none came: the slow start and the early half use the two lengths of a round that were there.
 
+## The result
+
+Three alternating runs of each, in `quick` builds beside a load of 70 on 32 CPUs. 0.2.1 is a release build. No run had a fault. A surge delivers more than it is owed when its first second's backlog falls into the measured ones.
+
+| Case | | Delivered, k/s | Longest wait, s | p99, s | Peak MiB |
+|---|---|---|---|---|---|
+| 12,000 phones, 6× | 0.2.1 | 408, 715, 540 | 5.9, 2.4, 3.9 | 4.5, 1.7, 3.9 | 407, 270, 368 |
+| | Before | 531, 675, 664 | 2.9, 1.8, 2.6 | 3.9, 2.1, 2.4 | 326, 294, 300 |
+| | Now | 756, 744, 739 | 1.2, **3.0**, 2.0 | 1.0, 1.8, 1.5 | 247, 267, 265 |
+| The same on 64 MiB | Now | 588, 665, 630 | 4.7, 3.4, 2.7 | 3.5, 2.5, 2.7 | 255, 241, 253 |
+| Halls | 0.2.1 | 567, 591, 645 | 2.2, 2.5, 2.3 | 5.8, 6.1, 5.4 | 265, 262, 283 |
+| | Now | 590, 670, 615 | 1.9, 2.2, 2.5 | **9.7**, 5.7, 7.0 | 280, 280, 288 |
+| 29,000 phones | Now | 470, 497, 476 | **4.9**, 2.8, **6.0** | 7.8, 6.4, 6.6 | 392, 386, 392 |
+
+The aim of 95% is met. Those of 2 s, and of 3.5 s with 29,000 phones, are not: these filled the core before their surge began. This machine was quicker than the one that gave 442,000, so compare only rows of this table.
+Not timed: a quiet machine, Moorline's own phones, 20,000 and 41,700 phones, and what the earlier half costs rising flows beside loud rooms, whose simulated bounds hold.
+
+1,000 fresh crowds passed. Of 150 more, seed 842961284003 fails with and without this change: a quiet phone waits 3.02 s after a mass move on a small socket, as in the known issue.
+
 ## The memory case
 
 On 256 MiB the gateway grew by 285 MiB, and refused nobody. Given a fifth of the time it grew by 280, and refused 389 dials: 377 because its worker had no time for handshakes, and 12 for memory.
