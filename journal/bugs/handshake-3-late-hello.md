@@ -13,7 +13,7 @@ So did a second ClientHello, and a client's certificate.
 | Have the connection put its TLS call off | It would have acknowledged bytes that it has not read. The last release would not read them after a roll-back. |
 | **A queue of their own, served in turn with newcomers** | Chosen. A take-over spools it like the other. |
 
-**Fix.** `intake/sequels.rs`. A long-header datagram waits there while rustls is at work for its connection. The older of the two queues
+**Fix.** `intake/later_flights.rs`. A long-header datagram waits there while rustls is at work for its connection. The older of the two queues
 goes first, so this work lengthens newcomers' wait and brings on Retry and refusal. A Finished that the server has foreseen still
 waits for nothing. Our first version missed the datagrams that a flow which is behind defers to its turn, and the test showed it.
 

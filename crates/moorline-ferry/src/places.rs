@@ -21,7 +21,7 @@ struct Owner {
 }
 
 /// It is given back when it is dropped.
-pub struct Place {
+pub struct Permit {
     places: Places,
     owner: Option<IpAddr>,
     turns: [Arc<Semaphore>; 2],
@@ -33,7 +33,7 @@ impl Places {
     }
 
     /// One of `most` places, of an address or of all. An IPv6 host can have any address of its /64.
-    pub fn take(&self, address: Option<IpAddr>, most: usize) -> Option<Place> {
+    pub fn take(&self, address: Option<IpAddr>, most: usize) -> Option<Permit> {
         let owner = address.map(|address| match address {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
@@ -44,7 +44,7 @@ impl Places {
             .or_insert_with(|| Owner { places: 0, turns: [turns; 2].map(|it| Semaphore::new(it).into()) });
         (entry.places < most).then(|| {
             entry.places += 1;
-            Place { places: self.clone(), owner, turns: entry.turns.clone() }
+            Permit { places: self.clone(), owner, turns: entry.turns.clone() }
         })
     }
 
@@ -53,7 +53,7 @@ impl Places {
     }
 }
 
-impl Place {
+impl Permit {
     /// Those that wait get their turns in order. A handshake that `is_answered` has had its signature, which would be
     /// wasted if its last step waited behind all the others'.
     pub async fn turn(&self, is_answered: bool) -> OwnedSemaphorePermit {
@@ -61,7 +61,7 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for Permit {
     fn drop(&mut self) {
         let mut owners = self.places.owners();
         match owners.get_mut(&self.owner) {

@@ -1,6 +1,6 @@
 //! One phone's tunnel: its admission, its handshake, and the two directions.
 
-use crate::places::Place;
+use crate::places::Permit;
 use crate::rate::{Metered, Rate};
 use crate::{PATH, Shared, proxies};
 use futures_util::future::OptionFuture;
@@ -48,9 +48,9 @@ pub struct Tunnel {
     /// Until the request has come, it may be a proxy.
     player: SocketAddr,
     /// Among all tunnels.
-    seat: Place,
+    seat: Permit,
     /// Among the player's.
-    place: Option<Place>,
+    place: Option<Permit>,
     opens_by: Instant,
     rate: Rate,
 }

@@ -54,12 +54,12 @@ impl Part {
 
 /// The shards that have work, each at most once.
 #[derive(Default)]
-struct Line {
+struct WorkQueue {
     places: VecDeque<usize>,
     has: Vec<bool>,
 }
 
-impl Line {
+impl WorkQueue {
     fn push(&mut self, place: usize) {
         if self.has.len() <= place {
             self.has.resize(place + 1, false);
@@ -99,9 +99,9 @@ impl<R: Room> Common<R> {
 pub struct Node<R: Room> {
     common: Common<R>,
     shards: Vec<Shard<R>>,
-    ready: Line,
+    ready: WorkQueue,
     /// Those that wait for room in a link.
-    blocked: Line,
+    blocked: WorkQueue,
     new_rows: Vec<(usize, Row)>,
     /// Peers whose links have new bytes.
     unread: Vec<Id>,
@@ -120,8 +120,8 @@ impl<R: Room> Node<R> {
         Self {
             common: Common { me, part, links, roster: Roster::default(), space, upkeep: Upkeep::new() },
             shards: part.shards().map(|_| Shard::new(None)).collect(),
-            ready: Line::default(),
-            blocked: Line::default(),
+            ready: WorkQueue::default(),
+            blocked: WorkQueue::default(),
             new_rows: Vec::new(),
             unread: Vec::new(),
             shard_memory: Memory::default(),

@@ -8,19 +8,19 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub(crate) enum Estate {}
+pub(crate) enum PassedSockets {}
 
-impl Estate {
+impl PassedSockets {
     pub fn of(_: &[Box<dyn Io>], _: SocketAddr, _: SocketOptions) -> io::Result<Self> {
         Err(io::ErrorKind::Unsupported.into())
     }
 }
 
-pub(crate) struct Bequest;
+pub(crate) struct HandOverThread;
 
-impl Bequest {
-    pub fn offer(estate: Estate, _: &Server, _: Arc<dyn Service>, _: Hooks) -> io::Result<Box<Self>> {
-        match estate {}
+impl HandOverThread {
+    pub fn offer(passed: PassedSockets, _: &Server, _: Arc<dyn Service>, _: Hooks) -> io::Result<Box<Self>> {
+        match passed {}
     }
 }
 

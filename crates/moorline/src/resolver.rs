@@ -24,7 +24,7 @@ type Question = (Arc<str>, u16, Network);
 type System = dyn Fn(&Question, bool) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 
 #[derive(Default)]
-struct Line {
+struct LookupQueue {
     running: usize,
     waiting: Vec<Lookup>,
 }
@@ -36,7 +36,7 @@ pub(crate) struct SystemResolver {
 
 struct Shared {
     system: Box<System>,
-    lines: Mutex<HashMap<Question, Line>>,
+    lines: Mutex<HashMap<Question, LookupQueue>>,
     /// Look-ups that hang must not hold these up.
     ipv4_threads: ThreadPool,
 }

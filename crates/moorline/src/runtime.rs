@@ -4,9 +4,9 @@
 //! the thread lends its [`Driver`] to a task, and sleeps. It takes the driver back when the runtime is blocked or
 //! saturated, when the worker has a crowd to serve or falls idle, and at the end.
 
-mod vanguard;
+mod send_first;
 
-pub(crate) use vanguard::let_worker_send;
+pub(crate) use send_first::let_worker_send;
 
 use crate::driver::Driver;
 use crate::sync::lock;
@@ -14,6 +14,7 @@ use crate::wake_ups::Courier;
 use moorline_core::driver::{Next, SocketId};
 use moorline_core::{Instant, Micros};
 use moorline_io::{Timer, now};
+use send_first::LaterTasks;
 use std::fs::{DirEntry, read_dir, read_link};
 use std::future::poll_fn;
 use std::io;
@@ -26,7 +27,6 @@ use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Handle, RuntimeFlavor};
-use vanguard::Rearguard;
 
 /// How often the thread looks whether the task still runs. A blocked runtime holds the worker for up to two of these,
 /// which must stay within the 50 ms that accepted bytes may wait (P1).
@@ -70,7 +70,7 @@ struct Delegation {
     /// Its last step asked for a sleep, which nothing has ended yet.
     is_asleep: bool,
     is_given_back: bool,
-    rearguard: Rearguard,
+    rearguard: LaterTasks,
     /// Whether the task's runtime has several.
     has_threads: Option<bool>,
 }
@@ -272,7 +272,7 @@ impl Delegation {
             lateness,
             is_asleep,
             is_given_back,
-            rearguard: Rearguard::default(),
+            rearguard: LaterTasks::default(),
             has_threads: None,
         }
     }
@@ -292,7 +292,7 @@ impl Delegation {
 
     /// Ready if there is more to do once the other tasks have run.
     fn poll(&mut self, context: &mut Context<'_>) -> io::Result<Poll<()>> {
-        vanguard::set_waiting(None);
+        send_first::set_waiting(None);
         let since = Instant(self.wake_up.since.swap(0, Relaxed));
         if since != Instant::default() {
             // It takes three in a row, so that one preemption of the whole process does not count.
@@ -327,7 +327,7 @@ impl Delegation {
                 // The tasks that were woken run first, so that their replies carry the ACK.
                 Next::Again if has_received || self.driver.is_between_rounds() => {
                     self.wake_up.since.store(now().0, Relaxed);
-                    vanguard::set_waiting((has_received && !self.has_threads()).then(|| context.waker()));
+                    send_first::set_waiting((has_received && !self.has_threads()).then(|| context.waker()));
                     return Ok(Poll::Ready(()));
                 }
                 Next::Again => {}

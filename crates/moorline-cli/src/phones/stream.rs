@@ -47,7 +47,7 @@ pub struct Stream {
 
 /// Where a stream is: in the connection, and in its population's list.
 #[derive(Clone, Copy)]
-pub struct Place {
+pub struct StreamAt {
     /// `None` while the stream waits for the gateway to allow another.
     pub id: Option<StreamId>,
     pub source: u16,
@@ -143,7 +143,7 @@ impl Stream {
     }
 
     /// Hands QUIC as much as it will take. A stopped stream is reported by an event, not here.
-    pub fn write(&mut self, connection: &mut Turn<'_>, place: &mut Place) {
+    pub fn write(&mut self, connection: &mut Turn<'_>, place: &mut StreamAt) {
         if self.seat.is_some() {
             return self.publish();
         }

@@ -1,7 +1,7 @@
 //! The groups' part in what an old process sends [late](crate::take_over::Late).
 
 use super::member::NOBODY;
-use super::roster::{Effects, Index, Place, Publisher, Roster};
+use super::roster::{Effects, Index, Publisher, Roster, SubscriptionAt};
 use super::{Group, Subscription};
 use crate::connection::Connection;
 use crate::endpoint::Leaving;
@@ -44,7 +44,7 @@ impl Endpoint {
                 group.forget_seat(connection, index);
                 roster.entry(index).connection = NOBODY;
                 // Any other subscription ends when it is dropped.
-                if roster.entry(index).place == Place::Parked {
+                if roster.entry(index).place == SubscriptionAt::Parked {
                     roster.end_subscription(index);
                 }
             });

@@ -1,6 +1,6 @@
 //! An endpoint's groups, by name and by their members' connections. A group lasts for as long as anything refers to it.
 
-use super::roster::{Index, Place, Roster};
+use super::roster::{Index, Roster, SubscriptionAt};
 use super::{Group, Shared};
 use crate::connection::Connection;
 use crate::endpoint::{Key, lock};
@@ -127,7 +127,7 @@ impl Endpoint {
     pub(crate) fn note_if_finished(&self, connection: &mut Connection, stream: StreamId) {
         let has_finished = |(group, index): (Group, Index)| {
             group.change(|roster, _| {
-                let entry = roster.entries.get(index as usize).filter(|entry| entry.place != Place::Ended);
+                let entry = roster.entries.get(index as usize).filter(|entry| entry.place != SubscriptionAt::Ended);
                 entry.is_some_and(|entry| (entry.connection, entry.stream) == (connection.key, stream))
                     && roster.ends_with_fin(index)
             })

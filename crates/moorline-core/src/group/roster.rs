@@ -17,7 +17,7 @@ use crate::cpu::prefetch::prefetch;
 use crate::endpoint::Key;
 use crate::{Charge, StreamId};
 use inserts::{Inserts, Prefix};
-use line::Line;
+use line::PublisherQueue;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -33,7 +33,7 @@ pub(super) type Index = u32;
 
 /// Where a member's one subscription is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Place {
+pub(super) enum SubscriptionAt {
     /// In the roster, until something is published or its partition's sweep comes.
     Parked,
     /// In its connection's queue, or in use.
@@ -82,7 +82,7 @@ pub(super) struct Entry {
     prefix: Prefix,
     /// Where the connection was last seen.
     pub partition: u16,
-    pub place: Place,
+    pub place: SubscriptionAt,
     /// Those of the last review, which a successor's first one goes on from.
     pub strikes: u8,
     pub has_handle: bool,
@@ -95,15 +95,15 @@ pub(super) struct Entry {
 
 impl Entry {
     pub fn is_free(&self) -> bool {
-        self.place == Place::Ended && !self.has_handle
+        self.place == SubscriptionAt::Ended && !self.has_handle
     }
 
     fn activate(&mut self) {
-        (self.place, self.is_called) = (Place::Active, false);
+        (self.place, self.is_called) = (SubscriptionAt::Active, false);
     }
 
     pub fn out_of_credit_at(&self) -> Option<u64> {
-        self.rare.as_ref()?.out_of_credit_at.filter(|_| self.place == Place::Blocked)
+        self.rare.as_ref()?.out_of_credit_at.filter(|_| self.place == SubscriptionAt::Blocked)
     }
 
     pub fn note_finding(&mut self, finding: Finding) {
@@ -156,7 +156,7 @@ pub(super) struct Others {
 #[derive(Default)]
 struct Crowd {
     sweeps: Vec<Sweep>,
-    line: Line,
+    line: PublisherQueue,
     charge: Option<Charge>,
     is_watched: bool,
     others: Others,
@@ -254,7 +254,7 @@ impl Roster {
 
     /// The new member has its handle, and an active subscription at the head.
     pub fn join(&mut self, connection: Key, stream: StreamId) -> Index {
-        let (cursor, place) = (Some(self.log.head()), Place::Active);
+        let (cursor, place) = (Some(self.log.head()), SubscriptionAt::Active);
         let (has_handle, awaits_room, was_woken) = (true, false, false);
         let entry = Entry {
             connection,
@@ -307,7 +307,7 @@ impl Roster {
             return (0..partitions).for_each(|partition| self.restart_sweep(partition as u16, effects));
         }
         for entry in &mut self.entries {
-            if entry.place == Place::Parked
+            if entry.place == SubscriptionAt::Parked
                 && entry.cursor != Some(range.end)
                 && !std::mem::replace(&mut entry.is_called, true)
                 && !effects.called.contains(&entry.partition)
@@ -426,7 +426,7 @@ impl Roster {
     pub fn block(&mut self, index: Index, partition: u16, has_credit: bool) {
         let head = self.log.head();
         let entry = self.entry(index);
-        (entry.place, entry.partition) = (Place::Blocked, partition);
+        (entry.place, entry.partition) = (SubscriptionAt::Blocked, partition);
         if !has_credit {
             entry.rare.get_or_insert_default().out_of_credit_at.get_or_insert(head);
         }
@@ -434,7 +434,7 @@ impl Roster {
 
     /// A connection moves without telling its groups, and a blocked member may never be seen again.
     pub fn locate_blocked(&mut self, owner: impl Fn(Key) -> Option<usize>) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.place == Place::Blocked) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.place == SubscriptionAt::Blocked) {
             entry.partition = owner(entry.connection).map_or(entry.partition, |owner| owner as u16);
         }
     }
@@ -445,7 +445,7 @@ impl Roster {
         let (head, is_small) = (self.log.head(), self.is_small());
         let entry = self.entry(index);
         let is_behind = entry.cursor != Some(head);
-        (entry.place, entry.partition) = (Place::Parked, partition);
+        (entry.place, entry.partition) = (SubscriptionAt::Parked, partition);
         debug_assert!(if is_behind { !is_small } else { entry.end().is_none() }, "nothing would activate it");
         if !is_small {
             self.sweep_of(partition).add(index as usize);
@@ -457,7 +457,7 @@ impl Roster {
 
     fn activate(&mut self, index: Index, effects: &mut Effects) {
         let entry = self.entry(index);
-        if entry.place == Place::Parked {
+        if entry.place == SubscriptionAt::Parked {
             entry.activate();
             effects.activated.push((entry.connection, index));
         }
@@ -540,7 +540,7 @@ impl Roster {
 
     pub fn end_subscription(&mut self, index: Index) {
         self.remove_cursor(index);
-        self.entry(index).place = Place::Ended;
+        self.entry(index).place = SubscriptionAt::Ended;
         self.free_if_unused(index);
     }
 
@@ -595,7 +595,11 @@ impl Roster {
         let (head, mut is_right) = (self.log.head(), true);
         for index in 0..self.entries.len() {
             let Entry { place, cursor, partition, is_called, .. } = self.entries[index];
-            if place == Place::Parked && cursor != Some(head) && !is_called && !self.sweep_of(partition).is_scheduled {
+            if place == SubscriptionAt::Parked
+                && cursor != Some(head)
+                && !is_called
+                && !self.sweep_of(partition).is_scheduled
+            {
                 self.activate(index as Index, effects);
                 is_right = false;
             }

@@ -5,7 +5,7 @@
 //! blames only those that were found to wait for nothing here.
 
 use super::limits::{LOG_LEN_MAX, LOG_LEN_MIN, Limits};
-use super::roster::{Effects, Entry, Index, Place, Roster, SMALL_GROUP_MAX};
+use super::roster::{Effects, Entry, Index, Roster, SMALL_GROUP_MAX, SubscriptionAt};
 use crate::endpoint::Key;
 use crate::{MILLISECOND, Micros, StreamId};
 use std::collections::BTreeMap;
@@ -240,7 +240,7 @@ impl SlowMembers {
                 behind,
                 trails_by: leaders.for_member_on(entry.partition) - cursor,
                 keeps_log_full: keeps_log_full(head - cursor, limits),
-                is_blocked: entry.place == Place::Blocked,
+                is_blocked: entry.place == SubscriptionAt::Blocked,
                 has_credit: entry.out_of_credit_at().is_none(),
                 finding,
             };
@@ -318,7 +318,7 @@ pub(super) fn inspect(
     for index in 0..roster.entries.len() as Index {
         let is_behind = lag_to_judge(roster, index, limits).is_some();
         let entry = roster.entry(index);
-        if !is_behind || (entry.place, entry.partition) != (Place::Blocked, partition) {
+        if !is_behind || (entry.place, entry.partition) != (SubscriptionAt::Blocked, partition) {
             continue;
         }
         match find(entry.connection, entry.stream) {
@@ -344,7 +344,7 @@ impl Leaders {
             let Some(cursor) = entry.cursor else { continue };
             let (leader, is_late) = by_partition.entry(entry.partition).or_default();
             *leader = cursor.max(*leader);
-            *is_late |= entry.place == Place::Parked && roster.log.head() - cursor > bound;
+            *is_late |= entry.place == SubscriptionAt::Parked && roster.log.head() - cursor > bound;
         }
         Self { overall: roster.lead(), by_partition }
     }

@@ -2,7 +2,7 @@
 //! the roster in the log's order, through a local [`Member`] that it keeps for each of theirs.
 
 use super::limits::{LOG_LEN_MAX, LOG_LEN_MIN};
-use super::roster::{Others, Place, SMALL_GROUP_MAX};
+use super::roster::{Others, SMALL_GROUP_MAX, SubscriptionAt};
 use super::{Group, LastCall, Member, Scope, Subscription};
 use crate::connection::{Connection, Context, Event, Key};
 use crate::endpoint::{Operation, Spanning};
@@ -192,7 +192,7 @@ impl Member {
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        lock(&self.group().0.roster).entry(self.index).place == Place::Ended
+        lock(&self.group().0.roster).entry(self.index).place == SubscriptionAt::Ended
     }
 
     /// What its stream has yet to take. `None` if that gets no more.

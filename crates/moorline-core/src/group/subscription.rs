@@ -5,7 +5,7 @@
 //! memberships along without telling any group.
 
 use super::Group;
-use super::roster::{Entry, Found, Index, Place, Roster};
+use super::roster::{Entry, Found, Index, Roster, SubscriptionAt};
 use crate::Endpoint;
 use crate::connection::{Connection, Context, Key};
 use crate::source::Source;
@@ -65,7 +65,7 @@ impl Subscription {
                 }
                 let (stream, is_small) = (roster.entry(index).stream, roster.is_small());
                 note_debt(roster, index, connection);
-                roster.entry(index).place = Place::Active;
+                roster.entry(index).place = SubscriptionAt::Active;
                 let (may_send, mut is_blocked) = (|total| total < len_max || is_small, false);
                 if let Some(insert) = roster.due_insert(index) {
                     let Ok(taken) = connection.streams.send_from_group(stream, &Source::Borrowed(insert), room) else {
@@ -153,7 +153,7 @@ impl Endpoint {
         for (group, index) in self.seats_of(connection) {
             group.change(|roster, effects| {
                 let entry = roster.entries.get(index as usize);
-                if entry.is_some_and(|entry| entry.connection == connection && entry.place != Place::Ended) {
+                if entry.is_some_and(|entry| entry.connection == connection && entry.place != SubscriptionAt::Ended) {
                     roster.end_at_head(index, false, effects);
                     on_ended(roster, index);
                 }

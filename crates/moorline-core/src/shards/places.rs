@@ -32,7 +32,7 @@ pub(crate) struct Barrier {
     pub until: Instant,
 }
 
-struct Place<'a> {
+struct SavedCursor<'a> {
     name: u64,
     stream: u64,
     flags: u8,
@@ -42,7 +42,7 @@ struct Place<'a> {
     owed: &'a [u8],
 }
 
-impl<'a> Place<'a> {
+impl<'a> SavedCursor<'a> {
     fn put(&self, out: &mut Vec<u8>) {
         let Self { name, stream, flags, author, position: Position { log, index }, owed } = *self;
         [name, stream, author, log, index, owed.len() as u64].into_iter().for_each(|number| out.put_u64(number));
@@ -102,7 +102,7 @@ impl Shards {
             if has_handle || is_fed {
                 let (name, author, position) = (room.group.name(), raw.author, room.position);
                 let flags = flags.into_iter().filter(|flag| flag.1).map(|flag| flag.0).sum();
-                Place { name, stream: stream.0, flags, author, position, owed: &owed.unwrap_or_default() }
+                SavedCursor { name, stream: stream.0, flags, author, position, owed: &owed.unwrap_or_default() }
                     .put(&mut saved);
             }
             may_move &= is_finished || !is_fed || stripe.hold_history(index);
@@ -114,7 +114,7 @@ impl Shards {
     pub(crate) fn restore_places(&self, endpoint: &Endpoint, connection: Key, saved: &[u8]) -> Option<()> {
         let from = &mut Reader::new(saved);
         while !from.is_empty() {
-            let Place { name, stream, flags, author, position, owed } = Place::take(from)?;
+            let SavedCursor { name, stream, flags, author, position, owed } = SavedCursor::take(from)?;
             let (group, stream, has) = (endpoint.cluster_group(name), StreamId(stream), |flag| flags & flag != 0);
             if has(IS_FINISHED) {
                 group.tell(connection, Seating::Joined { by_writer: false }.of(stream));

@@ -15,7 +15,7 @@ use crate::bind::Settings;
 use crate::cluster::Control;
 use crate::hints::Hints;
 use crate::succession::{Parting, Succession};
-use crate::take_over::Bequest;
+use crate::take_over::HandOverThread;
 use crate::tcp_listeners::TcpListeners;
 use crate::worker_pool::WorkerPool;
 use moorline_core::Endpoint;
@@ -29,7 +29,7 @@ use std::{fmt, thread};
 #[must_use = "dropping a server shuts it down"]
 pub struct Server {
     // Dropped in this order: a take-over is called off first, and the hints go only once the peers have been told.
-    pub(crate) bequest: Option<Box<Bequest>>,
+    pub(crate) hand_over_thread: Option<Box<HandOverThread>>,
     pub(crate) pool: WorkerPool,
     /// It tells the cluster that this process has ended, once the workers have.
     pub(crate) control: Option<Box<Control>>,

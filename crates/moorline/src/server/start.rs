@@ -7,7 +7,7 @@ use crate::driver::{Driver, Signals};
 use crate::hints::{Hints, Legacy};
 use crate::succession::Parting;
 use crate::sys;
-use crate::take_over::{self, Bequest, Estate};
+use crate::take_over::{self, HandOverThread, PassedSockets};
 use crate::tcp_listeners::TcpListeners;
 use crate::tls_pool::ThreadPool;
 use crate::worker_pool::WorkerPool;
@@ -92,7 +92,7 @@ impl ServerBuilder {
         let tcp_listeners = TcpListeners::bind(&self.tcp_addresses)?;
         let mut control = control.map(|socket| Control::start(self, socket, address)).transpose()?;
         let hands_over = self.hooks.on_handed_over.is_some() && has_port_to_pass;
-        let estate = hands_over.then(|| Estate::of(&datapaths, address, options));
+        let passed = hands_over.then(|| PassedSockets::of(&datapaths, address, options));
         let (workers, idle_timeout) = (self.settings.workers, self.settings.config.transport.idle_timeout);
         let lends_for = (!self.shared_addresses.is_empty()).then(|| Partition::ids_are_lent_for(idle_timeout));
         let hints = self.hints_dir().map(|it| Hints::open(&it, address, network, self.gateway_id, workers, lends_for));
@@ -106,9 +106,9 @@ impl ServerBuilder {
         server.control = control.inspect(|control| control.follow(server.endpoint())).map(Box::new);
         steer(&server.endpoint().steering());
         server.tcp_listeners = tcp_listeners;
-        if let Some(estate) = estate.transpose().map_err(failed)? {
-            server.bequest =
-                Some(Bequest::offer(estate, &server, service, std::mem::take(&mut self.hooks)).map_err(failed)?);
+        if let Some(passed) = passed.transpose().map_err(failed)? {
+            server.hand_over_thread =
+                Some(HandOverThread::offer(passed, &server, service, std::mem::take(&mut self.hooks)).map_err(failed)?);
         }
         Ok((server, drivers))
     }
@@ -192,7 +192,7 @@ impl ServerBuilder {
         let (succession, _parting) = (self.succession.clone(), Parting(self.succession.clone()));
         Ok((
             Server {
-                bequest: None,
+                hand_over_thread: None,
                 pool,
                 control: None,
                 local_addr: address,

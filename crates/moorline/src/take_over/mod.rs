@@ -3,9 +3,9 @@
 //! what the two say, and `workers` how each reaches its own. `departure` is the old process from the commit to its
 //! exit: it sends what is `late` to the successor's `reception`, and waits for its `dials`.
 
-mod bequest;
 mod departure;
 mod dials;
+mod hand_over_thread;
 mod import;
 mod late;
 mod messages;
@@ -19,8 +19,8 @@ mod trust;
 mod versions;
 mod workers;
 
-pub(crate) use bequest::{Bequest, Estate};
 pub(crate) use dials::Dialler;
+pub(crate) use hand_over_thread::{HandOverThread, PassedSockets};
 pub(crate) use successor::succeed;
 
 use std::sync::Arc;

@@ -16,7 +16,7 @@ use super::network::VOID;
 use super::network::addresses::Lease;
 use super::results::stats::{Group, Return};
 use super::rng::Rng;
-use super::stream::{Place, Stream};
+use super::stream::{Stream, StreamAt};
 use super::target::Target;
 use super::world::World;
 use moorline::{ConnectionError, Direction, Handler, Instant, ReadError, SendError, StreamId, Turn};
@@ -85,7 +85,7 @@ pub struct Phone {
     /// When each source next sends or reopens, then, as the last entry, when the phone next reviews its debts.
     due: Box<[Micros]>,
     /// Apart from `streams`, so that a search touches one cache line.
-    places: Vec<Place>,
+    places: Vec<StreamAt>,
     streams: Vec<Stream>,
     /// Boxed because most phones send none.
     datagrams: Option<Box<DatagramCheck>>,

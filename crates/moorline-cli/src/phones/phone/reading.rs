@@ -7,7 +7,7 @@ use crate::phones::clock::{Micros, SECOND, to_secs};
 use crate::phones::failover::Loss;
 use crate::phones::results::accepting::Strain;
 use crate::phones::results::stats::Group;
-use crate::phones::stream::{Check, Place};
+use crate::phones::stream::{Check, StreamAt};
 use crate::phones::workload::Kind;
 use crate::phones::workload::Network;
 use moorline::Turn;
@@ -88,7 +88,7 @@ impl Phone {
         }
     }
 
-    fn is_match(&self, place: Place) -> bool {
+    fn is_match(&self, place: StreamAt) -> bool {
         self.part.first_slot().is_some_and(|first| first.room.id == self.part.slot(place.source.into()).room.id)
     }
 

@@ -6,7 +6,7 @@ use crate::phones::check::Wrong;
 use crate::phones::clock::{Micros, SECOND};
 use crate::phones::failover;
 use crate::phones::results::stats::Group;
-use crate::phones::stream::{Place, Stream};
+use crate::phones::stream::{Stream, StreamAt};
 use moorline::{ConnectionRef, Turn};
 use moorline_rooms::{Event, Fate, GapCause};
 use std::ops::Range;
@@ -45,7 +45,7 @@ impl Phone {
     /// Leaves its rooms to the next connection.
     pub(super) fn keep_rooms(&mut self) {
         let all = std::mem::take(&mut self.places).into_iter().zip(std::mem::take(&mut self.streams));
-        let mut rooms: Vec<(Place, Stream)> = all.filter(|(_, stream)| stream.seat.is_some()).collect();
+        let mut rooms: Vec<(StreamAt, Stream)> = all.filter(|(_, stream)| stream.seat.is_some()).collect();
         rooms.iter_mut().flat_map(|(_, stream)| &mut stream.seat).for_each(|seat| seat.is_resuming = true);
         failover::keep_rooms(self.world, self.role, rooms);
     }

@@ -5,7 +5,7 @@ use crate::phones::check::datagram::DatagramCheck;
 use crate::phones::clock::{self, Micros, NEVER, from_secs};
 use crate::phones::failover;
 use crate::phones::results::stats::Group;
-use crate::phones::stream::{Place, Stream};
+use crate::phones::stream::{Stream, StreamAt};
 use crate::phones::workload::{Kind, StreamSpec};
 use moorline::{DatagramOptions, Turn};
 
@@ -173,7 +173,7 @@ impl Phone {
             Kind::Datagram => unreachable!("datagrams have no stream"),
             Kind::Download => Stream::download(self.rng.log_uniform(spec.bytes), at),
         });
-        self.places.push(Place { id: None, source: source as u16 });
+        self.places.push(StreamAt { id: None, source: source as u16 });
         self.streams.len() - 1
     }
 

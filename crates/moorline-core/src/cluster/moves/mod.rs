@@ -27,7 +27,7 @@ mod search;
 
 pub(crate) use answers::Departure;
 pub(crate) use message::{Message, Record};
-pub(crate) use names::{Name, OldName, Place, name_lifetime, remembered_for};
+pub(crate) use names::{Location, Name, OldName, name_lifetime, remembered_for};
 
 use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, View, lock};
 use crate::connection::{Key, Seal};
@@ -424,7 +424,7 @@ impl Ledger {
         self.departures.next_number += 1;
         self.arrivals.remove(&name);
         for old in &record.names {
-            self.places.note(old, Place::At(gateway), record.moves, at);
+            self.places.note(old, Location::At(gateway), record.moves, at);
         }
         true
     }
@@ -459,7 +459,7 @@ impl Ledger {
             self.leanings.choose(key, self.gateway);
         }
         for claim in arrival.claims(self.gateway) {
-            self.places.note(&claim.old, Place::Here(key), arrival.moves, arrival.at);
+            self.places.note(&claim.old, Location::Here(key), arrival.moves, arrival.at);
             if let Some(channel) = cluster.link(claim.old.name.gateway).ok().and_then(|link| self.channel(&link)) {
                 channel.claim(&[claim]);
             }

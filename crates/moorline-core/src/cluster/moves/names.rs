@@ -49,13 +49,13 @@ pub(crate) struct Claim {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Place {
+pub(crate) enum Location {
     Here(Key),
     At(u16),
 }
 
 struct Entry {
-    place: Place,
+    place: Location,
     moves: u64,
     /// When its connection must have given it up.
     due: Instant,
@@ -85,11 +85,11 @@ impl Places {
     }
 
     /// Where its connection was last known to be, and after how many moves.
-    pub fn find(&self, name: Name) -> Option<(Place, u64)> {
+    pub fn find(&self, name: Name) -> Option<(Location, u64)> {
         self.entries.get(&name).map(|entry| (entry.place, entry.moves))
     }
 
-    pub(super) fn note(&mut self, old: &OldName, place: Place, moves: u64, now: Instant) {
+    pub(super) fn note(&mut self, old: &OldName, place: Location, moves: u64, now: Instant) {
         let mut entry = Entry { place, moves, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
         if let Some(known) = self.entries.get(&old.name) {
             if known.moves >= moves {
@@ -104,7 +104,7 @@ impl Places {
 
     /// After how many moves its connection got to where it should be, if that is not here.
     pub(super) fn searchable(&self, name: Name) -> Option<u64> {
-        self.entries.get(&name).filter(|it| matches!(it.place, Place::At(_))).map(|it| it.moves)
+        self.entries.get(&name).filter(|it| matches!(it.place, Location::At(_))).map(|it| it.moves)
     }
 
     pub(super) fn forget(&mut self, name: Name) {
@@ -113,9 +113,9 @@ impl Places {
 
     /// A claim that the connection came here is kept too: an earlier process may have passed it on.
     pub(super) fn note_claim(&mut self, claim: Claim, own: u16, now: Instant) {
-        let is_here = |(place, _)| matches!(place, Place::Here(_));
+        let is_here = |(place, _)| matches!(place, Location::Here(_));
         if claim.gateway != own || !self.find(claim.old.name).is_some_and(is_here) {
-            self.note(&claim.old, Place::At(claim.gateway), claim.moves, now);
+            self.note(&claim.old, Location::At(claim.gateway), claim.moves, now);
         }
     }
 
@@ -124,7 +124,7 @@ impl Places {
         let issued = self.entries.range(Name { gateway: issuer, slot: 0, tag: 0 }..);
         let claim = |(&name, entry): (&Name, &Entry)| Claim {
             old: OldName { name, below: 0, left: entry.due - now },
-            gateway: if let Place::At(gateway) = entry.place { gateway } else { own },
+            gateway: if let Location::At(gateway) = entry.place { gateway } else { own },
             moves: entry.moves,
         };
         issued.take_while(|(name, _)| name.gateway == issuer).map(claim).collect()

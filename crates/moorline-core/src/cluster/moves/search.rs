@@ -4,7 +4,7 @@
 //! the same `inquiry` ends it. journal/unanswered-moves.md has the argument.
 
 use super::inquiry::Inquiry;
-use super::{CLAIMS_IN_A_MESSAGE, Ledger, Name, Place, Record};
+use super::{CLAIMS_IN_A_MESSAGE, Ledger, Location, Name, Record};
 use crate::cluster::Cluster;
 use crate::{Instant, Micros};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +45,7 @@ impl Ledger {
     pub(super) fn in_use(&self, names: impl IntoIterator<Item = Name>) -> Vec<Name> {
         let records = self.departures.awaited.values().map(|it| it.record());
         let awaited = BTreeSet::from_iter(records.flat_map(|it| it.names).map(|old| old.name));
-        let is_here = |name| matches!(self.places.find(name), Some((Place::Here(_), _)));
+        let is_here = |name| matches!(self.places.find(name), Some((Location::Here(_), _)));
         names.into_iter().filter(|&name| is_here(name) || awaited.contains(&name)).collect()
     }
 

@@ -16,7 +16,7 @@ pub(super) struct Flow {
 impl Flow {
     pub fn new(cx: &Context, dial: &Dial) -> Box<Self> {
         let target = dial.target();
-        let misses = cx.host.lore().server(&target).misses;
+        let misses = cx.host.route_cache().server(&target).misses;
         Box::new(Self { target, misses })
     }
 
@@ -35,14 +35,14 @@ impl Routes {
     pub(super) fn favour_winners(&mut self, cx: &Context) {
         if let Some(race) = self.race.as_mut().filter(|_| self.flow.as_ref().is_some_and(|it| it.target.host.is_some()))
         {
-            race.winners.extend(cx.host.lore().winners_among(cx.now, &self.addresses));
+            race.winners.extend(cx.host.route_cache().winners_among(cx.now, &self.addresses));
         }
     }
 
     /// The connection has begun on this route, or has moved to it.
     pub(super) fn note_winner(&self, cx: &Context, route: Route) {
         if self.flow.as_ref().is_some_and(|flow| flow.target.host.is_some()) {
-            cx.host.lore().note_winner(cx.now, route);
+            cx.host.route_cache().note_winner(cx.now, route);
         }
     }
 }
@@ -58,27 +58,27 @@ impl Connection {
         routes.note_winner(cx, winner);
         if let Some(flow) = routes.flow.as_mut().filter(|_| !winner.is_tcp() && winner.via().port != routes.port) {
             (routes.port, flow.misses) = (winner.via().port, winner.via().port);
-            cx.host.lore().server_mut(&flow.target).misses = flow.misses;
+            cx.host.route_cache().server_mut(&flow.target).misses = flow.misses;
         }
     }
 
     /// Follows a silence, and the handshake's confirmation. A firewall may pass every handshake and nothing after it.
     pub(in crate::connection) fn judge_first_route(&self, cx: &Context) {
         if self.is_confirmed() {
-            cx.host.lore().forget_loser(self.cold.path.route);
+            cx.host.route_cache().forget_loser(self.cold.path.route);
         } else if self.established {
-            cx.host.lore().note_loser(cx.now, self.cold.path.route);
+            cx.host.route_cache().note_loser(cx.now, self.cold.path.route);
         }
     }
 
     /// Has later dials to this server avoid this connection's flow. All that share the flow count as one miss.
     pub fn shun_flow(&self, cx: &Context) {
         if let Some(flow) = self.routes().and_then(|routes| routes.flow.as_ref()) {
-            let mut lore = cx.host.lore();
-            let misses = &mut lore.server_mut(&flow.target).misses;
+            let mut route_cache = cx.host.route_cache();
+            let misses = &mut route_cache.server_mut(&flow.target).misses;
             *misses = misses.wrapping_add((*misses == flow.misses).into());
             if !self.established {
-                lore.forget_winner(self.cold.path.route.network());
+                route_cache.forget_winner(self.cold.path.route.network());
             }
         }
     }

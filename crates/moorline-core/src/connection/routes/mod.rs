@@ -5,15 +5,15 @@
 
 mod asking;
 mod flow;
-mod lore;
 mod naming;
 mod race;
+mod route_cache;
 mod search;
 mod tunnel;
 mod upkeep;
 mod width;
 
-pub(crate) use lore::Lore;
+pub(crate) use route_cache::RouteCache;
 pub use search::Watch;
 
 use super::{Connection, Context, Dial};
@@ -290,7 +290,7 @@ impl Connection {
             (routes.width, routes.unlisted_since) = (Width::default(), None);
             routes.note_winner(cx, route);
             // Its challenge has shown that it passes more than handshakes.
-            cx.host.lore().forget_loser(route);
+            cx.host.route_cache().forget_loser(route);
             if routes.addresses.contains(&route.remote) {
                 routes.settle_address(route.remote);
             }

@@ -45,7 +45,7 @@ impl Connection {
         let (Some(naming), networks) = (&mut routes.naming, cx.host.networks()) else { return };
         if naming.asked >= networks.len().max(1) {
             naming.next_at = Instant::NEVER;
-            let remembered = cx.host.lore().server(&naming.target).addresses;
+            let remembered = cx.host.route_cache().server(&naming.target).addresses;
             return self.add_addresses(cx, routes, remembered);
         }
         let (network, resolver) = (networks.get(naming.asked).copied().unwrap_or_default(), naming.resolver.clone());

@@ -118,7 +118,7 @@ impl Connection {
             listed.extend(pairs.flat_map(|pair| self.routes_on(cx, network, routes.port, pair)));
             listed[first..].sort_by_key(|route| race.winners.iter().all(|winner| kind(winner) != kind(route)));
         }
-        let lost_at = |route| cx.host.lore().lost_at(cx.now, route);
+        let lost_at = |route| cx.host.route_cache().lost_at(cx.now, route);
         listed.sort_by_cached_key(|&route| lost_at(route));
         race.spare_port.take_if(|port| *port == routes.port);
         if let Some(port) = race.spare_port {

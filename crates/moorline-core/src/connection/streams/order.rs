@@ -1,7 +1,7 @@
 //! Serves the line of waiting streams, and orders their repairs.
 
 use super::feed::{Feed, Supplier};
-use super::line::{FAIR_SHARE, Line};
+use super::line::{FAIR_SHARE, FairQueue};
 use super::quota::Grant;
 use super::send::SendHalf;
 use super::stuck::Stuck;
@@ -25,7 +25,7 @@ pub(crate) enum Admitted {
 #[derive(Default)]
 pub(super) struct Order {
     /// Only while streams wait, or lately have.
-    pub line: Option<Box<Line>>,
+    pub line: Option<Box<FairQueue>>,
     pub stuck: Option<Box<Stuck>>,
     /// Events ignore priority.
     pub next_to_tell: Cursor,
@@ -121,7 +121,7 @@ impl Streams {
         if self.order.line.is_none() && send.waiting_size().is_none() {
             return false;
         }
-        let line = self.order.line.get_or_insert_with(Line::new);
+        let line = self.order.line.get_or_insert_with(FairQueue::new);
         let is_quantum = line.on_change(*id, send, accepted, self.growth.now_ms);
         if line.needs_roll_call() {
             line.plan_roll_call(self.growth.now_ms);
@@ -203,7 +203,7 @@ impl Streams {
     pub(super) fn audit_line(&mut self) -> bool {
         let is_right = self.order.line.as_ref().map_or(!self.has_waiting(), |line| line.audit(self.table.streams()));
         if !is_right {
-            self.order.line = Line::of(self.table.streams());
+            self.order.line = FairQueue::of(self.table.streams());
             self.table.streams().iter().for_each(|stream| self.publish_grant(stream.id));
         }
         is_right

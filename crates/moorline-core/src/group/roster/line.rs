@@ -52,7 +52,7 @@ impl Waiter {
 }
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct PublisherQueue {
     waiting: VecDeque<Waiter>,
     /// The length of each waiting member's latest message. A relay's grows while it waits. One whose place is from a
     /// predecessor has none until it comes again.
@@ -84,7 +84,7 @@ fn pay(earned: &mut Option<i64>, len: u64, kept: u64) -> bool {
 impl Roster {
     pub fn await_room(&mut self, publisher: Publisher<'_>, len: usize) {
         self.has_had_line = true;
-        let Line { waiting, lens, .. } = &mut self.crowd.get_or_insert_default().line;
+        let PublisherQueue { waiting, lens, .. } = &mut self.crowd.get_or_insert_default().line;
         // A task comes for the place that its member had in a predecessor's line.
         if let Publisher::Task(waker, Some(index)) = publisher
             && self.entries[index as usize].awaits_room
@@ -189,7 +189,7 @@ impl Roster {
     /// as it has earned.
     pub fn wake_publishers(&mut self, log_max: u64, effects: &mut Effects) {
         let Some(crowd) = &mut self.crowd else { return };
-        let (Line { waiting, lens, woken, promised, earned, kept, paid, still, is_due_one, .. }, room) =
+        let (PublisherQueue { waiting, lens, woken, promised, earned, kept, paid, still, is_due_one, .. }, room) =
             (&mut crowd.line, log_max.saturating_sub(self.log.len()));
         let mut place = 0;
         while let Some(next) = waiting.get(place) {
@@ -235,7 +235,7 @@ impl Roster {
     #[inline]
     pub fn let_in_woken(&mut self, publisher: Publisher<'_>, len: usize) -> bool {
         let Some(crowd) = self.crowd.as_mut().filter(|_| self.has_had_line) else { return false };
-        let Line { woken, promised, earned, paid, .. } = &mut crowd.line;
+        let PublisherQueue { woken, promised, earned, paid, .. } = &mut crowd.line;
         let mut came = |index: Index| {
             if let Some((paid, earned)) = paid.remove(&index).zip(earned.as_mut()) {
                 *earned -= (len as u64).saturating_sub(paid) as i64;
@@ -257,7 +257,9 @@ impl Roster {
 
     /// At each review. A publisher that was woken may never come, so its room is offered to the next.
     pub fn lapse_promises(&mut self, effects: &mut Effects) {
-        let Some(Line { woken, promised, .. }) = self.crowd.as_mut().map(|crowd| &mut crowd.line) else { return };
+        let Some(PublisherQueue { woken, promised, .. }) = self.crowd.as_mut().map(|crowd| &mut crowd.line) else {
+            return;
+        };
         *promised = 0;
         woken.iter_mut().for_each(|(.., reviews)| *reviews += 1);
         // Dropping a waker may run the application's code, which must not have the lock.

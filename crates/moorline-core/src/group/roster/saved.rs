@@ -182,7 +182,7 @@ impl Roster {
     /// Gives the member a FIN, unless its subscription has ended. While its connection `is_open`, an end without one can
     /// only be that of a member that no handler has brought back.
     pub fn finish_late(&mut self, index: Index, is_open: bool, effects: &mut Effects) -> bool {
-        if self.entry(index).place == super::Place::Ended {
+        if self.entry(index).place == super::SubscriptionAt::Ended {
             return false;
         }
         self.end_at_head(index, true, effects);

@@ -1,6 +1,6 @@
 //! Each partition's pass over its own members of a large group.
 
-use super::{Effects, Index, Place, Roster};
+use super::{Effects, Index, Roster, SubscriptionAt};
 use crate::cpu::prefetch::prefetch;
 use std::ops::Range;
 
@@ -84,7 +84,7 @@ impl Roster {
         for _ in 0..ENTRIES_PER_SEARCH {
             let Some(index) = sweep.advance(self.entries.len()) else { break };
             let entry = &mut self.entries[index];
-            if (entry.place, entry.partition) != (Place::Parked, partition) {
+            if (entry.place, entry.partition) != (SubscriptionAt::Parked, partition) {
                 sweep.members[index / WORD] &= !(1 << (index % WORD));
             } else if entry.cursor != Some(head) {
                 entry.activate();

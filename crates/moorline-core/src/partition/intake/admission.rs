@@ -1,7 +1,7 @@
 //! Rule 5: incoming connections wait for spare time, then must prove their address, then are refused.
 
 use super::Intake;
-use super::sequels::Sequel;
+use super::later_flights::LaterFlight;
 use crate::Partition;
 use crate::connection::{Connection, IncomingConnection, OwnedDatagram};
 use crate::endpoint::Key;
@@ -95,11 +95,12 @@ impl Partition {
         if held >= HELD_MAX {
             return self.cx.metrics.count(Metric::DroppedQueueFull);
         }
-        let is_sequel = (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
+        let is_later_flight =
+            (1..FLIGHT_MAX).contains(&held) && self.intake.waiting.len() < self.patience().waiting_max;
         if held == 0 && self.puts_off(&destination) {
             return self.cx.metrics.count(Metric::InitialsPutOff);
         }
-        match if is_sequel { Admission::Accept } else { self.decide(route, initial.validated) } {
+        match if is_later_flight { Admission::Accept } else { self.decide(route, initial.validated) } {
             Admission::Refuse | Admission::Retry if held > 0 => self.cx.metrics.count(Metric::DroppedQueueFull),
             Admission::Refuse if !self.refuses(route) => self.turn_away(route, &initial, Refused::Other.into(), out),
             Admission::Refuse => self.turn_away(route, &initial, self.refusal(route), out),
@@ -111,18 +112,20 @@ impl Partition {
         }
     }
 
-    pub(super) fn queue_sequel(&mut self, key: Key, datagram: &Incoming<'_>, id: Option<IdContents>) {
-        if self.intake.sequels.held_for(key) < HELD_MAX && self.intake.sequels.len() < self.patience().waiting_max {
+    pub(super) fn queue_later_flight(&mut self, key: Key, datagram: &Incoming<'_>, id: Option<IdContents>) {
+        if self.intake.later_flights.held_for(key) < HELD_MAX
+            && self.intake.later_flights.len() < self.patience().waiting_max
+        {
             let datagram = OwnedDatagram { bytes: datagram.bytes.to_vec(), route: datagram.route, ecn: datagram.ecn };
-            self.intake.sequels.push(Sequel { since: self.cx.now, key, id, datagram });
+            self.intake.later_flights.push(LaterFlight { since: self.cx.now, key, id, datagram });
         } else {
             self.cx.metrics.count(Metric::DroppedQueueFull);
         }
     }
 
     /// Whether a handshake that has begun has a datagram waiting for [`Self::start_handshake`].
-    pub(in crate::partition) fn has_sequels(&self) -> bool {
-        self.intake.sequels.oldest().is_some()
+    pub(in crate::partition) fn has_later_flights(&self) -> bool {
+        self.intake.later_flights.oldest().is_some()
     }
 
     /// This partition's share of the endpoint's unfinished handshakes.
@@ -282,29 +285,29 @@ impl Partition {
 
     /// How many incoming connections' datagrams wait for [`Self::start_handshake`].
     pub fn handshakes_waiting(&self) -> usize {
-        self.intake.waiting.len() + self.intake.sequels.len()
+        self.intake.waiting.len() + self.intake.later_flights.len()
     }
 
     /// Does the TLS work of the oldest waiting incoming connection, or returns false if there is none. The caller
     /// limits this, and the partition turns incoming connections away when they have had to wait too long.
     pub fn start_handshake(&mut self, now: Instant, out: &mut Outbox) -> bool {
         self.advance_to(now);
-        let Intake { waiting, sequels, .. } = &mut self.intake;
+        let Intake { waiting, later_flights, .. } = &mut self.intake;
         // A take-over holds new handshakes back, and waits for those that have begun.
         let is_held = now < waiting.held_until;
         if !is_held {
-            sequels.put_back();
+            later_flights.put_back();
         }
         let newcomer = waiting.oldest().filter(|_| !is_held);
-        if sequels.oldest().is_some_and(|since| newcomer.is_none_or(|newcomer| since <= newcomer))
-            && let Some(sequel) = sequels.pop()
+        if later_flights.oldest().is_some_and(|since| newcomer.is_none_or(|newcomer| since <= newcomer))
+            && let Some(later_flight) = later_flights.pop()
         {
             // Half a ClientHello can pass to the successor, and the rest could take it into a hook.
-            if is_held && self.connections.get(sequel.key.slot).is_some_and(Connection::is_portable) {
-                sequels.set_aside(sequel);
+            if is_held && self.connections.get(later_flight.key.slot).is_some_and(Connection::is_portable) {
+                later_flights.set_aside(later_flight);
                 return true;
             }
-            let Sequel { key, id, datagram: OwnedDatagram { mut bytes, route, ecn }, .. } = sequel;
+            let LaterFlight { key, id, datagram: OwnedDatagram { mut bytes, route, ecn }, .. } = later_flight;
             self.deliver(key, &mut Incoming { bytes: &mut bytes, route, ecn }, id);
             return true;
         }

@@ -16,7 +16,7 @@ const SAMPLE_MIN: usize = 8;
 /// Where an incoming connection sends from, and the ID that it made up.
 type Caller = (Route, ConnectionId);
 
-struct Place {
+struct WaitingDial {
     caller: Caller,
     since: Instant,
     /// How many were waiting when it came.
@@ -25,7 +25,7 @@ struct Place {
 
 #[derive(Default)]
 pub(super) struct Waiting {
-    places: VecDeque<Place>,
+    places: VecDeque<WaitingDial>,
     flights: HashMap<Caller, Vec<(InitialHeader, OwnedDatagram)>>,
     datagrams: usize,
     /// A wait before this is a take-over's doing, and says nothing about the load.
@@ -46,7 +46,7 @@ impl Waiting {
     pub fn push(&mut self, now: Instant, initial: InitialHeader, owned: OwnedDatagram) {
         let caller = (owned.route, initial.destination);
         let flight = self.flights.entry(caller).or_insert_with(|| {
-            self.places.push_back(Place { caller, since: now, ahead: self.places.len() });
+            self.places.push_back(WaitingDial { caller, since: now, ahead: self.places.len() });
             Vec::with_capacity(1)
         });
         flight.push((initial, owned));

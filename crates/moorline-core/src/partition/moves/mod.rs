@@ -7,7 +7,7 @@ mod vetting;
 mod wishes;
 
 use super::Partition;
-use crate::cluster::moves::{Message, Moves, Name, Note, Place, name_lifetime, remembered_for};
+use crate::cluster::moves::{Location, Message, Moves, Name, Note, name_lifetime, remembered_for};
 use crate::cluster::{Cluster, Event, Link};
 use crate::connection::Key;
 use crate::endpoint::Mail;
@@ -248,9 +248,9 @@ impl Partition {
         let issuer_knows_better = || name.gateway != own && cluster.view().is_some_and(|it| it.has(name.gateway));
         let place = shared.ledger().places.find(name);
         match place {
-            Some((Place::Here(key), _)) => return self.deliver(key, datagram, Some(id)),
+            Some((Location::Here(key), _)) => return self.deliver(key, datagram, Some(id)),
             Some(_) if !is_relayed && issuer_knows_better() => {}
-            Some((Place::At(gateway), moves)) if moves >= moves_min && gateway != own => {
+            Some((Location::At(gateway), moves)) if moves >= moves_min && gateway != own => {
                 self.cx.metrics.count(cluster.relay(name, gateway, moves, datagram));
                 return true;
             }

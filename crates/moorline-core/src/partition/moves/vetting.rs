@@ -21,12 +21,12 @@ struct Check {
     has_passed: OnceLock<bool>,
 }
 
-type Line = VecDeque<(Note, Option<Arc<Check>>)>;
+type NoteQueue = VecDeque<(Note, Option<Arc<Check>>)>;
 
 #[derive(Default)]
 pub(super) struct Vetting {
     /// By gateway, the notes that wait. No line is empty.
-    lines: BTreeMap<u16, Line>,
+    lines: BTreeMap<u16, NoteQueue>,
     /// When checks must have begun, and when those that had must have ended. Each is in order.
     begin_by: VecDeque<(Instant, Weak<Check>)>,
     end_by: VecDeque<(Instant, Weak<Check>)>,

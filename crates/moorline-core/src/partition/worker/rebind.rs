@@ -88,7 +88,7 @@ impl Rebinder {
         self.close_unused_formers(io, partition);
         partition.cx.route_kinds.has_spare_ports = io.has_spare_ports();
         if !self.is_guessing {
-            partition.cx.host.lore().forget_default_network();
+            partition.cx.host.route_cache().forget_default_network();
             carriers.on_network_changed(partition.cx.now, io);
         }
         let old = mem::replace(socket, SocketIo::new(replacement));

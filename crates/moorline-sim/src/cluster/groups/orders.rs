@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// A log's ID, and an index there.
-type Place = (u64, u64);
+type LogIndex = (u64, u64);
 
 #[derive(Default)]
 struct Seen {
     /// Where a gateway has read each.
-    places: BTreeMap<MessageId, BTreeSet<Place>>,
+    places: BTreeMap<MessageId, BTreeSet<LogIndex>>,
     /// Those that a log has told their gateway that it has, with no place.
     repeats: BTreeSet<MessageId>,
 }

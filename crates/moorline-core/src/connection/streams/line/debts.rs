@@ -2,11 +2,11 @@
 //! Late streams have a pool of their own, or prompt ones would always have emptied it first.
 
 use super::super::quota::FRAME_HEADER_LEN;
-use super::place::{BULK_COST, Place, State};
-use super::{FAIR_SHARE, Line, PIECE_MIN, SMALL_WRITE_MAX};
+use super::place::{BULK_COST, QueuedStream, State};
+use super::{FAIR_SHARE, FairQueue, PIECE_MIN, SMALL_WRITE_MAX};
 use crate::StreamId;
 
-impl Line {
+impl FairQueue {
     /// The room that all leave to the streams that are owed some.
     pub fn pooled(&self) -> u64 {
         self.pooled_for(false) + self.pooled_for(true)
@@ -67,7 +67,7 @@ impl Line {
     }
 
     /// The stream that has waited longest is owed a seventh of what goes ahead of the line, or of its lower priorities.
-    pub(super) fn on_taken(&mut self, taker: &Place, len: u64, is_quantum: bool) {
+    pub(super) fn on_taken(&mut self, taker: &QueuedStream, len: u64, is_quantum: bool) {
         let Some((&ticket, &oldest)) = self.index.by_ticket.first_key_value() else { return };
         if !is_quantum {
             self.repay_higher_priority(taker.priority, len);

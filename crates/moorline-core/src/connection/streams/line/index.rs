@@ -1,6 +1,6 @@
 //! The sets and sums that follow from the places.
 
-use super::place::{Place, Rank};
+use super::place::{QueuedStream, Rank};
 use crate::StreamId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +26,7 @@ pub(super) struct Index {
 
 impl Index {
     /// A stream with no place counts as a default one does: not at all.
-    pub fn replace(&mut self, id: StreamId, old: &Place, new: &Place) {
+    pub fn replace(&mut self, id: StreamId, old: &QueuedStream, new: &QueuedStream) {
         if let Some((rank, ticket)) = old.rank(id) {
             self.by_rank.remove(&rank);
             self.by_ticket.remove(&ticket);
@@ -35,7 +35,7 @@ impl Index {
             self.by_rank.insert(rank);
             self.by_ticket.insert(ticket, id);
         }
-        let counted = |place: &Place| place.wants_room().then_some((place.priority, place.is_late));
+        let counted = |place: &QueuedStream| place.wants_room().then_some((place.priority, place.is_late));
         if counted(old) != counted(new) {
             counted(new).into_iter().for_each(|it| self.count(it, 1));
             counted(old).into_iter().for_each(|it| self.count(it, -1));

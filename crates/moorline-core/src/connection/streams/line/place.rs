@@ -42,7 +42,7 @@ pub(super) enum State {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Place {
+pub(super) struct QueuedStream {
     pub state: State,
     pub priority: i32,
     /// The cost of what it has taken.
@@ -66,7 +66,7 @@ pub(super) struct Place {
     pub is_recent: bool,
 }
 
-impl Place {
+impl QueuedStream {
     pub fn new(priority: i32) -> Self {
         Self { priority, ..Self::default() }
     }

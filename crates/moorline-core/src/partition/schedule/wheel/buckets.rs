@@ -7,14 +7,14 @@ const PER_LINE: usize = 15;
 const NONE: u32 = u32::MAX;
 
 #[repr(align(64))]
-struct Line {
+struct CacheLine {
     positions: [u32; PER_LINE],
     /// The bucket's line before it, or the next free one.
     link: u32,
 }
 
 pub(super) struct Buckets {
-    lines: Vec<Line>,
+    lines: Vec<CacheLine>,
     first_free: u32,
     /// Each bucket's newest line.
     newest: Box<[u32; BUCKETS]>,
@@ -46,7 +46,7 @@ impl Buckets {
     }
 
     fn add_line(&mut self, bucket: usize, position: u32) {
-        let line = Line { positions: [position; PER_LINE], link: self.newest[bucket] };
+        let line = CacheLine { positions: [position; PER_LINE], link: self.newest[bucket] };
         self.lens[bucket] = 1;
         self.occupied[bucket / 64] |= 1 << (bucket % 64);
         self.newest[bucket] = match self.lines.get_mut(self.first_free as usize) {

@@ -10,7 +10,7 @@ const SERVERS_MAX: usize = 1024;
 const WINNER_LIFE: Micros = 600 * SECOND;
 
 #[derive(Default)]
-pub(crate) struct Lore {
+pub(crate) struct RouteCache {
     servers: HashMap<Target, Server>,
     /// One for each network, with the time since which its kind has won there.
     winners: Vec<(Route, Instant)>,
@@ -31,7 +31,7 @@ pub(crate) struct Server {
     pub(super) misses: u32,
 }
 
-impl Lore {
+impl RouteCache {
     pub(super) fn server(&self, target: &Target) -> Server {
         self.servers.get(target).cloned().unwrap_or_default()
     }
@@ -96,11 +96,12 @@ mod tests {
         let [v6, v4, other] =
             ["[2001:db8::1]:1", "192.0.2.1:1", "192.0.2.2:1"].map(|it| it.parse::<SocketAddr>().unwrap());
         let on = |id, address| Route::from(address).by(Via { network: Network::unmetered(id), ..Via::default() });
-        let (mut lore, [early, late, over]) = (Lore::default(), [0, WINNER_LIFE - 1, WINNER_LIFE].map(Instant));
+        let (mut route_cache, [early, late, over]) =
+            (RouteCache::default(), [0, WINNER_LIFE - 1, WINNER_LIFE].map(Instant));
         for (now, route) in [(early, on(1, other)), (early, on(2, v4)), (late, on(1, other)), (late, on(2, v6))] {
-            lore.note_winner(now, route);
+            route_cache.note_winner(now, route);
         }
-        assert_eq!(lore.winners_among(late, &[v6, v4]), [on(1, v4), on(2, v6)]);
-        assert_eq!(lore.winners_among(over, &[v6, v4]), [on(2, v6)]);
+        assert_eq!(route_cache.winners_among(late, &[v6, v4]), [on(1, v4), on(2, v6)]);
+        assert_eq!(route_cache.winners_among(over, &[v6, v4]), [on(2, v6)]);
     }
 }

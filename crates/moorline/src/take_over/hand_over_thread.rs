@@ -20,13 +20,13 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 /// The sockets and logs that pass from each server at an address to the next.
-pub(crate) struct Estate {
+pub(crate) struct PassedSockets {
     pub(super) port: Port,
     pub(super) listener: Arc<LineListener>,
     pub(super) logs: late::Logs,
 }
 
-impl Estate {
+impl PassedSockets {
     pub fn of(datapaths: &[Box<dyn Io>], address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
         let listener = LineListener::bind(address, RandomState::new().hash_one(address))?;
         Ok(Self { port: Port::of(datapaths, address, options)?, listener: Arc::new(listener), logs: Vec::new() })
@@ -43,7 +43,7 @@ pub(super) enum Call {
 }
 
 /// Dropping it calls off a take-over that is under way, and waits until the workers have been told to go on.
-pub(crate) struct Bequest {
+pub(crate) struct HandOverThread {
     call: Arc<Mutex<Call>>,
     stop: UnixStream,
     last_call: Sender<Option<(Line, Message)>>,
@@ -54,9 +54,14 @@ pub(crate) struct Bequest {
     thread: Option<JoinHandle<()>>,
 }
 
-impl Bequest {
-    pub fn offer(estate: Estate, server: &Server, service: Arc<dyn Service>, hooks: Hooks) -> io::Result<Box<Self>> {
-        Ok(Self::prepare(server)?.open(Predecessor::new(estate, server, service, true)?, hooks))
+impl HandOverThread {
+    pub fn offer(
+        passed: PassedSockets,
+        server: &Server,
+        service: Arc<dyn Service>,
+        hooks: Hooks,
+    ) -> io::Result<Box<Self>> {
+        Ok(Self::prepare(server)?.open(Predecessor::new(passed, server, service, true)?, hooks))
     }
 
     /// Its thread answers nobody until [`Self::open`], which cannot fail.
@@ -76,9 +81,9 @@ impl Bequest {
         let thread = thread::Builder::new().name("hand-over".into()).spawn(move || {
             let Ok((mut predecessor, hooks)) = opened.recv() else { return };
             let (endpoint, is_over) = (predecessor.endpoint.clone(), predecessor.is_over.clone());
-            let (logs, succession) = (predecessor.estate.logs.clone(), predecessor.succession.clone());
+            let (logs, succession) = (predecessor.passed.logs.clone(), predecessor.succession.clone());
             let reception = Reception { endpoint, logs, succession, is_over, calls };
-            _ = open_reception.send((reception, Arc::downgrade(&predecessor.estate.listener)));
+            _ = open_reception.send((reception, Arc::downgrade(&predecessor.passed.listener)));
             let departure = await_successor(&mut predecessor, &shared, &called);
             *lock(&predecessor.is_over) = true;
             predecessor.endpoint.forget_late_logs();
@@ -131,7 +136,7 @@ fn await_successor(
     }
 }
 
-impl Drop for Bequest {
+impl Drop for HandOverThread {
     fn drop(&mut self) {
         let call = std::mem::replace(&mut *lock(&self.call), Call::Withdrawn);
         if let Call::On(line) = &call {

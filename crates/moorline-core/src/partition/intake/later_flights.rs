@@ -8,7 +8,7 @@ use crate::keys::IdContents;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
-pub(super) struct Sequel {
+pub(super) struct LaterFlight {
     pub since: Instant,
     pub key: Key,
     pub id: Option<IdContents>,
@@ -16,26 +16,26 @@ pub(super) struct Sequel {
 }
 
 #[derive(Default)]
-pub(super) struct Sequels {
-    queue: VecDeque<Sequel>,
+pub(super) struct LaterFlights {
+    queue: VecDeque<LaterFlight>,
     by_slot: HashMap<u32, usize>,
     /// Those that wait for the end of a take-over's hold.
-    set_aside: Vec<Sequel>,
+    set_aside: Vec<LaterFlight>,
 }
 
-impl Sequels {
+impl LaterFlights {
     pub fn len(&self) -> usize {
         self.queue.len() + self.set_aside.len()
     }
 
     /// For one that has just been popped.
-    pub fn set_aside(&mut self, sequel: Sequel) {
-        *self.by_slot.entry(sequel.key.slot).or_default() += 1;
-        self.set_aside.push(sequel);
+    pub fn set_aside(&mut self, later_flight: LaterFlight) {
+        *self.by_slot.entry(later_flight.key.slot).or_default() += 1;
+        self.set_aside.push(later_flight);
     }
 
     pub fn put_back(&mut self) {
-        self.set_aside.drain(..).rev().for_each(|sequel| self.queue.push_front(sequel));
+        self.set_aside.drain(..).rev().for_each(|later_flight| self.queue.push_front(later_flight));
     }
 
     pub fn held_for(&self, key: Key) -> usize {
@@ -43,22 +43,22 @@ impl Sequels {
     }
 
     pub fn oldest(&self) -> Option<Instant> {
-        self.queue.front().map(|sequel| sequel.since)
+        self.queue.front().map(|later_flight| later_flight.since)
     }
 
-    pub fn push(&mut self, sequel: Sequel) {
-        *self.by_slot.entry(sequel.key.slot).or_default() += 1;
-        self.queue.push_back(sequel);
+    pub fn push(&mut self, later_flight: LaterFlight) {
+        *self.by_slot.entry(later_flight.key.slot).or_default() += 1;
+        self.queue.push_back(later_flight);
     }
 
-    pub fn pop(&mut self) -> Option<Sequel> {
-        let sequel = self.queue.pop_front()?;
-        if let Entry::Occupied(mut held) = self.by_slot.entry(sequel.key.slot) {
+    pub fn pop(&mut self) -> Option<LaterFlight> {
+        let later_flight = self.queue.pop_front()?;
+        if let Entry::Occupied(mut held) = self.by_slot.entry(later_flight.key.slot) {
             *held.get_mut() -= 1;
             if *held.get() == 0 {
                 held.remove();
             }
         }
-        Some(sequel)
+        Some(later_flight)
     }
 }

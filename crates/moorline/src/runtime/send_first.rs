@@ -26,9 +26,9 @@ pub(super) fn set_waiting(worker: Option<&Waker>) {
 
 /// The tasks of a batch that are woken only once the first have been answered. Dropping it wakes them too.
 #[derive(Default)]
-pub(super) struct Rearguard(Vec<Waker>);
+pub(super) struct LaterTasks(Vec<Waker>);
 
-impl Rearguard {
+impl LaterTasks {
     /// Runs a step that receives. If that wakes many tasks, it keeps all but the first.
     pub fn split<T>(&mut self, step: impl FnOnce() -> T) -> T {
         let outcome = gather_wake_ups(&mut self.0, step);
@@ -42,7 +42,7 @@ impl Rearguard {
     }
 }
 
-impl Drop for Rearguard {
+impl Drop for LaterTasks {
     fn drop(&mut self) {
         self.wake();
     }
@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn only_a_large_batch_is_split_and_a_drop_wakes_its_rest() {
         for (tasks, first) in [(1, 1), (2 * TASKS - 1, 2 * TASKS - 1), (2 * TASKS, TASKS), (1000, TASKS)] {
-            let (mut rearguard, wakes) = (Rearguard::default(), Arc::new(Wakes::default()));
+            let (mut rearguard, wakes) = (LaterTasks::default(), Arc::new(Wakes::default()));
             rearguard.split(|| (0..tasks).for_each(|_| wake_task(wakes.clone().into())));
             assert_eq!(wakes.0.load(Relaxed), first);
             drop(rearguard);
