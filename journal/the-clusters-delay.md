@@ -102,3 +102,16 @@ At 10,000, packets from and to phones were within 0.5% of 0.2.1's. Its handshake
 
 **The limit is now CPU.** A message costs 23 µs at 8,500, against 12.4 alone at 14,000, and a core that is over nine tenths busy loses its tail. AF_XDP saves on phones' packets, and nothing in the shards.
 The next steps are the shards' sixth of a core, the control thread's 2%, and the links, whose sends grow with the number of rounds.
+
+## Other traffic, and faults
+
+Four gateways on the busy machine, in runs of 8 to 12 s with the quick profile. The new build has the cheaper logs too.
+
+| Phones a core | ce945c89: p50 and p99, ms | New |
+|---|---|---|
+| `mix-heavy-tail`, 5,000, alternately | 4.5 and 24, 4.4 and 12, 4.7 and 14 | 1.9 and 10, 1.6 and 4.8, 1.7 and 5.1 |
+| `mix-rooms`, 3,000 | 3.4 and 9.7 | 2.0 and 3.3 |
+| `cellular`, with loss, 5,000 | 6.7 and 91 | 3.7 and 87 |
+
+On the first, the new build took 4 to 14% more CPU. Four earlier runs of it had a p99 of 24 to 56 ms, and the generator called three of them invalid for its own lag. Both builds had single seconds of about 100 ms there, which are not traced.
+With 6,000 of Harbor's phones a core, a kill held others' rooms for 470 ms at worst, and a pause of 5 s for 375. The checker found both records sound.
