@@ -2,7 +2,7 @@
 
 The cluster was changed for speed and scale after [the last record](record-under-overload.md): 64 shards, links that are flushed and polled at once, admission in one step, a longer lease,
 a new rule for code 3, and [a budget for what is owed](memory-of-the-logs.md#what-is-owed-has-a-budget-of-its-own). A model that had written none of it recorded real gateways again.
-**Nothing was lost in silence, repeated or misordered.** Three promises were broken, each on a budget of 16 MiB or less, and each with a gap or an error that was told.
+**Nothing was lost in silence, repeated or misordered.** Three promises were broken, nearly always on a budget of 32 MiB or less, and each time with a gap or an error that was told.
 
 ## Promises
 
@@ -17,7 +17,7 @@ a new rule for code 3, and [a budget for what is owed](memory-of-the-logs.md#wha
 | Growing, shrinking, wiped and old disks need no operator, and a gateway that is told to stop exits with 0 | Held |
 | After a power cut or `recover`, rooms begin again and say so | Held |
 | Bytes that wait for a receive rate end no stream | Held, where the last record found it broken |
-| A rolling restart costs sessions a delay, and disconnects no phone that can move | Held on 32 MiB and the default. **Broken** on 8 MiB (1) |
+| A rolling restart costs sessions a delay, and disconnects no phone that can move | Held on the default. **Broken** on 8 MiB, and in one run of three on 32 MiB (1) |
 | A killed gateway's sessions resume on the next, and nothing is lost | Held on the default. **Broken** on 6 and 8 MiB (2) |
 | History and what was missed take half of what all else leaves of the budget | **Broken** (1, 2): gateways held twice their budget |
 | A paused gateway costs a raw member that delay, or code 3 | **Broken** (3) |
@@ -27,12 +27,13 @@ a new rule for code 3, and [a budget for what is owed](memory-of-the-logs.md#wha
 1. **Moves that have ended keep history past the budget.** A `Hold` lasts a minute, and meanwhile its room keeps 10 s or 256 KiB however short memory is. A rolling restart holds every room.
    On 8 MiB the gateways then held 12 to 17 MB for as long as the rooms talked, where a calm run holds 4 to 6. So they refused every dial and many moves.
    Drained sessions were away for 37 s and had 56 to 84 gaps, and up to 9 raw phones were drained. In virtual time 30 rooms of 25 KB/s hold 2.6 MB of 4 MiB, and 8.4 MB after 30 moves that took milliseconds.
+   On 32 MiB one run of three held up to 30 MB, and had two gaps after absences of under a second.
    The amount grows with the rooms: 4,000 such rooms would fill the default budget. The mover's join could end its `Hold`.
-2. **What a dead gateway has missed keeps its players out.** After two kills on 6 MiB the survivors held 9 to 12 MB until the dead had restarted, and refused their players, who had 50 to 55 gaps.
+2. **What a dead gateway has missed keeps its players out.** After two kills on 6 MiB the survivors held 9 to 12 MB until the dead had restarted, and refused their players, who had 49 to 60 gaps.
    A feed of up to 64 KiB waits a minute, and with 64 shards that is 4 MiB for each silent gateway. In virtual time one kill takes 1.8 MB to 4.9.
-   One kill beside four loud rooms on 8 MiB gave 14 MB, and 3 gaps in one run. That is probably the 2 s for which a long feed is always kept.
-3. **Members that read at once got code 1 after their gateway's pause of 8 s**, one and six in two runs on 16 MiB. Each had heard nothing for 3 to 4.6 s after the gateway woke, and nor had its echo stream.
-   Probably quinn held its credit back behind a full window, until its probe timer ended. This was not traced, and has no test. Pauses of 20 s on the default budget reset nobody.
+   One kill beside four loud rooms on 8 MiB gave 14 MB, and up to 14 gaps. That is probably the 2 s for which a long feed is always kept.
+3. **Members that read at once got code 1 after their gateway's pause of 8 s**, none, one and six in three runs on 16 MiB. Each had heard nothing for 3 to 4.6 s after the gateway woke, and nor had its echo stream.
+   Probably quinn held its credit back behind a full window, until its probe timer ended. This was not traced, and has no test. Four pauses of 20 s on the default budget reset one member, of a loud room, while the recorder lagged.
 
 The first two are the last record's second find again. Its cure kept the history, and its test passes, but that has one room, and no dial is refused in it.
 Both have tests that are expected to fail, in `tests/shards/held_rooms.rs`. Each first shows that the same traffic fits without the fault.
@@ -45,10 +46,13 @@ Quinn phones in raw groups and sessions played side by side, 160 to 600 in all, 
 |---|---|---|---|
 | 314aff45 | 21 | 1.04 and 2.48 million | 0.93 and 3.70 million |
 | 2b57b881 | 20 | 1.00 and 2.38 million | 0.91 and 3.64 million |
+| e83650f5 | 14 | 0.62 and 1.36 million | 0.51 and 2.02 million |
+| e7e93574 | 20 | 1.01 and 2.39 million | 0.92 and 3.70 million |
 
 The faults were kills of one, two, a zone and the leader, and of the leader while five gateways were being admitted. There were pauses of up to 20 s, cuts, splits, a stop behind a cut, rolling restarts,
 shrinking from nine to three and back, power cuts, `recover`, and random series of these with wiped disks and changes of network. Some had rooms of 4 MB/s beside quiet ones on 16 shards.
 One scene had a lone gateway with a receive rate. Eight earlier runs on a build between commits tried the rig, and first showed find 1.
+In one more, quinn panicked in the raw recorder, and only its sessions were judged. One acknowledged raw message was lost with its killed gateway, as the manual allows.
 
 `testbed/resume` gives the gateways sockets even by default, since `ip netns exec` hides the cgroup from them. The runs on AF_XDP entered their namespaces with `nsenter`, and its counters showed the rings in use.
 
@@ -58,8 +62,9 @@ It was new. Each pair that somebody heard in a row is an edge of one graph, whic
 Every reset and lost connection needs a fault of its own gateway. It and the raw recorder are not in the repository. `testbed/resume/check.py` judged the sessions too, and counted the same gaps.
 
 - It caught 30 of 33 planted lies at first. It excused a member with no end if its connection had been closed, and did not owe a raw message for a later one of its sender's that was heard. The third lie had removed only a replay. Now all 33 are caught.
-- It flagged about 110 code 3s in each split of three gateways from four. The three had most voters, so the four were the ones cut off.
-- It flagged 7 drained phones in each stop behind a cut, and 14 to 21 code 3s after the pause on 16 MiB. The manual states both.
+- It flagged 100 to 110 code 3s in each split of three gateways from four. The three had most voters, so the four were the ones cut off.
+- It flagged code 1 for one member of a room of 4 MB/s in each of two rolling restarts. The recorder lagged in both, and the one that was traced was 1.4 s behind.
+- It flagged 6 or 7 drained phones in each stop behind a cut, and 14 to 21 code 3s after the pause on 16 MiB. The manual states both.
 
 **Not judged:** delays, and so the times in the promises. Nor were datagrams, browsers, clocks that stop, or a power cut that drops unsynced writes.
 
