@@ -21,7 +21,8 @@ The scene was wrong twice, each time with "delivered" and bytes missing:
 | It relayed with `Group::publish`, and left refused bytes unread | Only a `Member`'s bytes are offered again when there is room. |
 | Its phone kept the default `on_read_failed` | That resets the phone's own sending half after code 3, and a close does not answer for a stream that its own end has reset. |
 
-The first was not traced apart from the second, which may explain both.
+The first was not traced apart from the second, which may explain both. A second reader refused the second verdict: the application had chosen no reset, so the default misled it.
+A close now answers for what that default gives up (`a_close_answers_for_bytes_that_the_default_hook_has_reset`).
 
 ## A slow member that was reset early
 

@@ -1,7 +1,7 @@
 //! Closing, and dropping handles.
 
 use crate::harness::*;
-use moorline_core::{Gone, ReadError, SendError};
+use moorline_core::{Gone, Handler, ReadError, SendError, Turn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
@@ -77,11 +77,34 @@ fn a_graceful_close_gives_up_at_its_deadline_and_says_so() {
     assert_eq!(client.error(), Some(ConnectionError::Closed { delivered: false }));
 }
 
+#[test]
+fn a_close_answers_for_bytes_that_the_default_hook_has_reset() {
+    struct Plain;
+    impl Handler for Plain {
+        fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, data: &[u8], _: bool) -> usize {
+            data.len()
+        }
+    }
+    for delivered in [true, false] {
+        let (mut world, client, _server) = World::connected(|_| {});
+        let stream = world.open(&client);
+        world.turn(&client, move |turn| turn.post(stream, b"heard")).unwrap();
+        world.run_for(SECOND);
+        world.turn(&client, move |turn| {
+            if !delivered {
+                turn.post(stream, b"never sent").unwrap();
+            }
+            Plain.on_read_failed(turn, stream, ReadError::Reset(3));
+            turn.close(0, "");
+        });
+        world.run_for(SECOND);
+        assert_eq!(client.error(), Some(ConnectionError::Closed { delivered }));
+    }
+}
+
 /// Fault: acknowledged but not yet read.
 #[test]
 fn acknowledged_data_is_still_there_for_a_reader_that_starts_as_the_close_arrives() {
-    use moorline_core::{Handler, Turn};
-
     struct Late(std::sync::mpsc::Sender<(Vec<u8>, bool, ConnectionError)>);
 
     impl Handler for Late {
