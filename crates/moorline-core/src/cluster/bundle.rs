@@ -1,14 +1,12 @@
 //! Envelopes for one sibling that share a datagram.
 //!
 //! When a balancer's hash changes, a gateway may have to forward nearly every packet. With a datagram for each, that
-//! took half as much CPU again as serving them (journal/cluster-at-scale.md). Only a member of the cluster is sent
-//! bundles, since 0.1.0 cannot read them.
+//! took half as much CPU again as serving them (journal/cluster-at-scale.md).
 //!
 //! ```text
 //! marker | the start of the first envelope's ID, for the steering | each envelope after its length
 //! ```
 
-use super::View;
 use crate::keys::is_on_detour;
 use crate::wire::{DATAGRAM_SIZE_MIN, Reader, Writer};
 use crate::{Ecn, Outbox};
@@ -40,7 +38,7 @@ impl Bundler {
     }
 
     /// Each sibling's envelopes stay in order.
-    pub fn flush(&mut self, view: Option<&View>, out: &mut Outbox) {
+    pub fn flush(&mut self, out: &mut Outbox) {
         self.envelopes.sort_by_key(|&(gateway, ..)| gateway);
         let mut rest = &self.envelopes[..];
         while let Some(&(gateway, address, ref first)) = rest.first() {
@@ -49,7 +47,7 @@ impl Bundler {
                 len += LENGTH_LEN + range.len();
                 *other == gateway && !is_on_detour(&self.bytes[range.clone()]) && len <= DATAGRAM_SIZE_MIN
             });
-            let count = if view.is_some_and(|view| view.has(gateway)) { fitting.count().max(1) } else { 1 };
+            let count = fitting.count().max(1);
             let mut writer = Writer::new(out.space(first.len().max(DATAGRAM_SIZE_MIN)));
             if count == 1 {
                 writer.bytes(first);
