@@ -11,6 +11,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 
 ## The cluster
 
+- [A witness that joined too late](a-witness-that-joined-too-late.md)
 - [Messages that a relay held back were published twice after an unanswered move](held-back-and-published-twice.md)
 - [A late refusal left a group with two logs](late-refusal-of-another-log.md)
 - [A gateway that was taken off the list got no forwarded packets](removed-gateway-gets-no-packets.md)
@@ -753,7 +754,7 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [batons-1: a member that was not brought back got a FIN without earlier messages](batons-1-fin-without-a-place.md)
 - [batons-2: an older process's later calls passed a close in the freeze](batons-2-later-calls-pass-a-close.md)
 - [batons-3: in a roll-back, one lost call made a later finish vanish](batons-3-finish-behind-a-lost-call.md)
-- [batons-4 (open): a member that an old process has finished hears the successor's next message](batons-4-successor-publishes-first.md)
+- [batons-4: a member that an old process has finished hears the successor's next message](batons-4-successor-publishes-first.md)
 - [batons-5: a refusal for want of descriptors blamed a PID namespace](batons-5-refusal-blames-a-namespace.md)
 - [A phone's message waits over 3 s in a mass move](crowd-100795-probe-lacks-the-message.md)
 - [dials-6: a turn's post passes what the same call has sent by the stream's writer](dials-6-post-passes-writer.md)

@@ -1,6 +1,6 @@
 //! The gateway relays every room message that it has acknowledged whole.
 
-use crate::cluster_site::{Cluster, await_members, pause};
+use crate::cluster_site::{Cluster, pause};
 use crate::protocol::read_error;
 use crate::site::{Gateway, Site, assert_echoes, block_on, open};
 use moorline::{Client, Connection, ReadError, RecvStream, SendStream};
@@ -40,8 +40,10 @@ fn a_phone_that_stops_listening_before_or_after_it_joins_is_still_heard() {
 fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
     let (cluster, [own, one, other]) = Cluster::founded();
     let client = cluster.site.client();
-    [&one, &other].into_iter().for_each(pause);
     block_on(async {
+        // The witness is in the room first, since the messages may reach it as soon as the gateways go on.
+        let (_witness, _send, mut heard) = join(&one, &client).await;
+        [&one, &other].into_iter().for_each(pause);
         let (phone, message) = (own.connect(&client).await, [&1000u16.to_be_bytes()[..], &[7; 1000]].concat());
         let (mut send, mut recv) = open(&phone, &[HEADER]).await;
         for _ in 0..80 {
@@ -52,18 +54,7 @@ fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
         send.finish().unwrap();
         assert_eq!((send.delivered().await, read_error(&mut recv).await), (Ok(()), ReadError::Reset(3)));
 
-        // The witness must be in the room before the messages reach it.
-        pause(&own);
         [&one, &other].into_iter().for_each(|gateway| gateway.signal(Signal::CONT));
-        await_members(&[&one, &other], 2);
-        let witness = one.connect(&client).await;
-        let (_send, mut heard) = loop {
-            let (send, mut recv) = open(&witness, &[HEADER]).await;
-            if recv.read_u16().await.is_ok() {
-                break (send, recv);
-            }
-        };
-        own.signal(Signal::CONT);
         let mut all = vec![0; 80 * message.len()];
         heard.read_exact(&mut all).await.unwrap();
         assert_eq!(all, message.repeat(80));

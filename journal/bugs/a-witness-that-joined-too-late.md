@@ -1,0 +1,8 @@
+# A witness that joined too late
+
+`a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard` hung once in the checks. It paused two gateways of three, had a phone on the third say 80 messages, and then swapped the pauses so that a witness could join before the messages arrived.
+
+But a window of them already lay in the paused gateways' sockets, and the new leader could order those ahead of the join. With 24 copies of the test at once, 11 of 48 witnesses heard only 68 to 73 messages. That is right for a member that joins late, and looks like a loss.
+An earlier failure of this test, in another place, was put down to a tool that resumed stopped processes, and not looked into.
+
+The witness now joins before anything is paused, and 48 of 48 heard all 80. So nothing was lost, and the test no longer needs the second pause.
