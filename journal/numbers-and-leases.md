@@ -99,9 +99,13 @@ A stop of the target's after the record has left is harmless in the same way: th
 The price: the lease grew from 113 s to 192 s, which is how long a restart beside a dead gateway sends no reset, and renewals from one in 5 s to one in 0.6 s.
 With renewals only on demand, 28 scripted tests failed, since a new connection could not move once the majority had gone.
 
-**What is left is a limit.** Let two gateways lose the majority. In one run 20 s pass. In another both machines are paused together several times, each for less than the idle timeout, until the lease has run out, and their clocks count 20 s.
+**What is left is a limit of moves without a majority.** Let two gateways lose the majority. In one run 20 s pass. In another both machines are paused together several times, each for less than the idle timeout, until the lease has run out, and their clocks count 20 s.
 A stock phone tells no time, and one that is in a tunnel during the pauses sends them the same packets in both. So they act alike. If the connection moves in the first run, it moves in the second, to a gateway that the
 majority cannot tell from a dead one. The restart must then either reset it or never reset beside a dead machine. So only the last two options are safe against such clocks, and each makes every cluster wait for it.
+
+**A second reader refused that as a limit of the product,** since the manual promises no move for good without a majority, and the third option cures it. The rest is also wider than we said. Only the source needs short stops, and two suffice.
+The target needs one, of any length, and one long stop of both suffices if a sleeping phone's clock stops too. So this is an open bug, with a cure to build: `Held` stores the seal's time, the seal calls `want_view_since`, and `release` also requires
+`is_leased_since(target, sealed)`. `Stay` can then go. It costs a Raft read for each batch, beside the barrier, and the scripted tests that move without a majority need one.
 
 ## One link for each pair
 

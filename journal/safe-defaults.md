@@ -49,7 +49,7 @@ and neither is known at admission: a host that will keep its core and one whose 
 
 A limit can keep it for a stated host. For an echo that is 20,000 on a whole core, and 5,000 on a quarter of one. But a core carries 27,400 of Harbor's phones within 10 ms,
 so even the first refuses phones that it would serve on time, every day, and is still unsafe for a dearer handler. Passing the bound costs time, and no message.
-[Admission](bounded-queue.md#admission) goes by the cost that it can measure. An operator who knows the rest sets `connections_per_worker_max`.
+[Admission](bounded-queue.md#admission) goes by the cost that it can measure. The default has doubled since 0.2.1, to 65,536, since admission now goes by cost. The old 32,768 was safer, and not safe either. An operator who knows the rest sets `connections_per_worker_max`.
 
 ### With no receive limit, peers can fill the budget
 
