@@ -58,3 +58,5 @@ which over QUIC was a separate look at the Certificate message.
 A configuration from `from_rustls` does not give its verifier out, so it cannot be wrapped. Over QUIC we still look at the message, and count the repeats
 that its verifier would see. Over TCP the message is encrypted, so nothing could bound it (guards-4). Deleting `from_rustls` would have broken every program that came from
 quinn. So only a client with a `tcp_port` refuses it.
+
+All six scripts passed again at e3ebb86e, with AF_XDP chosen by default. The two that boot a guest had Debian's Linux 6.1.

@@ -124,3 +124,15 @@ The same first three scenes, on 5c980406 and b47dac23, which has the bounded que
 | | MiB in all | 533, 537, 533 | 753, 756, 758 |
 
 The tail at 10,000 was 1.3 times 0.2.1's at df18cdbc, and is now 2.7 times. [Probably no change did that](the-clusters-delay.md#what-doubled-the-tail). At 4,000 a publication takes 1.05 sends between gateways, for 0.55.
+
+## A take-over under 50,000 phones
+
+Release builds took turns on a machine that ran nothing else. The outside referee played `harbor.toml` for 45 s against 4 workers on loopback, with reset keys rotated every 5 s, a key update every 200 packets and 500 moves a second.
+0.2.1 was replaced by the build named, and that by 0.2.1 again. Every run was valid and kept every promise, and none kept the delay budget. The host disturbed the first run of 0.2.1.
+
+| | p99, ms | The slowest, ms | The two freezes, ms |
+|---|---|---|---|
+| 0.2.1 | 47, 22, 25 | 336, 188, 163 | 92, 201; 113, 83; 88, 95 |
+| dc3c9d8c | 31, 27, 27 | 208, 217, 202 | 114, 83; 135, 86; 78, 109 |
+
+Against the two undisturbed runs, the new build's p99 and slowest message were higher in all three.
