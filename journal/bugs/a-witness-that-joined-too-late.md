@@ -5,4 +5,5 @@
 But a window of them already lay in the paused gateways' sockets, and the new leader could order those ahead of the join. With 24 copies of the test at once, 11 of 48 witnesses heard only 68 to 73 messages. That is right for a member that joins late, and looks like a loss.
 An earlier failure of this test, in another place, was put down to a tool that resumed stopped processes, and not looked into.
 
-The witness now joins before anything is paused, and 48 of 48 heard all 80. So nothing was lost, and the test no longer needs the second pause.
+The witness now joins before anything is paused. Our first version also dropped the second pause, and a second reader refused it: that pause has the gateway voted out, which is where a loss would be.
+With both pauses, 96 of 96 witnesses heard all 80.

@@ -1,6 +1,6 @@
 //! The gateway relays every room message that it has acknowledged whole.
 
-use crate::cluster_site::{Cluster, pause};
+use crate::cluster_site::{Cluster, await_members, pause};
 use crate::protocol::read_error;
 use crate::site::{Gateway, Site, assert_echoes, block_on, open};
 use moorline::{Client, Connection, ReadError, RecvStream, SendStream};
@@ -54,7 +54,11 @@ fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
         send.finish().unwrap();
         assert_eq!((send.delivered().await, read_error(&mut recv).await), (Ok(()), ReadError::Reset(3)));
 
+        // The gateway that has the messages is voted out, and must relay them once it is back.
+        pause(&own);
         [&one, &other].into_iter().for_each(|gateway| gateway.signal(Signal::CONT));
+        await_members(&[&one, &other], 2);
+        own.signal(Signal::CONT);
         let mut all = vec![0; 80 * message.len()];
         heard.read_exact(&mut all).await.unwrap();
         assert_eq!(all, message.repeat(80));
