@@ -48,6 +48,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
 | known-58 | In an overload the allocator can keep three quarters … | Case `memory` |
+|  | In 1 of 4,000 simulated clusters, a gateway kept … | `logs_with_no_room_keep_only_small_tables` |
 
 ## Stalls and lost connections
 

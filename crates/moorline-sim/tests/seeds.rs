@@ -1,6 +1,7 @@
 //! The seeds that every change must pass.
 
-use moorline_sim::{Report, run_crowd, run_knot, run_room, run_seed};
+use moorline_sim::cluster::groups::Mode;
+use moorline_sim::{Report, run_crowd, run_groups, run_knot, run_room, run_seed};
 use rayon::prelude::*;
 use std::process::Command;
 
@@ -61,6 +62,13 @@ fn a_fixed_set_of_seeds_keeps_every_promise_and_reaches_the_rare_events() {
 #[should_panic(expected = "P5 starved")]
 fn a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds() {
     run_crowd(179952400100795).violation.inspect(|violation| panic!("{violation}"));
+}
+
+/// One gateway of six keeps 268 KB, and the others under 100. It is not traced.
+#[test]
+#[should_panic(expected = "empty logs hold")]
+fn logs_with_no_room_keep_only_small_tables() {
+    run_groups(Mode::Mixed, 11931140900098).violation.inspect(|violation| panic!("{violation}"));
 }
 
 #[test]
