@@ -25,45 +25,45 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| ledgers-3 | The first second of a flood of abandoned handshakes … | `nor_do_they_behind_a_deep_queue` |
+| ledgers-3 | A flood of abandoned handshakes can overfill a slow … | `nor_do_they_behind_a_deep_queue` |
 | known-31 | Tens of thousands of connections that leave bytes unread … | **None** is expected to fail. `half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them` shows the first. |
-| known-37 | No budget counts links' receive buffers or a move's … | **None.** |
+| known-37 | The memory budget counts neither the receive buffers of … | **None.** |
 
 ## Overload
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-38 | With a quarter of the CPU that 12,000 phones … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
+| known-38 | Streams can wait over 3 s on a worker … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
 |  | For a minute after a raw member has moved, its … | `moves_that_have_ended_leave_the_copies_within_their_budget` |
 |  | What a dead gateway has missed can fill a … | `what_a_dead_gateway_has_missed_leaves_room_for_its_players` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
-| crowd-100795 | In 1 of 1,000 simulated crowds, a full socket … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
+| crowd-100795 | When many phones change network at once, a full … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
-| copies-1, 2 | A cluster's rooms can wait … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
-| known-19 | After dozens of faults at once among 400 gateways … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
+| copies-1, 2 | Rooms can wait over 10 s while the links … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
+| known-19 | No more than 100 gateways have run. Dozens of … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
 |  | One slow machine delays every gateway's rooms … | **None.** [A hundred machines](a-hundred-gateways.md#a-hundred-machines). |
-| known-39 | From 80% load, a slow moment can delay messages … | **None.** [The trace](short-backlogs.md), [the runs](replacements-traced.md#at-80-load), and [those at 70%](a-hundred-gateways.md#a-rolling-restart). |
+| known-39 | From 80% load, a brief slowdown can delay messages … | **None.** [The trace](short-backlogs.md), [the runs](replacements-traced.md#at-80-load), and [those at 70%](a-hundred-gateways.md#a-rolling-restart). |
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
-| known-47 | Beside a surge, a few quiet phones wait 1 … | Case `bystanders` |
-| known-58 | In an overload the allocator can keep three quarters … | Case `memory` |
+| known-47 | While other phones surge, a few quiet ones wait … | Case `bystanders` |
+| known-58 | In an overload the allocator can keep 75% more … | Case `memory` |
 |  | In 1 of 4,000 simulated clusters, a gateway kept … | `logs_with_no_room_keep_only_small_tables` |
 
 ## Stalls and lost connections
 
 | ID | Issue | Shown by |
 |---|---|---|
-|  | Links that lose and reorder one packet in 20 … | **None** is expected to fail. `links_that_lose_and_reorder_packets_slow_publishers_down_and_lose_no_message` shows the wait. |
-| surges-5 | Streams that poll `try_send` in frames of 50 ms … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
-| known-18 | Networks that keep going just as they answer, in … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
-| dials-11 | After new addresses, a phone whose UDP drops large … | `and_on_a_longer_path` |
-| known-43 | Behind a port that changes every round trip or … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
-| rooms-8 | A long message holds up the other rooms of … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
-| known-20 | A target that dies in a move ends up … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
+|  | Rooms slow down if the links between gateways lose … | **None** is expected to fail. `links_that_lose_and_reorder_packets_slow_publishers_down_and_lose_no_message` shows the wait. |
+| surges-5 | Streams that poll `try_send` every 50 ms or less … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
+| known-18 | If a phone's networks keep failing just after they … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
+| dials-11 | A phone that has changed address, and whose UDP … | `and_on_a_longer_path` |
+| known-43 | If a NAT changes a phone's port every round … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
+| rooms-8 | While a long message crosses, it holds up the … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
+| known-20 | A gateway that dies while connections move to it … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
 |  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`, `known_issue_it_misses_a_part_of_a_loud_one`. [Why](memory-of-the-logs.md). |
-|  | While the shard of a raw group that a … | `and_its_connection_moves_all_the_same`, for slow links. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
-| known-24 | Dropping a reader stops another stack at once, so … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
+|  | None of a gateway's connections moves while a raw … | `and_its_connection_moves_all_the_same`, for slow links, and `a_backlog_keeps_no_stranger_from_moving`. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
+| known-24 | Dropping a reader stops another QUIC stack's sending at … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
 |  | After its gateway's pause of 8 s, a quinn member … | **None.** [Find 3](record-of-the-faster-cluster.md#finds). |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
 |  | If the network drops AF_XDP's frames to phones … | **None.** `frames_that_reach_nobody_are_noticed_beside_a_neighbour_that_answers` shows [the part that is cured](choosing-the-datapath.md#what-a-tester-found). |
@@ -74,29 +74,28 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 |  | A machine that … | `testbed/resume/faults.py`'s `power-cut`, which CI does not play. It [follows](limits-of-control.md) from never replacing a log that may be alive. |
-|  | A gateway that … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait, which is [a limit of moves that two gateways commit alone](limits-of-control.md). |
-|  | A successor without `Rooms` closes a connection that has … | **None.** [Why it closes](rooms-layer.md#a-stream-with-no-first-byte-in-a-roll-back). |
+|  | While one gateway is silent, another that restarts sends … | **None** is expected to fail. `a_restart_beside_a_dead_gateway_resets_once_that_is_restarted_or_removed` shows the wait, which is [a limit of moves that two gateways commit alone](limits-of-control.md). |
+|  | A take-over by a build without `Rooms` closes a … | **None.** [Why it closes](rooms-layer.md#a-stream-with-no-first-byte-in-a-roll-back). |
 |  | In a lone gateway's take-over every session joins its … | **None.** [The runs](rooms-layer.md). |
-| known-56 | A take-over is refused in a cluster, so a … | `a_take_over_leaves_its_gateway_in_the_cluster` |
-| known-27 | In a take-over, work of over a second costs … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection` |
+| known-56 | A cluster refuses take-overs. So deploying a gateway, or … | `a_take_over_leaves_its_gateway_in_the_cluster` |
+| known-27 | In a take-over, a task that holds a stream … | `a_peer_whose_request_takes_longer_than_the_take_over_waits_keeps_its_connection` |
 | known-48 | At 50,000 phones, or short of CPU, a take-over … | `a_take_over_that_succeeds_keeps_no_phone_waiting_for_150_ms`. Case `deploy`, `starved-deploy` |
-| known-59 | Megabytes of parked state that change just before the … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |
-| known-29 | A gateway that is killed on a frozen disk … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
+| known-59 | A take-over can fail if megabytes of parked state … | `a_server_hands_over_if_its_host_steps_two_workers_on_one_thread_five_times_a_second`. None for parked state. |
+| known-29 | A gateway that is killed while its disk hangs … | `nor_do_those_queues_keep_one_in_another_pid_namespace_from_starting` |
 
 ## Clients
 
 | ID | Issue | Shown by |
 |---|---|---|
-| specs-7 | If its IP version fails, a connection outside a … | `it_does_so_behind_many_living_servers_too` |
+| specs-7 | Outside a cluster, a connection that must switch between … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
-|  | A session in a slow room is late to … | **None.** [What narrowed it](sessions.md#slower-rooms), and [a cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |
+|  | A session in a quiet room is late to … | **None.** [What narrowed it](sessions.md#slower-rooms), and [a cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |
-| checks-2 | If only a route's way up dies, a watched … | Case `checks-2` |
-| known-62 | A client whose chain is over 8 KiB never … | `a_client_with_a_large_chain_resumes` |
-|  | A client that is stepped once a frame gets … | `a_sender_with_frames_gets_nearly_all_that_its_buffer_lets_through` |
-| known-23 | Chromium 156 can crash a tab that opens a … | Case `known-23`. [The browser's bug](limits-of-peers-and-hosts.md#other-programs-bugs). |
+| checks-2 | If a route dies only from phone to server … | Case `checks-2` |
+| known-62 | A client whose certificate chain is over 8 KiB … | `a_client_with_a_large_chain_resumes` |
+|  | A client that you step once a frame sends … | `a_sender_with_frames_gets_nearly_all_that_its_buffer_lets_through` |
 | known-30 | tokio prints one panic if you connect in a … | `nor_does_anything_panic_beside_a_runtime_that_has_one` |
-| known-64 | To confirm no discarded byte, some ACKs wait past … | **None.** [Why](withheld-acks.md). |
+| known-64 | So that no discarded byte is acknowledged, some ACKs … | **None.** [Why](withheld-acks.md). |
 
 ## Expected failures with no row
 
@@ -104,5 +103,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 These show limits [of peers and hosts](limits-of-peers-and-hosts.md) or [of paths](limits-of-paths.md): `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream`, `tasks_that_publish_through_the_group_keep_their_places_in_line`,
 `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` and `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage`.
+
+The cases `known-23`, `pages-2`, `pages-4` and `pockets-1` show [other programs' bugs](../docs/other-programs.md), for which there is [evidence](limits-of-peers-and-hosts.md#other-programs-bugs).
 
 Silent phones that restart hints missed in [one run of the audit](words-and-hooks.md#the-audits-unjudged-rules) have no row, since the likely cause was reverted.

@@ -22,7 +22,7 @@ def now_us() -> int:
 
 
 def prepare_machine(number: int) -> None:
-    """As crates/moorline-ferry/GUIDE.md and the README's known issues ask. The balancer's watch knows it by its MAC address."""
+    """As the guides of moorline-ferry and moorline-web ask. The balancer's watch knows it by its MAC address."""
     inside = " ".join(network.inside(f"gateway{number}"))
     network.shell(
         f"{inside} ip link set eth0 address 02:00:00:00:00:{number:02x}",

@@ -126,7 +126,7 @@ impl Faults {
     /// The times in which a fault kept the connection from working.
     pub fn hindrances(&self, connection: &Connection) -> Vec<(Time, Time)> {
         let faults = self.on(connection, Cost::Closes, connection.ended, connection.ended - connection.dialled);
-        // quinn's probes grow further apart, so it can stall for as long again (docs/limits.md).
+        // quinn's probes grow further apart, so it can stall for as long again (docs/other-programs.md).
         let again = |it: &Harm| if connection.device == Device::Quinn { it.until - it.from } else { 0 };
         let death = self.death(connection).map(|kill| (kill.from, connection.ended));
         faults.map(|it| (it.from, it.until + again(it))).chain(death).collect()
