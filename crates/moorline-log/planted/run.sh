@@ -2,8 +2,8 @@
 # Plants each bug in turn in a scratch copy of the source, and prints what catches it: a seed of the simulation, or else a
 # scripted test.
 #
-# Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives the scripted tests and SEEDS
-# (default 0..300) of each mode. With --check it only tries whether the patches apply.
+# Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply or build, or a bug survives the scripted tests
+# and SEEDS (default 0..300) of each mode. With --check it only tries whether the patches apply.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -57,10 +57,10 @@ echo "| Planted bug | Caught by |"
 echo "|---|---|"
 for patch in "${patches[@]}"; do
     apply --directory "$scratch" <"$patch"
-    tests --no-run --test simulation 2>/dev/null || { echo "$patch does not build" && exit 1; }
-    found=$(catcher)
-    echo "| $(head -n 1 "$patch") | ${found:-not caught} |"
+    if tests --no-run --test simulation 2>/dev/null; then found=$(catcher) miss="not caught"; else found='' miss="does not build"; fi
+    echo "| $(head -n 1 "$patch") | ${found:-$miss} |"
     [[ $found ]] || status=1
-    apply --directory "$scratch" --reverse <"$patch"
+    # Copied, since a patch with no context may be reversed at the wrong place.
+    sed -nE 's|^\+\+\+ b/([^[:space:]]+).*|\1|p' "$patch" | while read -r file; do cp "$root/$file" "$scratch/$file"; done
 done
 exit $status

@@ -3,9 +3,10 @@
 # Those in a folder are looked for with the mode of that name: ferry/ with 2000 seeds, and resume/ with RESUMES seeds
 # (default 500) on a cluster.
 #
-# Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply, or a bug survives SEEDS seeds (default
-# 20000), CROWDS crowds (default 48), ROOMS rooms, CLUSTERS clusters, MOVES seeds of moves or SPANS of groups (default
-# 2000 each). With --check it only tries whether the patches apply.
+# Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply or build, or a bug survives SEEDS seeds
+# (default 20000), CROWDS crowds (default 48), ROOMS rooms, CLUSTERS clusters, MOVES seeds of moves or SPANS of groups
+# (default 2000 each). The patches' modes are swept with nothing planted first. With --check it only tries whether the
+# patches apply. Several runs can share a machine if each has its own CARGO_TARGET_DIR.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -31,38 +32,51 @@ export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$root/target}/planted" RUSTFLAGS="-
 
 build() { cargo build --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-sim --profile quick; }
 
-# Prints the first failure, as "SEED RULE", of the seeds that are meant for this patch.
+# Prints the options that play the seeds meant for this patch.
+options_for() {
+    case $(basename "$(dirname "$(realpath "$1")")") in
+    crowd) echo "--crowd --seeds 0..${CROWDS:-48}" ;;
+    room) echo "--room --seeds 0..${ROOMS:-2000}" ;;
+    cluster) echo "--cluster --seeds 0..${CLUSTERS:-2000}" ;;
+    moves) echo "--moves --seeds 0..${MOVES:-2000}" ;;
+    ferry) echo "--ferry --seeds 0..2000" ;;
+    groups) echo "--groups --seeds 0..${SPANS:-2000}" ;;
+    resume) echo "--resume --cluster --seeds 0..${RESUMES:-500}" ;;
+    *) echo "--seeds 0..${SEEDS:-20000}" ;;
+    esac
+}
+
+# Prints the first failure, as "SEED RULE", of the seeds that these options play.
 first_failure() {
-    local options=(--seeds "0..${SEEDS:-20000}")
-    if [[ $1 == *crowd/* ]]; then options=(--crowd --seeds "0..${CROWDS:-48}"); fi
-    if [[ $1 == *room/* ]]; then options=(--room --seeds "0..${ROOMS:-2000}"); fi
-    if [[ $1 == *cluster/* ]]; then options=(--cluster --seeds "0..${CLUSTERS:-2000}"); fi
-    if [[ $1 == moves/* || $1 == */planted/moves/* ]]; then options=(--moves --seeds "0..${MOVES:-2000}"); fi
-    if [[ $1 == ferry/* || $1 == */planted/ferry/* ]]; then options=(--ferry --seeds 0..2000); fi
-    if [[ $1 == groups/* || $1 == */planted/groups/* ]]; then options=(--groups --seeds "0..${SPANS:-2000}"); fi
-    if [[ $1 == *resume/* ]]; then options=(--resume --cluster --seeds "0..${RESUMES:-500}"); fi
+    local options
+    read -ra options <<<"$1"
     ("$CARGO_TARGET_DIR/quick/moorline-sim" "${options[@]}" --failures-max 1 2>/dev/null || true) |
         sed -nE 's/^seed ([0-9]+) failed: ([^:]+):.*/\1 \2/p' | sed -n 1p
 }
 
-# A seed that fails anyway would be taken for a catch.
+# A seed that fails anyway would be taken for a catch. It is a bug of its own: replay it with --seed, and keep it.
 build
-failure=$(first_failure seeds/)$(first_failure crowd/)$(first_failure room/)$(first_failure cluster/)$(first_failure moves/)
-failure+=$(first_failure groups/)$(first_failure ferry/)$(first_failure resume/)
-if [[ $failure ]]; then echo "seed $failure fails with nothing planted" && exit 1; fi
+mapfile -t sweeps < <(for patch in "${patches[@]}"; do options_for "$patch"; done | sort -u)
+for options in "${sweeps[@]}"; do
+    if read -r seed rule < <(first_failure "$options"); then
+        echo "with nothing planted, seed $seed of $options fails: $rule" && exit 1
+    fi
+done
 
 echo "| Planted bug | Seeds to catch it | Caught by |"
 echo "|---|---|---|"
 for patch in "${patches[@]}"; do
-    rm -rf "$scratch"/crates/moorline-{core,log,rooms}
-    cp -R "$root"/crates/moorline-{core,log,rooms} "$scratch/crates"
     apply --directory "$scratch" <"$patch"
-    build
-    if read -r seed rule < <(first_failure "$patch"); then
+    if ! build; then
+        echo "| $(head -n 1 "$patch") | does not build | |"
+        status=1
+    elif read -r seed rule < <(first_failure "$(options_for "$patch")"); then
         echo "| $(head -n 1 "$patch") | $((seed + 1)) | $rule |"
     else
         echo "| $(head -n 1 "$patch") | not caught | |"
         status=1
     fi
+    # Copied, since a patch with no context may be reversed at the wrong place.
+    sed -nE 's|^\+\+\+ b/([^[:space:]]+).*|\1|p' "$patch" | while read -r file; do cp "$root/$file" "$scratch/$file"; done
 done
 exit $status
