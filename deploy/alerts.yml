@@ -1,4 +1,4 @@
-# Prometheus alert rules for a fleet of gateways. docs/operations.md has the remedies, by symptom.
+# Prometheus alert rules for gateways, alone or in a cluster. docs/operations.md has the remedies, by symptom.
 groups:
   - name: moorline
     rules:

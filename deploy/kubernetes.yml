@@ -1,4 +1,15 @@
-# A cluster with one gateway on each node that has the label moorline=gateway. docs/cluster.md has the steps.
+# A cluster (docs/cluster.md) with one gateway on each node that has the label moorline=gateway.
+#
+# Put your image and the shared address in this file. Have a balancer send that address to those nodes, with a check of
+# /readyz on port 9100. Then:
+#
+#     kubectl create secret generic moorline --from-file=cert.pem --from-file=key.pem --from-file=keyring
+#     kubectl label nodes NODE... moorline=gateway
+#     kubectl apply -f deploy/kubernetes.yml
+#     kubectl exec daemonset/moorline -- moorline cluster init 127.0.0.1:4433 --secret-file keyring    # once, and keep the ID
+#
+# To scale, label and unlabel nodes. If a node dies for good, run `moorline cluster remove` for its gateway.
+# To deploy, or to apply a new keyring, run `kubectl rollout restart daemonset/moorline`.
 apiVersion: v1
 kind: ConfigMap
 metadata:

@@ -26,7 +26,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | ledgers-3 | A flood of abandoned handshakes can overfill a slow … | `nor_do_they_behind_a_deep_queue` |
-| known-31 | Tens of thousands of connections that leave bytes unread … | **None** is expected to fail. `half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them` shows the first. |
+| known-31 | Connections that leave bytes unread keep newcomers from their … | **None** is expected to fail. `half_messages_on_many_connections_keep_only_their_own_networks_out_and_newcomers_end_none_of_them` shows the first. |
 | known-37 | The memory budget counts neither the receive buffers of … | **None.** |
 
 ## Overload
