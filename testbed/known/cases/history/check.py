@@ -9,7 +9,8 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-S, NEVER, MASK = 1_000_000, 1 << 62, (1 << 64) - 1
+S, NEVER = 1_000_000, 1 << 62
+COPIES = 3
 RTT = [2500, 32000, 85000, 241000, 2500]
 
 
@@ -46,12 +47,6 @@ class Stream:
 
 class Message:
     __slots__ = "done", "heard", "id", "index", "len", "s", "t"
-
-
-def mix(v):
-    v = (v ^ v >> 30) * 0xBF58476D1CE4E5B9 & MASK
-    v = (v ^ v >> 27) * 0x94D049BB133111EB & MASK
-    return v ^ v >> 31
 
 
 def judge(lines, net, events, logs):
@@ -168,23 +163,14 @@ def judge(lines, net, events, logs):
     owners = lambda c, a, b: spans(c.own, a, b)
     gateways = lambda c, a, b: spans(c.own, a, b) | spans(c.via, a, b)
 
-    def homes(room, a, b):
-        """The gateways that may have been the room's home: the first in rank, and the next while that one is unsteady."""
-        unsteady, found = (
-            {n for f in during(grave + terms + starts + of("remove", "add"), a, b, 6 * S) for n in f["gws"]},
-            set(),
-        )
-        for n in sorted(numbers, key=lambda n: -mix(mix(room) ^ n)):
-            found.add(n)
-            if n not in unsteady:
-                break
-        return found
+    def struck(a, b):
+        return {n for f in during(grave + terms, a, b, 5 * S) for n in f["gws"]}
 
     def has_no_majority(a, b):
-        return 2 * len({n for f in during(grave + terms, a, b, 5 * S) for n in f["gws"]}) >= len(numbers)
+        return 2 * len(struck(a, b)) >= len(numbers)
 
     def hindrances(s, a, b):
-        """The times at which a stream's path, gateway, home or reader did not work."""
+        """The times at which a stream's path, gateway, room or reader did not work."""
         c, found = (
             s.c,
             [tuple(it) for it in s.naps]
@@ -258,11 +244,7 @@ def judge(lines, net, events, logs):
                 for f in during(faults, c.t, c.gone, S)
                 if f["kind"] != "deploy" and (not c.via or set(f["gws"]) & gateways(c, c.t, c.gone))
             ]
-            cause = (
-                [f for f in cause if f["kind"] in ("kill", "term") or f["t1"] - f["t0"] > 2.5 * S]
-                or c.direct
-                and during(of("remove"), c.t, c.gone, S)
-            )
+            cause = [f for f in cause if f["kind"] in ("kill", "term") or f["t1"] - f["t0"] > 2.5 * S]
             cause = (
                 cause
                 or "overloaded" in c.end
@@ -621,15 +603,14 @@ def judge(lines, net, events, logs):
 
                 def explains(f):
                     healed = f["t0"] + 2 * S if f["kind"] == "kill" else f["t1"] + 5 * S
-                    involved = homes(room, f["t0"] - S, min(s.rend, healed)) | gateways(s.c, f["t0"] - S, s.rend)
-                    return has_no_majority(f["t0"], f["t1"]) or s.t < healed and set(f["gws"]) & involved
+                    is_near = s.t < healed and set(f["gws"]) & gateways(s.c, f["t0"] - S, s.rend)
+                    return is_near or has_no_majority(f["t0"], f["t1"]) or len(struck(f["t0"], f["t1"])) >= COPIES
 
                 rule(
-                    "N15 N17 N3 N5: code 3 needs a lost home or gateway"
-                    + " [history-2]" * bool(is_throttled and during(starts, s.rend - 20 * S, s.rend - 3 * S)),
+                    "N15 N17 N3 N5: code 3 needs a fault of its gateway, of most gateways or of all copies",
                     any(map(explains, during(grave, a, s.rend, 5 * S))),
                     lambda: (
-                        f"{s} opened {at(s.t)}, greeted {at(s.greet)}, reset {at(s.rend)}, on {owners(s.c, s.t, s.rend)}, homes {homes(room, a, s.rend)}"
+                        f"{s} opened {at(s.t)}, greeted {at(s.greet)}, reset {at(s.rend)}, on {owners(s.c, s.t, s.rend)}"
                     ),
                 )
             for f in grave if mode == "cluster" and s.c.path == 0 and not s.naps else []:
@@ -649,11 +630,12 @@ def judge(lines, net, events, logs):
                     )
                     if (
                         is_out
-                        and homes(room, f["t0"] - 1, f["t0"] - 1) <= set(f["gws"])
+                        and len(f["gws"]) < COPIES
+                        and not has_no_majority(f["t0"], f["t1"])
                         and not gateways(s.c, f["t0"] - S, f["t0"] + 2 * S) & set(f["gws"])
                     ):
                         is_reset = s.ending == "reset 3" and s.over < f["t0"] + 2.1 * S
-                        rule("N15: a lost home resets no member elsewhere", not is_reset, text)
+                        rule("N15: a lost gateway resets no member elsewhere", not is_reset, text)
                     if (
                         is_out
                         and f["kind"] == "cut"
@@ -751,7 +733,7 @@ def judge(lines, net, events, logs):
                 elif unwarned:
                     rule(name + " (its sender had code 3)" * is_told, False, text, 0)
                 else:
-                    rule("B1: a confirmed message is heard, or its sender is told of the lost home [K1]", is_told, text)
+                    rule("B1: a confirmed message is heard, or its sender is told of the lost log [K1]", is_told, text)
 
     for f in terms:
         text = lambda: (
@@ -779,7 +761,7 @@ def judge(lines, net, events, logs):
         )
     for e in of("died", "phones"):
         rule("B6: no process dies", e["status"] == 0 and e["kind"] == "phones", lambda: str(e))
-    changes, latest = faults + starts + of("remove", "add"), {}
+    changes, latest = faults + starts, {}
     for p in polls:
         text = lambda: f"gateway {p['gw']} at {at(p['t0'])}: ready {p['ready']}, {p['members']} members"
         if p["metrics"]:
@@ -797,7 +779,7 @@ def judge(lines, net, events, logs):
             and not has_no_majority(p["t0"], p["t1"])
             and not any(p["gw"] in f["gws"] for f in during(changes, p["t0"], p["t1"], 5 * S))
         ):
-            rule("N1: a gateway with most of its judges stays in", p["members"] > 0, text)
+            rule("N1: a gateway stays in while most others work", p["members"] > 0, text)
         if p["ready"] and not any(p["gw"] in f["gws"] for f in during(changes, p["t0"], p["t1"], S)):
             rule("O11 N1: a serving gateway is ready", p["ready"] == 200, text)
     totals = sum(map(Counter, latest.values()), Counter())
@@ -826,7 +808,7 @@ def judge(lines, net, events, logs):
     ):
         figures[key] = totals[key + "_total"]
     figures.update(
-        {f"faults: {k}": v for k, v in Counter(f["kind"] for f in faults + of("roll", "remove")).items()},
+        {f"faults: {k}": v for k, v in Counter(f["kind"] for f in faults + of("roll")).items()},
         connections=len(conns),
         streams=len(streams),
         messages=len(messages),

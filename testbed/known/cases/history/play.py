@@ -31,7 +31,7 @@ sleep, between, pick = time.sleep, random.uniform, random.choice
 now = lambda: time.time_ns() // 1000
 shutil.rmtree(DIR, ignore_errors=True), DIR.mkdir(parents=True), os.chdir(DIR)
 events, lock = open("events", "w", buffering=1), threading.RLock()
-children, holders, procs, members, ready, listed, cuts, base = [], {}, {}, {}, set(), list(ALL), [], [0, 0.1, 0]
+children, holders, procs, members, ready, cuts, base = [], {}, {}, {}, set(), [], [0, 0.1, 0]
 withdrawn, is_over, hashing = set(), False, env("HASH", pick(["mod", "hrw"]))
 
 
@@ -147,7 +147,7 @@ def until(condition, seconds=20):
 
 
 def settle():
-    if not until(lambda: all(n in ready and (MODE != "cluster" or members.get(n) == len(listed)) for n in listed)):
+    if not until(lambda: all(n in ready and (MODE != "cluster" or members.get(n) == COUNT) for n in ALL)):
         note("unsettled", members=members)
 
 
@@ -177,7 +177,7 @@ def cut(seconds, near, far, ways="both"):
     note("cut", began, gws=near + (far if len(far) == 1 and far != [0] else []), pairs=pairs, ways=ways)
 
 
-def term(*gws, again=True):
+def term(*gws):
     began, leaving = now(), [(n, procs[n]) for n in gws]
     [it.terminate() for _, it in leaving]
 
@@ -188,7 +188,7 @@ def term(*gws, again=True):
 
     together(*[lambda it=it: wait(*it) for it in leaving], spread=0)
     sleep(float(env("GAP", 0)))
-    for n in gws if again else []:
+    for n in gws:
         start(n)
 
 
@@ -212,17 +212,10 @@ def deploy(n, program=NEW, harm=None):
 
 
 def reload(gap=0.3):
-    for n in random.sample(listed, len(listed)):
+    for n in random.sample(ALL, COUNT):
         if n in ready:
             procs[n].send_signal(signal.SIGHUP)
         sleep(between(0, gap))
-
-
-def write_list():
-    (
-        Path("list.new").write_text("".join(f"{n} 10.2.{n}.2:4433\n" for n in sorted(listed))),
-        os.rename("list.new", "list"),
-    )
 
 
 steps = 0
@@ -233,23 +226,6 @@ def roll():
     if steps < 15:
         step, steps = ["add", "switch", "retire"][steps % 3], steps + 1
         sh(f"{NEW} keys roll keyring --step {step} 2>&1"), reload(), note("roll", step=step)
-
-
-def relist(n):
-    began = now()
-    listed.remove(n), write_list(), reload(), sleep(float(env("LINGER", 0))), term(n, again=False), sleep(3)
-    note("remove", began, gws=[n])
-    began = now()
-    (
-        listed.append(n),
-        write_list(),
-        start(n, "empty"),
-        until(lambda: n in ready),
-        sleep(between(0, 1)),
-        reload(),
-        sleep(3),
-    )
-    note("add", began, gws=[n])
 
 
 def together(*faults, spread=1.5):
@@ -273,7 +249,6 @@ FAULTS = {
     "split": lambda n: cut(pick([1.2, 3, 9]), two := some(2), others(*two)),
     "rehash": lambda n: (withdrawn.add(n), sleep(1.2), withdrawn.remove(n)),
     "roll": lambda n: roll(),
-    "relist": relist,
     "termtwo": lambda n: term(*some(2)),
     "killall": lambda n: kill(*ALL, disk="kept"),
     "pauseall": lambda n: pause(pick([0.5, 1.2, 3]), *ALL),
@@ -300,11 +275,9 @@ try:
     sh(up(0, "10.0.0.2") + "ip route add local 10.64.0.0/10 dev lo")
     sh(f"{NEW} cert 2>&1; {NEW} keys create keyring 2>&1")
     base = [float(it) for it in env("LINKS", "0,0.1,0").split(",")]
-    (
-        note("setup", mode=MODE, gws=ALL, name=NAME, seed=SEED, links=base, mbit=env("MBIT"), flags=env("FLAGS", "")),
-        write_list(),
-        set_links(),
-    )
+    note("setup", mode=MODE, gws=ALL, name=NAME, seed=SEED, links=base, mbit=env("MBIT"), flags=env("FLAGS", ""))
+    Path("list").write_text("".join(f"{n} 10.2.{n}.2:4433\n" for n in ALL))
+    set_links()
     for n in ALL:
         start(n, "empty"), threading.Thread(target=watch, args=[n], daemon=True).start()
     if MODE == "cluster":
@@ -312,7 +285,7 @@ try:
         sh(f"{NEW} cluster init 10.2.1.2:4433 --secret-file keyring")
     settle(), sleep(1)
     phones = spawn(
-        [f"{BIN}/history_{env('CAST', 'phones')}"],
+        [f"{BIN}/history_phones"],
         stdin=subprocess.PIPE,
         stdout=open("record", "w"),
         stderr=open("phones.log", "w"),
@@ -334,7 +307,7 @@ try:
             ]
         )
         settle(), sleep(max(0, between(0, 2) + float(env("REST", 1))))
-        for n in listed:
+        for n in ALL:
             if procs[n].poll() is not None:
                 note("died", gws=[n], status=procs[n].poll()), start(n)
     sleep(float(env("TAIL", 3)))
