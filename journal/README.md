@@ -30,6 +30,8 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Rooms that resume | [The prototype](resuming-rooms.md), [the ledger](ledger.md), [the server's layer](rooms-layer.md), [sessions](sessions.md), [those in C and C#](sessions-in-c.md), [in TypeScript](typescript-client.md), [a record of all three](record-of-three-clients.md), [confirmations](rooms-confirmations.md) |
 | Fixes since 0.2.1 | [The seal](the-seal.md), [a close and a reset just after a fault](just-after-a-fault.md), [whole messages](whole-messages.md), [the bounded queue](bounded-queue.md), [turns that send their work](turns-that-send-their-work.md), [places, backlogs and blocks](places-and-backlogs.md), [real hosts and files](real-hosts.md), [safe defaults](safe-defaults.md), those [in streams](safe-defaults-in-streams.md) and [in take-overs](safe-defaults-in-take-overs.md), limits of [endings](limits-of-endings.md) and of [take-overs](limits-of-take-overs.md), of [peers and hosts](limits-of-peers-and-hosts.md), [a second reading](reading-of-the-direct-fixes.md), and [another](second-reading-of-proofs-and-tests.md) |
 
+Beside the entries are [the seal's patch](the-seal.patch), [a patch for the first testers' scripts](first-testers-scripts.patch) and [a plot of p99 against phones](p99.svg).
+
 ## Bugs
 
 [Each bug has a file](bugs/README.md), listed by subject. [What the first fixes cost together](cost-of-the-fixes.md) is measured apart, and
