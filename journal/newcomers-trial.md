@@ -46,3 +46,11 @@ The first test stopped three idle gateways, and passed without the change. The o
 | Move what is looked up, and not read, to where it is looked up | Chosen. The bounds of single queues, 2,000 words, are a chapter of the rustdoc. Details of calls are on those calls, the keyring's format and rare symptoms in the program's guide, and the map of the source in the core's README. |
 
 So the manual is shorter, and the repository's prose as a whole is not.
+
+## A second reading
+
+Another model, which had written none of it, read the manual against the code's flags, constants and metrics, and ran the guide's cluster once on loopback. 300 lines arrived in order through a kill and a deploy of all three gateways.
+It found no wrong default. It found two links to known issues that had moved, two to steps of the deleted cluster, and an expected failure with no row (`a_backlog_keeps_no_stranger_from_moving`).
+
+`docs/` fell from 12,350 words to 11,900, although plainer sentences are longer. Part of that is repetition: the memory budget's table stood twice, and so did several known issues. The rest has only moved:
+the map of the hot path and of routes to the core's README, the Kubernetes steps to their manifest, and three rare symptoms to the program's guide.
