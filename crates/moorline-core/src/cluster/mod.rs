@@ -17,6 +17,8 @@ mod membership;
 pub(crate) mod moves;
 mod part;
 mod probe;
+#[cfg(feature = "test-hooks")]
+pub(crate) mod properties;
 mod view;
 
 pub use control::{Control, ControlEvent, Expulsion};

@@ -28,7 +28,7 @@ pub(super) struct Probe {
 
 impl Probe {
     /// Padded, so that it passes only where a link's datagrams do.
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let mut out = vec![KIND, self.is_echo.into()];
         [self.asker, self.target, self.via.unwrap_or(self.target)].into_iter().for_each(|number| out.put_u16(number));
         out.put_u64(self.process);

@@ -62,6 +62,13 @@ fn only_unaltered_envelopes_open() {
 }
 
 #[test]
+fn a_siblings_damaged_messages_are_refused_or_survive_writing() {
+    let kinds = (0..15).map(|kind| [vec![kind], vec![0; 60]].concat());
+    let samples: Vec<_> = kinds.chain([bytes("3b 0001020304050607 0002 aabb 0001 cc")]).collect();
+    check_on_damaged(&samples, moorline_core::driver::check_sibling_input);
+}
+
+#[test]
 fn a_truncated_packet_number_is_recovered_by_any_receiver_that_sent_the_ack() {
     let mut rng = StdRng::seed_from_u64(2);
     for _ in 0..ROUNDS {

@@ -114,7 +114,7 @@ impl Record<'_> {
 }
 
 impl<'a> Message<'a> {
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let numbered = |kind: u8, number: u64| [&[kind][..], &number.to_be_bytes()].concat();
         match *self {
             Self::Open { pass, port } => [numbered(OPEN, pass.unwrap_or(0)), port.to_be_bytes().into()].concat(),
