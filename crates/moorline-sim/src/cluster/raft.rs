@@ -403,7 +403,7 @@ impl Raft {
             let (is_voter, beat) = (self.voters.contains(&host), heard.get(&member.id));
             let is_leaving = beat.is_some_and(|(_, beat)| beat.report.is_leaving);
             let is_fit = member.state == State::Up || is_voter && member.state == State::Silent;
-            let is_gone = beat.is_some_and(|&(at, _)| self.now - at >= REPLACED_AFTER);
+            let is_gone = host != leader && beat.is_some_and(|&(at, _)| self.now - at >= REPLACED_AFTER);
             is_fit.then_some((is_leaving, is_gone, host != leader, !is_voter, host))
         }));
         fit.sort_unstable();

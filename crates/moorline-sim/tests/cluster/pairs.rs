@@ -80,6 +80,11 @@ fn a_gateway_at_a_silent_members_address_is_dialled_only_a_few_times_a_second() 
 }
 
 #[test]
+fn two_gateways_do_not_pass_the_only_vote_to_and_fro() {
+    assert_eq!(run_cluster(238).violation, None);
+}
+
+#[test]
 fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     let reports: Vec<_> = (0..60).into_par_iter().map(run_cluster).collect();
     for (seed, report) in reports.iter().enumerate() {
