@@ -41,7 +41,8 @@ pub enum Event<'a> {
         room: RoomId,
         /// The command.
         own: Own<'a>,
-        /// Whether it has been applied, as it has after a `Gap`. After a `Lost` nobody knows, unless the log was closed.
+        /// Whether it has been applied, as it has after a `Gap`. After a `Lost` nobody knows, unless the log was closed
+        /// or the command was never sent.
         is_logged: Option<bool>,
     },
     /// The cluster hears no copy of the shard, or hears one again. Meanwhile its rooms wait, and nothing is lost.

@@ -23,6 +23,8 @@ pub(crate) struct Tap {
     pub waiting_since: Option<Micros>,
     /// How much of the queue the leader has been sent, or `None` if it must be asked for the feed first.
     sent: Option<u64>,
+    /// No leader of this log has been sent the queue beyond this.
+    ever_sent: u64,
     attempt: u32,
     /// The beginning of an item that comes in pieces.
     partial: Tape,
@@ -78,7 +80,8 @@ impl Tap {
         if !bytes.is_empty() {
             cx.send(leader, &Frame::Publish { source, offset, bytes });
         }
-        self.sent = Some(offset + bytes.len() as u64);
+        let sent = offset + bytes.len() as u64;
+        (self.sent, self.ever_sent) = (Some(sent), self.ever_sent.max(sent));
         self.sent < Some(self.queue.end())
     }
 
@@ -136,14 +139,15 @@ impl Tap {
         Some(())
     }
 
-    /// The log has ended. What had no answer is in doubt, unless the log was closed with an `end`.
+    /// The log has ended. What was sent and had no answer is in doubt, unless the log was closed with an `end`.
     pub fn lose<R: Room>(&mut self, end: Option<&End>, cx: &mut Context<R>) {
         if self.is_used() {
             (cx.tell)(Event::Lost { shard: cx.shard });
         }
         let taken = end.map(|end| end.taken.iter().find(|it| Some(it.0) == cx.roster.own()).map_or(0, |it| it.1));
         while !self.tokens.is_empty() {
-            let is_logged = taken.map(|taken| self.queue.start() < taken);
+            let start = self.queue.start();
+            let is_logged = if start < self.ever_sent { taken.map(|taken| start < taken) } else { Some(false) };
             self.pop(cx.now, |room, own| (cx.tell)(Event::Unanswered { room, own, is_logged }));
         }
         *self = Self { attempt: self.attempt, ..Self::default() };

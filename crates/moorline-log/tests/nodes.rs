@@ -268,6 +268,18 @@ fn what_a_lost_log_left_unanswered_goes_to_no_other() {
 }
 
 #[test]
+fn what_a_lost_log_was_never_sent_is_not_in_doubt() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    submit(&mut cluster.nodes[1], ROOM, 1, Act::Join, 100_000);
+    cluster.submit(1, 2, Act::Say);
+    // The link takes nothing, so it fills.
+    cluster.run(&[1], SECOND);
+    cluster.place(2, &[1], None, &[1]);
+    cluster.settle(&[1]);
+    assert_eq!(cluster.heard[1], [Heard::Lost, Heard::Unanswered(1, None), Heard::Unanswered(2, Some(false))]);
+}
+
+#[test]
 fn a_closed_log_tells_a_gateway_that_was_away_which_of_its_commands_it_took() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);

@@ -306,6 +306,8 @@ fn a_fixed_set_of_seeds_of_each_mode_keeps_every_rule() {
     seeds.push((Mode::Mixed, 1_799_544_283_500_124));
     // An idle gateway stayed charged for a ping that had long left its link.
     seeds.push((Mode::Mixed, 293_194_377_009));
+    // A gateway gave up messages that it had never sent to a lost log.
+    seeds.push((Mode::Mixed, 262));
     let failure = |(mode, seed)| Some((mode, seed, run_groups(mode, seed).violation?));
     assert_eq!(seeds.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
