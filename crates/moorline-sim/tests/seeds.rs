@@ -64,6 +64,12 @@ fn a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_se
     run_crowd(179952400100795).violation.inspect(|violation| panic!("{violation}"));
 }
 
+#[test]
+#[should_panic(expected = "P5 starved")]
+fn so_is_one_in_another_such_crowd() {
+    run_crowd(842961284003).violation.inspect(|violation| panic!("{violation}"));
+}
+
 /// One gateway of six keeps 268 KB, and the others under 100. It is not traced.
 #[test]
 #[should_panic(expected = "empty logs hold")]

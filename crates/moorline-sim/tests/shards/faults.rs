@@ -138,6 +138,22 @@ fn a_log_whose_copies_have_all_restarted_is_lost_and_its_members_are_told() {
     scene.settle().unwrap();
 }
 
+/// It sends them to the old leader, and cannot tell later that this had ended by then.
+#[test]
+#[should_panic(expected = "unconfirmed kept")]
+fn the_next_logs_members_hear_a_gateway_that_learns_late_of_a_lost_log() {
+    let (mut scene, copies, others) = room_of(7);
+    cut_off(&scene, &others[..1]);
+    scene.set_pool(vec![others[1]]);
+    copies.iter().for_each(|&it| scene.restart(it));
+    scene.run_for(3 * SECOND).unwrap();
+    join_on(&mut scene, others[1]);
+    scene.set_pool(others[..2].to_vec());
+    scene.run_for(SECOND).unwrap();
+    scene.site.wires.borrow_mut().faults.clear();
+    scene.settle().unwrap();
+}
+
 /// Voters that are short of CPU answer, and yet elect nobody.
 #[test]
 fn a_death_resets_nobody_elsewhere_although_the_election_takes_long() {
