@@ -11,6 +11,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3`. [A limit](limits-of-raw-groups.md), by a proof. |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3`. [A limit](limits-of-raw-groups.md), by a proof. |
+|  | If all three copies of a room end, a gateway … | `the_next_logs_members_hear_a_gateway_that_learns_late_of_a_lost_log`. [The trace](checks-of-0.3.0.md#a-lost-log-and-a-gateway-that-hears-of-it-late). |
 
 ## Wrong answers
 
@@ -39,7 +40,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |  | What a dead gateway has missed can fill a … | `what_a_dead_gateway_has_missed_leaves_room_for_its_players` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
-| crowd-100795 | When many phones change network at once, a full … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds` |
+| crowd-100795 | When many phones change network at once, a full … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds`, `so_is_one_in_another_such_crowd` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | copies-1, 2 | Rooms can wait over 10 s while the links … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 | known-19 | No more than 100 gateways have run. Dozens of … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
