@@ -6,7 +6,8 @@
 use super::{Contents, Write, fact};
 use crate::lock;
 use crate::state::{Count, PROMISE};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError::TableDoesNotExist};
+use redb::TableError::TableDoesNotExist;
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition};
 use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
@@ -74,13 +75,16 @@ pub fn open_in(directory: &Path) -> io::Result<Database> {
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
     builder.recursive(true).create(directory)?;
-    let database =
-        Database::builder().set_cache_size(4 << 20).create(directory.join(FILE)).map_err(|error| match error {
-            redb::DatabaseError::DatabaseAlreadyOpen => {
-                io::Error::other("another gateway uses it, and each needs its own")
-            }
-            error => io::Error::other(error),
-        })?;
+    // redb otherwise trusts a file that was closed, and a changed byte in an entry would give this voter another plan.
+    let opened =
+        Database::builder().set_cache_size(4 << 20).set_check_integrity_on_open(true).create(directory.join(FILE));
+    let database = opened.map_err(|error| match error {
+        DatabaseError::DatabaseAlreadyOpen => io::Error::other("another gateway uses it, and each needs its own"),
+        DatabaseError::Storage(StorageError::Corrupted(cause)) => {
+            io::Error::other(format!("{FILE} is damaged ({cause}). Without it, the gateway joins as an empty disk"))
+        }
+        error => io::Error::other(error),
+    })?;
     // A new file's name must survive a power cut too, and so must a new directory's.
     let directory = directory.canonicalize()?;
     fs::File::open(&directory)?.sync_all()?;

@@ -7,7 +7,7 @@ use moorline_core::keys::{CONTROL_PREFIX, Keyring};
 use std::io;
 use std::net::UdpSocket;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -63,6 +63,30 @@ fn bad_settings_and_directories_are_refused_with_the_cause() {
     std::fs::write(&file, &damage).unwrap();
     assert!(refusal(directory, |_| {}).contains(&*directory.to_string_lossy()));
     assert_eq!(std::fs::read(file).unwrap(), damage);
+}
+
+/// Unless it is asked to, redb checks a file only after a crash.
+#[test]
+fn a_file_that_was_damaged_after_a_clean_stop_is_refused() {
+    let (directory, keyring, zone) = (tempfile::tempdir().unwrap(), Keyring::random(), "a zone to damage");
+    let (founder, Settings { address, .. }) = start(directory.path(), &keyring, |it| it.zone = zone.into()).unwrap();
+    operator::init(address, &keyring, 70, operator::SHARDS).unwrap();
+    assert!(founder.await_control(PATIENCE).unwrap().is_some());
+    drop(founder);
+    // On a busy machine, the file may be closed only later.
+    let began = Instant::now();
+    while let Err(error) = crate::disk::open_in(directory.path()) {
+        assert!(began.elapsed() < PATIENCE, "{error}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+
+    let file = directory.path().join(crate::disk::FILE);
+    let mut bytes = std::fs::read(&file).unwrap();
+    let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(zone.as_bytes())));
+    places.into_iter().for_each(|at| bytes[at] ^= 2);
+    std::fs::write(file, bytes).unwrap();
+    let refusal = refusal(directory.path(), |_| {});
+    assert!(refusal.contains("cluster.redb is damaged"), "{refusal}");
 }
 
 /// A thread that a frozen disk holds keeps all that is in its table, even after SIGKILL.
