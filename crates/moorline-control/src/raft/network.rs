@@ -3,6 +3,7 @@
 use super::{Group, Store, Types};
 use crate::message::{Answer, Question};
 use crate::peers::Peers;
+use crate::sightings::TICK;
 use crate::state::{DiskId, State};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::sleep;
 
 /// openraft's own limit for an append is one heartbeat, which a sync on a busy disk overruns. A call may wait for two syncs.
 const LIMIT: Duration = Duration::from_secs(4);
@@ -69,10 +71,19 @@ impl RaftNetworkFactory<Types> for Factory {
 }
 
 impl Peer {
+    /// openraft sends a voter no heartbeat and no entry while the last is open, so a call ends once the disk has moved.
     async fn call(&self, call: Call) -> Option<Reply> {
-        match self.peers.ask(self.disk, Question::Raft(call), LIMIT).await? {
-            Answer::Raft(reply) => Some(reply),
-            _ => None,
+        let address = || self.peers.find(self.disk).map(|it| it.address);
+        let (dialled, answer) = (address(), self.peers.ask(self.disk, Question::Raft(call), LIMIT));
+        let moved = async {
+            while address() == dialled {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = answer => if let Answer::Raft(reply) = answer? { Some(reply) } else { None },
+            () = moved => None,
         }
     }
 }

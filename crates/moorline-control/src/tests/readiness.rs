@@ -1,6 +1,7 @@
 //! An operator who awaits each gateway's readiness may restart them in turn, in any way.
 
 use super::world::World;
+use moorline_log::State;
 
 fn await_ready(world: &mut World, machine: usize) -> u64 {
     world.until(20_000, "it is ready", |world| world.standing(machine).is_settled)
@@ -52,6 +53,22 @@ fn a_wiped_voter_is_replaced_at_once() {
     world.start(machine);
     let took = await_ready(&mut world, machine);
     assert!(took < 1500 && world.standing(machine).is_voter, "{took} ms");
+}
+
+/// As a pod does. The leader's last calls to it went to the address that it has left.
+#[test]
+fn a_voter_that_is_ready_at_a_new_address_counts_in_the_leaders_majority() {
+    let mut world = World::cluster(3);
+    let [leader, moved, victim] = world.voters().try_into().unwrap();
+    world.kill(moved);
+    world.run(200);
+    world.move_to_new_address(moved);
+    world.start(moved);
+    await_ready(&mut world, moved);
+    let id = world.id(victim);
+    world.kill(victim);
+    let took = world.until(10_000, "the death is repaired", |world| world.state_of(id) == Some(State::Silent));
+    assert!(took < 1000 && world.standing(leader).is_leader, "{took} ms");
 }
 
 #[test]
