@@ -3,12 +3,15 @@
 mod machine;
 mod network;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use network::{Call, Reply};
 pub use store::{Store, erasure, founding};
 
 use crate::peers::Peers;
 use crate::state::{Command, DiskId, State, Step};
+use futures_util::FutureExt;
 use machine::Machine;
 use openraft::async_runtime::WatchReceiver;
 use openraft::type_config::alias::{InstantOf, LogIdOf};
@@ -91,17 +94,20 @@ impl Group {
 
     /// A panic or a failed write ends only openraft's task.
     pub fn failure(&self) -> Option<String> {
-        self.raft.metrics().borrow_watched().running_state.as_ref().err().map(ToString::to_string)
+        let mut metrics = self.raft.metrics();
+        let error = metrics.borrow_and_update().running_state.as_ref().err().map(ToString::to_string);
+        // A panic leaves the last metrics as they were, and only closes their channel.
+        error.or_else(|| matches!(metrics.changed().now_or_never(), Some(Err(_))).then(|| "it has panicked".into()))
     }
 
     /// Whether this gateway leads, and most voters have lately said so.
     pub fn leads(&self) -> bool {
-        let metrics = self.raft.metrics();
+        let (is_running, metrics) = (self.failure().is_none(), self.raft.metrics());
         let metrics = metrics.borrow_watched();
         let is_alone = metrics.membership_config.voter_ids().all(|it| it == metrics.id);
         let is_recent = |at: InstantOf<Types>| openraft::Instant::elapsed(&at) < Duration::from_millis(ELECTION_MS.1);
         let is_followed = is_alone || metrics.last_quorum_acked.is_some_and(|at| is_recent(at.into_inner()));
-        metrics.state == ServerState::Leader && metrics.running_state.is_ok() && is_followed
+        metrics.state == ServerState::Leader && is_running && is_followed
     }
 
     pub fn term(&self) -> u64 {

@@ -14,4 +14,4 @@ mod operators;
 mod readiness;
 mod sockets;
 mod stored;
-mod world;
+pub mod world;
