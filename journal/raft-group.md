@@ -117,12 +117,36 @@ Whether that is the whole cause needs a quiet machine. If it is, serve Raft's me
 
 ## Against the manuals
 
-openraft 0.10.2's pages on reused IDs, the order of writes, parallel changes of voters, borrowed metrics and restoring a snapshot were read against the code, and so were redb 5's on repair. Nothing had to change.
+A first reading of openraft 0.10.2's and redb 5.0.1's manuals changed nothing. A second, by a model that had not written the code, followed openraft's production checklist and the traits' contracts into its source, and found three breaches. Each was seen before its cure.
 
-- An ID is never used with an erased log in one group's history. A survivor of a recovery keeps its ID, but the recovered group's log has never named it.
-- The manual founds from a backup by `install_full_snapshot`. We write the snapshot, a vote and the purge ourselves, since they must be synced together with the cluster's ID.
-- It advises against `allow_log_reversion`, which checks nothing. Our own check of old disks comes first, and this only keeps a leader from panicking at one that nobody could have noticed.
-- redb walks the whole file after a crash, unless quick repair is on. The log is cut at 200 entries, so that stays off.
+| breach | what it did | cure |
+|---|---|---|
+| redb checks a file only after a crash, and openraft calls a damaged log undefined. | After a clean stop, a gateway started from entries with a changed bit. As leader it would give out a plan that differs from its version's. | The file is checked at every start (`a_file_that_was_damaged_after_a_clean_stop_is_refused`). |
+| The manual says that `running_state` holds every fatal error, but a panic only closes the metrics' channel. | The voter still said that it could vote, so nothing would replace it, and a sole voter still said that it led. | A closed channel is a failure (`a_panic_in_openraft_is_a_failure_and_ends_the_lead`). |
+| We give calls 4 s in place of `RPCOption`'s deadline, and no heartbeat follows an open one. | A voter that restarted at a new address was ready before the leader reached it. In four schedules, the next death cost the leader its lead, and took 0.43 to 0.45 s to repair. In a fifth it took **2.6 s**. | A call ends when its disk is heard at another address. All five take 0.35 to 0.39 s (`a_voter_that_is_ready_at_a_new_address_counts_in_the_leaders_majority`). |
+
+| contract | how it is kept |
+|---|---|
+| The store passes openraft's suite | It had never been run. It passes, and is now a test. |
+| Votes and entries are written in one order, and are durable when reported. Entries can be read at once, and have no hole. | One queue, which stops at its first failure. redb's default commit is atomic and synced. |
+| A snapshot is durable before its entries are purged | The purge waits for it, and is behind it in that queue. `get_current_snapshot` can give one that is not yet synced, but its state is committed. |
+| Without `save_committed`, no read before recovery | A state is made known only after a `ReadIndex` in that term. No read uses a leader's lease. |
+| An ID is never used with an erased log | A wiped or old disk takes a new one. A survivor of a recovery keeps its ID, but the recovered group's log has never named it. |
+| A call reaches the node that it names | Each names its disk and its cluster. |
+| A learner catches up before it votes. One change at a time, and a joint one may be left unfinished. | One task makes them, and finishes any that it finds. |
+| `pre_vote` and `transfer_leader` are implemented. The probe interval is at least two timeouts. Metrics are not borrowed across an await. | They are so. |
+| `allow_log_reversion` is not for production | **Not kept.** It checks nothing. Our own check of old disks comes first, and this only keeps a leader from panicking at one that nobody could have noticed. |
+| A removed voter is shut down | **Not kept.** It stays a gateway, and asks for pre-votes that its shorter log cannot win. |
+
+What we rely on beyond the manuals, and must read again at an upgrade:
+
+- Founding writes a snapshot, a vote and a purge by hand, at an index of up to 2^48, since they must be synced together with the cluster's ID. The manual uses `install_full_snapshot`.
+- `Unreachable` is no grant of a pre-vote. The trait and the code say so, and the page on pre-votes says the opposite.
+- A panic closes the metrics' channel. Only a private comment says so, and our test.
+- postcard can carry openraft's types only while none skips or flattens a field.
+- A term may have several leaders, so `has_read_in_term` can hold on a follower. Its state is then committed, and no older than what it read.
+- After a crash, redb takes damage to the last commit for a torn write, and goes back one. Only [the count of promises](old-disks.md) notices that. A page that rots while the file is open can get a new checksum.
+- Where a filesystem has no locks, redb opens without one. It walks the whole file at each start, which the cut at 200 entries keeps short.
 
 ## Left open
 
