@@ -7,3 +7,6 @@ An earlier failure of this test, in another place, was put down to a tool that r
 
 The witness now joins before anything is paused. Our first version also dropped the second pause, and a second reader refused it: that pause has the gateway voted out, which is where a loss would be.
 With both pauses, 96 of 96 witnesses heard all 80.
+
+Another model then read the final test beside the old, and found it as strict. It has the same messages, pauses and assertions, and 15 of the 80 are past the member's share, so only the speaker's gateway can have kept them.
+The witness must now outlast a pause too. It no longer joins while a gateway is out, which was only a means. The old bug was not planted again to see it fail.
