@@ -55,7 +55,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-|  | Rooms slow down if the links between gateways lose … | **None** is expected to fail. `links_that_lose_and_reorder_packets_slow_publishers_down_and_lose_no_message` shows the wait. |
+|  | Rooms slow down if the links between gateways lose … | `a_gateway_hands_loud_rooms_over_within_five_seconds_on_lossy_links`. `links_that_lose_and_reorder_packets_slow_publishers_down_and_lose_no_message` shows the wait. |
 | surges-5 | Streams that poll `try_send` every 50 ms or less … | `equal_uploads_share_evenly_however_long_a_frame_is`, `higher_priorities_go_first_in_a_crowd_and_leave_it_a_share`, `lower_priorities_that_poll_move_beside_tasks_that_await` |
 | known-18 | If a phone's networks keep failing just after they … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | dials-11 | A phone that has changed address, and whose UDP … | `and_on_a_longer_path` |

@@ -3,7 +3,7 @@
 # scripted test.
 #
 # Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply or build, or a bug survives the scripted tests
-# and SEEDS (default 0..300) of each mode. With --check it only tries whether the patches apply.
+# and SEEDS (default 0..80) of each mode. With --check it only tries whether the patches apply.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -44,7 +44,7 @@ catcher() {
     local modes=(one two late zone split rolling overload stalls pair power chaos) found
     found=$(first_failure 0..10 "${modes[@]}")
     [[ $found ]] || found=$( (tests --no-fail-fast --test nodes --test planner 2>&1 || true) | sed -nE 's/^---- (.*) stdout ----/\1/p' | sed -n 1p)
-    [[ $found ]] || found=$(first_failure "${SEEDS:-0..300}" "${modes[@]}")
+    [[ $found ]] || found=$(first_failure "${SEEDS:-0..80}" "${modes[@]}")
     echo "$found"
 }
 

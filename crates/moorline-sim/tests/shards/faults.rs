@@ -324,8 +324,17 @@ fn a_fixed_set_of_seeds_of_each_mode_keeps_every_rule() {
     seeds.push((Mode::Mixed, 293_194_377_009));
     // A gateway gave up messages that it had never sent to a lost log.
     seeds.push((Mode::Mixed, 262));
+    // A game server with nothing unconfirmed asks for an outcome after its gateway's shutdown.
+    seeds.push((Mode::Mixed, 179_959_500_000_642));
     let failure = |(mode, seed)| Some((mode, seed, run_groups(mode, seed).violation?));
     assert_eq!(seeds.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
+}
+
+/// The links lose one packet in 100 on round trips of up to 40 ms, so they carry little more than the rooms say.
+#[test]
+#[should_panic(expected = "cannot leave")]
+fn a_gateway_hands_loud_rooms_over_within_five_seconds_on_lossy_links() {
+    run_groups(Mode::Mixed, 179_959_500_000_462).violation.inspect(|violation| panic!("{violation}"));
 }
 
 fn outcome(publisher: &mut Publisher) -> Poll<Result<(), SendError>> {

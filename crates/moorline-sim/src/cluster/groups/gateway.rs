@@ -206,7 +206,8 @@ impl GameServer {
         }
     }
 
-    pub fn note_outcomes(&mut self, record: &mut Record) {
+    /// After a shutdown every outcome must be an error, which is a loss only if a message awaited it.
+    pub fn note_outcomes(&mut self, endpoint: &Endpoint, record: &mut Record) {
         for (publisher, party, settled) in self.rooms.values_mut() {
             let unsettled = &mut record.parties[*party].accepted[*settled..];
             let context = &mut Context::from_waker(Waker::noop());
@@ -214,7 +215,11 @@ impl GameServer {
                 publisher.take_if(|_| record.rng.random_ratio(1, 20) || record.plan.is_quiet);
                 unsettled.iter_mut().for_each(|message| message.is_confirmed = outcome.is_ok());
                 *settled += unsettled.len();
-                record.parties[*party].is_lost |= outcome.is_err();
+                let is_lost = outcome.is_err() && !(endpoint.is_shut_down() && unsettled.is_empty());
+                record.parties[*party].is_lost |= is_lost;
+                if endpoint.is_shut_down() && outcome.is_ok() {
+                    record.violate("group confirmation", format!("{party} has had a confirmation after a shutdown"));
+                }
             }
         }
     }

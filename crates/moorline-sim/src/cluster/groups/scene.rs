@@ -230,7 +230,7 @@ impl Scene {
         let record = &mut *self.journal.open();
         for (&host, (process, server)) in self.processes.iter_mut().filter(|(host, _)| !self.site.world[**host].paused)
         {
-            server.note_outcomes(record);
+            server.note_outcomes(&self.site.world[host].endpoint, record);
             if !record.plan.is_quiet && self.balancer.borrow().pool.contains(&host) && record.rng.random_ratio(1, 15) {
                 server.publish(&self.site.world[host].endpoint, *process, record);
             }
