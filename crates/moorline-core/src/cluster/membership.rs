@@ -19,7 +19,7 @@ use std::task::{Wake, Waker};
 
 /// For the dials' pace, the probes, and a renewal that has had no answer.
 const TICK: Micros = 300 * MILLISECOND;
-/// A connection moves only after a renewal, so most have had one by then, even if the majority has just gone.
+/// A gateway whose lease has grown short takes connections again this soon after its return.
 const RENEW_EVERY: Micros = 2 * TICK;
 /// How often the log says that a gateway of the earlier cluster is calling.
 const REMIND_EVERY: Micros = 5 * SECOND;

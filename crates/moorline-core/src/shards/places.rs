@@ -68,6 +68,11 @@ impl Shards {
         Some(Barrier { tokens, until: now + patience })
     }
 
+    /// What slow links add to a wait for the cluster.
+    pub(crate) fn slack(&self) -> Micros {
+        self.0.links.slack()
+    }
+
     pub(crate) fn has_passed(&self, barrier: &Barrier) -> bool {
         (0..STRIPES).all(|index| self.with(index, |it| it.rooms.oldest_token() >= barrier.tokens[index]) == Some(true))
     }

@@ -201,13 +201,39 @@ impl Site {
             if self.world.now() >= end {
                 return Ok(false);
             }
-            self.tick(TICK.min(end - self.world.now()))?;
+            let span = TICK.min(end - self.world.now());
+            self.world.run_for(span);
+            self.tick(span)?;
         }
         Ok(true)
     }
 
+    /// The same, but it stops at the very event after which `is_done`, before control has seen it.
+    pub fn run_to_event(
+        &mut self,
+        limit: Micros,
+        mut is_done: impl FnMut(&World) -> bool,
+    ) -> Result<bool, crate::Violation> {
+        let end = self.world.now() + limit;
+        while self.world.now() < end {
+            let span = TICK.min(end - self.world.now());
+            if self.world.run_until(span, &mut is_done) {
+                return Ok(true);
+            }
+            self.tick(span)?;
+        }
+        Ok(false)
+    }
+
+    /// Stops at the instant at which that gateway has sealed so many records in all, and holds none of them back.
+    pub fn run_to_release(&mut self, limit: Micros, source: HostId, records: u64) -> Result<bool, crate::Violation> {
+        let cluster = self.cluster(source).clone();
+        let has_sealed = |world: &World| world[source].count(Metric::ClusterMovesSent) >= records;
+        self.run_to_event(limit, |world| has_sealed(world) && !cluster.holds_records())
+    }
+
+    /// All but the world follows it by `span`.
     fn tick(&mut self, span: Micros) -> Verdict {
-        self.world.run_for(span);
         self.raft.step(span, &self.world, &self.machines, &self.wires.borrow());
         for (machine, host) in self.machines.iter_mut().zip(&mut self.world.hosts) {
             let (is_in, (was_in, count)) =

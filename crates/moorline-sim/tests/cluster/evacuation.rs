@@ -172,7 +172,7 @@ fn connections_of_many_megabytes_move_only_in_an_evacuation_even_if_a_link_ends_
     assert_eq!(scene.count(Metric::ClusterMovesSent), 0);
     [one, leaving].into_iter().for_each(|gateway| evacuate(&scene, gateway, 25));
     let is_under_way = |world: &World| world[leaving].count(Metric::ClusterLinkBytesSent) > 1 << 20;
-    assert!(scene.site.world.run_until(2 * SECOND, is_under_way));
+    assert_eq!(scene.site.run_to_event(2 * SECOND, is_under_way), Ok(true));
     scene.site.cluster(leaving).link(last.0.into()).unwrap().abort();
     run(&mut scene, 3 * SECOND);
     assert!(scene.count(Metric::ClusterMovesRefused) > 0);

@@ -5,7 +5,7 @@ use moorline_core::cluster::ClusterSetup;
 use moorline_core::{ConnectionError, Metric, Micros};
 use moorline_log::State;
 use moorline_sim::cluster::moves::{IDLE_TIMEOUT, Scene};
-use moorline_sim::world::{HostId, MS, SECOND};
+use moorline_sim::world::{HostId, MS, SECOND, World};
 use std::time::Duration;
 
 pub fn lease() -> Micros {
@@ -46,18 +46,48 @@ fn a_gateway_that_is_cut_off_from_all_closes_nothing_and_its_unsettled_phone_is_
 }
 
 #[test]
-fn without_a_majority_connections_move_for_a_while_then_stay_and_none_ends() {
+fn without_a_majority_connections_stay_and_none_is_sealed_or_ends() {
     let (mut scene, [first, second, _], phone) = scene();
-    scene.site.raft_mut().is_down = true;
-    run(&mut scene, 20 * SECOND);
     ask_for(&mut scene, second);
-    assert_eq!(scene.holder(phone), Some(second));
-    run(&mut scene, 15 * SECOND);
+    scene.site.raft_mut().is_down = true;
+    run(&mut scene, 300 * MS);
     ask_for(&mut scene, first);
     run(&mut scene, lease());
     assert_eq!((scene.holder(phone), scene.count(Metric::ClusterMovesSent)), (Some(second), 1));
     scene.site.mend_raft();
     assert_served(&mut scene, phone, first);
+}
+
+/// Stops at the instant at which the phone is sealed for the `target`.
+fn seal_for(scene: &mut Scene, source: HostId, target: HostId) {
+    scene.record().plan.targets = vec![target.0.into()];
+    let has_sealed = |world: &World| world[source].count(Metric::ClusterMovesSent) > 0;
+    assert_eq!(scene.site.run_to_event(SECOND, has_sealed), Ok(true));
+}
+
+#[test]
+fn a_phone_that_is_sealed_as_the_majority_goes_is_soon_served_again_and_is_not_sealed_twice() {
+    let (mut scene, [source, target, _], phone) = scene();
+    seal_for(&mut scene, source, target);
+    scene.site.raft_mut().is_down = true;
+    run(&mut scene, 260 * MS);
+    assert_eq!(scene.holder(phone), Some(source));
+    assert_served(&mut scene, phone, source);
+    assert_eq!([Metric::ClusterMovesSent, Metric::ClusterMovesAdopted].map(|it| scene.count(it)), [1, 0]);
+    scene.site.mend_raft();
+    scene.record().plan.is_quiet = false;
+    assert_served(&mut scene, phone, target);
+}
+
+#[test]
+fn a_record_does_not_leave_on_a_renewal_from_before_its_seal() {
+    let (mut scene, [issuer, exile, others @ ..], _) = five();
+    seal_for(&mut scene, issuer, exile);
+    scene.site.wires.borrow_mut().cut(&[issuer, exile], &others);
+    stop_clocks(&mut scene, &[issuer, exile], lease() + 2 * SECOND);
+    assert_eq!(state_of(&scene, exile), State::Lapsed);
+    run(&mut scene, SECOND);
+    assert_eq!([Metric::ClusterMovesRefused, Metric::ClusterMovesAdopted].map(|it| scene.count(it)), [1, 0]);
 }
 
 #[test]
@@ -181,9 +211,8 @@ fn nor_if_its_source_has_slept_as_long() {
     assert_not_reset(&mut scene, phone, [issuer, exile]);
 }
 
-/// The limit in journal/numbers-and-leases.md: together the stops are a clock that runs far too slowly.
+/// Together the stops are a clock that runs far too slowly.
 #[test]
-#[should_panic = "P2 reset"]
 fn nor_if_both_stop_again_and_again_and_the_phone_outlives_each_stop() {
     let (mut scene, [issuer, exile, others @ ..], phone) = five();
     scene.site.wires.borrow_mut().cut(&[issuer, exile], &others);

@@ -30,7 +30,9 @@ pub fn ask_for(scene: &mut Scene, gateway: HostId) {
 /// Stops at the instant at which the source has sent a record.
 pub fn send_to(scene: &mut Scene, source: HostId, target: HostId) {
     scene.record().plan.targets = vec![target.0.into()];
-    assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) > 0));
+    let sent = scene.site.world[source].count(Metric::ClusterMovesSent);
+    assert_eq!(scene.site.run_to_release(SECOND, source, sent + 1), Ok(true));
+    assert_eq!(scene.site.world[source].endpoint.owed().moves, 1, "it was taken back");
     scene.record().plan.targets.clear();
 }
 
@@ -117,12 +119,8 @@ fn nothing_is_sent_to_a_target_that_has_just_paused() {
         [(target, Metric::ClusterMovesAdopted), (source, Metric::ClusterMovesSent)]
             .map(|(host, it)| world[host].count(it))
     };
-    assert!(
-        scene
-            .site
-            .world
-            .run_until(SECOND, |world| matches!(counts(world), [adopted, sent] if adopted > 0 && sent > adopted + 10))
-    );
+    let is_under_way = |world: &World| matches!(counts(world), [adopted, sent] if adopted > 0 && sent > adopted + 10);
+    assert_eq!(scene.site.run_to_event(SECOND, is_under_way), Ok(true));
     let [first, _] = counts(&scene.site.world);
     scene.record().plan.targets.clear();
     scene.site.world[target].paused = true;
@@ -254,9 +252,8 @@ fn no_move_to_a_paused_target_is_reset_whether_it_was_answered_or_not() {
     scene.record().plan.targets.clear();
     let unanswered = scene.dial();
     run(&mut scene, 300 * MS);
-    scene.record().plan.targets = vec![target.0.into()];
-    assert!(scene.site.world.run_until(SECOND, |world| world[source].count(Metric::ClusterMovesSent) == 2));
-    scene.record().plan.targets.clear();
+    send_to(&mut scene, source, target);
+    assert_eq!(scene.count(Metric::ClusterMovesSent), 2);
     scene.site.world[target].paused = true;
     scene.balancer.borrow_mut().tunnels.clear();
     run(&mut scene, 5 * SECOND);

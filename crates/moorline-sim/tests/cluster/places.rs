@@ -217,7 +217,7 @@ fn no_more_than_64_records_are_sent_to_a_target_that_has_died() {
     ask_for(&mut scene, target);
     scene.record().plan.is_quiet = true;
     scene.site.world[target].paused = false;
-    assert!(scene.site.world.run_until(2 * SECOND, |world| world[source].endpoint.owed().moves == 64));
+    assert_eq!(scene.site.run_to_event(2 * SECOND, |world| world[source].endpoint.owed().moves == 64), Ok(true));
     scene.site.kill(target);
     let adopted = scene.count(Metric::ClusterMovesAdopted);
     run(&mut scene, 5 * SECOND);

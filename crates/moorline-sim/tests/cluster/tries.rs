@@ -43,10 +43,11 @@ fn a_connection_that_chooses_its_own_gateway_does_not_leave_by_an_earlier_invita
         let (mut scene, [source, sibling, _], phone) = scene();
         scene.balancer.borrow_mut().pool = vec![sibling];
         let mut events = 0;
-        assert!(scene.site.world.run_until(20 * SECOND, |world| {
+        let has_stopped = scene.site.run_to_event(20 * SECOND, |world| {
             events += 1;
             events == events_max || world[source].count(Metric::ClusterMovesSent) > 0
-        }));
+        });
+        assert_eq!(has_stopped, Ok(true));
         (scene, phone, events)
     };
     let (.., departure) = play(u64::MAX);

@@ -2,6 +2,7 @@
 
 use crate::room::*;
 use moorline_core::Metric;
+use moorline_core::cluster::Cluster;
 use moorline_sim::cluster::groups::Scene;
 use moorline_sim::world::{HostId, MS, SECOND, World};
 use rayon::prelude::*;
@@ -20,7 +21,8 @@ fn await_release(scene: &mut Scene, source: HostId) {
     let has_left = |scene: &Scene| scene.site.world[source].endpoint.owed().moves > 0;
     assert!(scene.run_until(5 * SECOND, has_left).unwrap());
     scene.record().plan.is_quiet = true;
-    assert!(scene.run_until(5 * SECOND, |it| has_left(it) && it.site.cluster(source).has_confirmed_all()).unwrap());
+    let is_clear = |cluster: &Cluster| cluster.has_confirmed_all() && !cluster.holds_records();
+    assert!(scene.run_until(5 * SECOND, |it| has_left(it) && is_clear(it.site.cluster(source))).unwrap());
     scene.record().plan.targets.clear();
     scene.run_for(MS).unwrap();
 }

@@ -1,13 +1,23 @@
-//! Records that wait at their source until all that it had accepted for its groups is confirmed. Nothing has been sent, so
-//! the source may take one back by itself.
+//! Records that wait at their source until all that it had accepted for its groups is confirmed, and a renewal that began
+//! after their seal has shown the target `Up`. Nothing has been sent, so the source may take one back by itself.
+//!
+//! Any gateway's clock may stop. But a sealed connection is silent, so its phone's own idle timeout bounds that renewal's age.
 
 use super::{Departure, Ledger, Name, Record};
 use crate::Instant;
-use crate::cluster::Link;
-use crate::shards::{Barrier, Shards};
+use crate::cluster::{Cluster, Link};
+use crate::shards::Barrier;
 
 /// For each record. The phone sends any others again.
 const PACKETS_MAX: usize = 64;
+
+/// What a record waits for.
+pub(crate) struct Hold {
+    pub sealed: Instant,
+    /// The connection is served here again, if it has had no renewal by then.
+    pub renewal_due: Instant,
+    pub barrier: Barrier,
+}
 
 pub(crate) struct Held {
     pub link: Link,
@@ -16,13 +26,13 @@ pub(crate) struct Held {
     pub packets: Vec<Vec<u8>>,
     names: Vec<Name>,
     pass: u64,
-    barrier: Barrier,
+    hold: Hold,
 }
 
 impl Held {
-    pub(super) fn new(link: &Link, number: u64, record: &Record<'_>, barrier: Barrier) -> Self {
+    pub(super) fn new(link: &Link, number: u64, record: &Record<'_>, hold: Hold) -> Self {
         let names = record.names.iter().map(|old| old.name).collect();
-        Self { link: link.clone(), number, packets: Vec::new(), names, pass: record.pass, barrier }
+        Self { link: link.clone(), number, packets: Vec::new(), names, pass: record.pass, hold }
     }
 }
 
@@ -41,8 +51,8 @@ impl Ledger {
     }
 
     /// Sends those that may go, in their order. Returns those that are taken back, and whether any still waits.
-    pub fn release(&mut self, shards: &Shards, now: Instant) -> (Vec<Held>, bool) {
-        let mut withdrawn = Vec::new();
+    pub fn release(&mut self, cluster: &Cluster, now: Instant) -> (Vec<Held>, bool) {
+        let (mut withdrawn, view) = (Vec::new(), cluster.view());
         while let Some(held) = self.held.pop_front() {
             let Some(departure) = self.departures.awaited.get(&(held.link.gateway(), held.number)) else { continue };
             // A target that has withdrawn its pass may exit without another look.
@@ -51,11 +61,17 @@ impl Ledger {
                 withdrawn.push(held);
                 continue;
             };
-            if shards.has_passed(&held.barrier) && channel.offer(&departure.message) {
+            let Hold { sealed, renewal_due, ref barrier } = held.hold;
+            let is_confirmed = cluster.shards().has_passed(barrier);
+            let is_leased = view.as_ref().is_some_and(|view| view.is_leased_since(held.link.peer(), sealed));
+            let until = if is_confirmed && !is_leased { renewal_due } else { barrier.until };
+            if is_confirmed && is_leased && channel.offer(&departure.message) {
                 held.packets.iter().for_each(|packet| _ = channel.offer(packet));
-            } else if held.barrier.until <= now {
+            } else if until <= now {
                 withdrawn.push(held);
             } else {
+                // A renewal that has come since may have had the target `Silent` just before its return.
+                view.iter().filter(|_| !is_leased).for_each(|view| cluster.want_view_since(view.leases.asked + 1));
                 self.held.push_front(held);
                 break;
             }

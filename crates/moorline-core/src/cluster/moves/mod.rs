@@ -26,13 +26,13 @@ mod names;
 mod search;
 
 pub(crate) use answers::Departure;
+pub(crate) use held::Hold;
 pub(crate) use message::{Message, Record};
 pub(crate) use names::{Location, Name, OldName, name_lifetime, remembered_for};
 
 use super::{Cluster, ClusterUser, Event, Link, LinkError, Purpose, View, lock};
 use crate::connection::{Key, Seal};
 use crate::endpoint::Mail;
-use crate::shards::Barrier;
 use crate::{Endpoint, Incoming, Instant, MILLISECOND, Metric, Micros};
 use answers::{Answers, Departures};
 use channel::{Channel, channel_of};
@@ -401,23 +401,15 @@ impl Ledger {
         false
     }
 
-    /// The commit. Returns false if the link takes no record now. The record is held until the `barrier` is passed.
-    pub fn send(
-        &mut self,
-        link: &Link,
-        name: Name,
-        record: &Record<'_>,
-        at: Instant,
-        reserved: Key,
-        barrier: Barrier,
-    ) -> bool {
-        let (gateway, number) = (link.gateway(), self.departures.next_number);
+    /// The commit. Returns false if the link takes no record now. The record leaves once its `hold` is over.
+    pub fn send(&mut self, link: &Link, name: Name, record: &Record<'_>, reserved: Key, hold: Hold) -> bool {
+        let (gateway, number, at) = (link.gateway(), self.departures.next_number, hold.sealed);
         // Another partition may have taken the room, or heard that the pass is withdrawn.
         if self.channel(link).is_none_or(|it| it.pass != Some(record.pass)) || !self.has_room_at(gateway) {
             return false;
         }
         let message = record.encode(number, self.departures.owed_by(gateway).next().unwrap_or(number));
-        self.held.push_back(held::Held::new(link, number, record, barrier));
+        self.held.push_back(held::Held::new(link, number, record, hold));
         let departure =
             Departure { message, at, reserved, leaning: self.leanings.of(name.key()), seal: None, link: link.clone() };
         self.departures.awaited.insert((gateway, number), departure);
@@ -485,6 +477,11 @@ impl Cluster {
     /// `None` if this gateway shares no address, and so takes no part in moves.
     pub(crate) fn moves(&self) -> Option<&Moves> {
         self.0.moves.as_ref()
+    }
+
+    /// Whether a sealed connection's record has yet to leave this gateway.
+    pub fn holds_records(&self) -> bool {
+        self.moves().is_some_and(|moves| !moves.ledger().held.is_empty())
     }
 
     pub(crate) fn invite(&self, name: Name, load: u16) {

@@ -1,13 +1,14 @@
 //! The source's steps: seal, send, and restore after a refusal or for want of an answer.
 
 use super::wishes::Cause;
-use crate::cluster::moves::{Departure, Moves, Name, OldName, Record};
+use crate::cluster::moves::{Departure, Hold, Moves, Name, OldName, Record};
 use crate::cluster::{Cluster, Link};
 use crate::connection::{Connection, Consent, Key, Passage};
 use crate::group::LastCall;
 use crate::snapshot::VERSION;
-use crate::{Code, ConnectionError, Handler, Incoming, Instant, Metric, Micros, Partition, StreamId, Turn, micros};
-use moorline_log::Id;
+use crate::{
+    Code, ConnectionError, Handler, Incoming, Instant, MILLISECOND, Metric, Micros, Partition, StreamId, Turn, micros,
+};
 use rand::RngCore;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
@@ -17,6 +18,10 @@ use std::sync::Once;
 const RECORD_LEN_MAX: usize = 256 << 10;
 /// Its parts' lengths have 32 bits.
 const LATE_RECORD_LEN_MAX: usize = u32::MAX as usize;
+
+/// How long a record may wait for its renewal, beside what slow links add. That takes a few milliseconds, and a beat
+/// more if one is lost or the leader has changed.
+const RENEWAL_PATIENCE: Micros = 250 * MILLISECOND;
 
 /// Any worker may have brought the answer that a held record waits for.
 const RELEASE_EVERY: Micros = 500;
@@ -67,15 +72,22 @@ impl Partition {
         may_leave
     }
 
-    /// Whether the cluster will ask the `target` about this connection's names for as long as they last.
+    /// The peer hears nothing while its record is held.
+    fn hold_max(&self) -> Micros {
+        micros(self.cx.transport.idle_timeout) / 4
+    }
+
+    /// Asks for the renewal that a record which is sealed now must await, and returns when that is due.
     ///
-    /// The target's clock may have stopped, so this gateway counts its lease too. So may this one's, so the lease must be
-    /// younger than the connection's stay: a phone that has outlived the stop shows that it was short.
-    fn is_lease_sure(&self, cluster: &Cluster, key: Key, target: Id) -> bool {
-        let (Some(connection), Some(view)) = (self.connections.get(key.slot), cluster.view()) else { return false };
-        let since = connection.stay.since(self.cx.now);
-        cluster.want_view_since(since);
-        view.is_leased_since(target, since) && view.is_leased_until(target, self.cx.now + self.name_lifetime())
+    /// `None` unless one has just come as quickly, with a lease for the target that outlasts a name. So with no majority,
+    /// or a slow one, no phone is silenced in vain again and again.
+    fn ask_for_renewal(&self, cluster: &Cluster, link: &Link) -> Option<Instant> {
+        let (now, target, view) = (self.cx.now, link.peer(), cluster.view()?);
+        // The leader may be farther than the target, but the shards time their links only while they use them.
+        let patience = (RENEWAL_PATIENCE + cluster.shards().slack().max(2 * link.rtt())).min(self.hold_max());
+        cluster.want_view_since(now);
+        let is_prompt = view.is_leased_since(target, Instant(now.0.saturating_sub(patience)));
+        (is_prompt && view.is_leased_until(target, now + self.name_lifetime())).then_some(now + patience)
     }
 
     /// `None` if the connection stays.
@@ -84,8 +96,9 @@ impl Partition {
         let (key, now, endpoint) = (name.key(), self.cx.now, self.endpoint.clone());
         let is_ending = endpoint.drain_code().is_some() || endpoint.is_shut_down();
         let shards = cluster.shards();
-        (!is_ending && self.connections.holds(key) && self.is_lease_sure(cluster, key, link.peer()))
-            .then(|| shards.barrier(now))??;
+        let renewal_due =
+            (!is_ending && self.connections.holds(key)).then(|| self.ask_for_renewal(cluster, link))??;
+        shards.barrier(now)?;
         // The guard applies the queue.
         self.connections.with(&mut self.cx, key.slot, |_, _| {});
         let mut consent = Consent::NotYet;
@@ -149,11 +162,11 @@ impl Partition {
         };
         // Again, since the handler may have published meanwhile.
         let mut barrier = shards.barrier(now)?;
-        // The peer hears nothing while the record is held, either.
-        barrier.until = barrier.until.min(now + micros(self.cx.transport.idle_timeout) / 4);
+        barrier.until = barrier.until.min(now + self.hold_max());
+        let hold = Hold { sealed: now, renewal_due, barrier };
         let reserved = endpoint.directory().register_stand_in(self.cx.rng.next_u64(), self.cx.partition)?;
         let mut ledger = moves.ledger();
-        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, now, reserved, barrier)) {
+        if !endpoint.directory().close_if_idle(key, || ledger.send(link, name, &record, reserved, hold)) {
             drop(ledger);
             endpoint.directory().release(reserved);
             return None;
@@ -171,9 +184,9 @@ impl Partition {
         Some(())
     }
 
-    /// Sends the held records whose barriers have been passed. One that has waited too long is served here again.
+    /// Sends the held records whose holds are over. One that has waited too long is served here again.
     pub(super) fn release_records(&mut self, cluster: &Cluster, moves: &Moves) {
-        let (withdrawn, holds_more) = moves.ledger().release(cluster.shards(), self.cx.now);
+        let (withdrawn, holds_more) = moves.ledger().release(cluster, self.cx.now);
         self.moving.next_release = if holds_more { self.cx.now + RELEASE_EVERY } else { Instant::NEVER };
         for held in withdrawn {
             let Some(departure) = moves.ledger().take_withdrawn(&held) else { continue };

@@ -255,10 +255,7 @@ impl Run {
             Fault::MidMove => {
                 self.mend();
                 let before = self.scene.site.world[host].count(Metric::ClusterMovesSent);
-                self.scene
-                    .site
-                    .world
-                    .run_until(IN_WITHIN, |world| world[host].count(Metric::ClusterMovesSent) > before);
+                self.scene.site.run_to_release(IN_WITHIN, host, before + 1)?;
                 match self.rng.random_range(0..3) {
                     0 => wires.borrow_mut().cut(&[host], other),
                     1 => wires.borrow_mut().cut_one_way(other, &[host]),
