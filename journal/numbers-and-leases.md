@@ -32,7 +32,7 @@ Of control:
 - **C4.** A member becomes `Lapsed` only after the committed plan has had it `Silent` for all of its `lease_s`, by one leader's clock. Each new leader counts afresh.
 - **C5.** `Renewed(t)` follows a plan that was current at some time after `t`. That is a Raft read. The leader remembers nothing of it.
 
-Of the world: clocks' rates differ by under an eighth, but for [one stop](#a-clock-that-stops) of any length between a renewal and a move, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
+Of the world: clocks' rates differ by under an eighth, but for [stops](#a-clock-that-stops) of a gateway's, a phone's clock counts its idle timeout, and a connection's records spend under 30 s on their way while it keeps one name. A *name* is what the IDs of one stay on a gateway share.
 
 An operator's word can be wrong. The process that was taken for ended then goes on serving behind its cut, and its successor may reset its phones. It shuts down as soon as it hears a plan without itself.
 The same holds after a `recover` that has lost a member's admission. No design can do better and also keep a gateway's own connections independent of the cluster.
@@ -45,15 +45,15 @@ That lasts 2 s with a leader, until the newcomer is refused, and without limit i
 - **R1.** A process sends no reset before a plan lists it.
 - **R2.** It counts each member's lease to `t` + 8/9 `lease_s`, less a name's lifetime, if the plan that came with `Renewed(t)` has that member `Up`.
 - **R3.** It adopts a record only if every name in it is due before the lease ends. A connection is closed if it keeps a name that is due, as before.
-  It sends a record only if the same holds for the target's lease, and `t` is later than the connection's coming.
+  It sends a record only if the same holds for the target's lease, and `t` is no earlier than the connection's seal.
 - **R4.** A record must bear the target's present *pass*. That changes with each answer to an inquiry, and when a lease follows one that had run out.
 - **R5.** A gateway remembers each name that it has had, with where that went, until well after it is due.
 - **R6.** A process that starts sends no reset before all the *holders* of one plan have told it what they remember of its number's names. Holders are the members that are not `Lapsed`.
   The plan must be one that was current after the inquiry began. If a holder leaves that set without an answer, the inquiry begins again with the plan that shows it. It also ends when every earlier name must have been forgotten, and the longest `lease_s` of its first plan has passed, since an earlier process may have had a longer idle timeout.
 - **R7.** A source uses a record's keys again only after the target's refusal. It gives the record back to its application only once the target has left the plan, or as it exits itself.
 
-`lease_s` is 9/8 of two names' lifetimes and 30 s, which is 192 s by default. A gateway renews every 0.6 s, and at once for a newer connection that is to move.
-So without a majority each connection can move once more, within 30 s, and then stays where it is.
+`lease_s` is 9/8 of two names' lifetimes and 30 s, which is 192 s by default. A gateway renews every 0.6 s, and at once for a connection that is to move.
+So without a majority every connection stays where it is.
 
 ## The proofs
 
@@ -91,21 +91,42 @@ adopted a connection from a source whose plan was as old, and the source's next 
 | option | verdict |
 |---|---|
 | The source counts the target's lease too | Built. It cures a target's stop, but not two machines that are paused with one host. |
-| **And that lease must be younger than the connection's stay** | Built. The phone is then the stopwatch: it ends the connection after two idle timeouts of silence. So a stop that it has outlived was shorter than a name's lifetime, which the lease now has to spare. |
-| Hold each sealed record until a Raft read that began after the seal | Not built. It needs no gateway's clock. But every move would silence its phone for a read, or for an election, and nothing could leave without a majority. |
+| And that lease must be younger than the connection's stay | Built, and replaced. The phone is then the stopwatch: it ends the connection after two idle timeouts of silence. So a stop that it has outlived was shorter than a name's lifetime, which the lease now has to spare. |
+| **Hold each sealed record until a Raft read that began after the seal** | [Built last](#a-renewal-after-the-seal). It needs no gateway's clock. But every move silences its phone for a read, and nothing can leave without a majority. |
 | No lapse | As [above](#options): a machine that dies for good would hold back resets until an operator removed it. |
 
 A stop of the target's after the record has left is harmless in the same way: the phone hears the target and retires its IDs, or times out. A leader's stop only makes a lapse later.
 The price: the lease grew from 113 s to 192 s, which is how long a restart beside a dead gateway sends no reset, and renewals from one in 5 s to one in 0.6 s.
 With renewals only on demand, 28 scripted tests failed, since a new connection could not move once the majority had gone.
 
-**What is left is a limit of moves without a majority.** Let two gateways lose the majority. In one run 20 s pass. In another both machines are paused together several times, each for less than the idle timeout, until the lease has run out, and their clocks count 20 s.
+**We took what the second option left for a limit of moves without a majority.** Let two gateways lose the majority. In one run 20 s pass. In another both machines are paused together several times, each for less than the idle timeout, until the lease has run out, and their clocks count 20 s.
 A stock phone tells no time, and one that is in a tunnel during the pauses sends them the same packets in both. So they act alike. If the connection moves in the first run, it moves in the second, to a gateway that the
 majority cannot tell from a dead one. The restart must then either reset it or never reset beside a dead machine. So only the last two options are safe against such clocks, and each makes every cluster wait for it.
 
 **A second reader refused that as a limit of the product,** since the manual promises no move for good without a majority, and the third option cures it. The rest is also wider than we said. Only the source needs short stops, and two suffice.
-The target needs one, of any length, and one long stop of both suffices if a sleeping phone's clock stops too. So this is an open bug, with a cure to build: `Held` stores the seal's time, the seal calls `want_view_since`, and `release` also requires
-`is_leased_since(target, sealed)`. `Stay` can then go. It costs a Raft read for each batch, beside the barrier, and the scripted tests that move without a majority need one.
+The target needs one, of any length, and one long stop of both suffices if a sleeping phone's clock stops too. That was known-7.
+
+### A renewal after the seal
+
+A record leaves only once a renewal that was asked for after its seal has shown the target `Up`. The target then lapses no sooner than `lease_s` after the seal, by a leader's clock, whose stops only make that later.
+A sealed connection is silent, so no number of stops of its source can keep the phone waiting for more than two idle timeouts. A record that is taken back needs a new seal, and so a new renewal.
+The lease keeps its spare lifetime, since the last packets of the sealing step may leave after a stop. If the phone's own clock stops too, it can still be reset, but only after a silence longer than its idle timeout.
+
+| option | verdict |
+|---|---|
+| Read just before the seal, so that the phone waits for nothing | Unsound, by reading. Only the source's clock says "just", and each packet that it sends between two stops restarts the phone's timer. |
+| Read while the record travels | Unsound, by reading. A source that dies before the answer cannot take the connection back. |
+| Seal whenever asked, and take the record back if no renewal comes | Not built. With no majority a handler's wish would silence its phone again and again. |
+| **Seal only if a renewal of the last 250 ms has shown the target `Up`, and hold for those same 250 ms** | Built. A hold that runs out has shut that gate by itself, and a late answer does not open it. So a lost majority costs a phone one wait at most, with no further state. |
+
+Slow links add to the 250 ms, up to a quarter of the idle timeout, as for the barrier. The barrier's own 100 ms would not outlast one lost beat.
+
+**The price.** The freeze grows by one Raft read, beside the barrier: a round trip to the leader, and the leader's to most voters. The control's thread first waits for up to 5 ms between beats, or 0.5 ms for each gateway of a larger cluster.
+The first move after a quiet spell begins up to 50 ms later, while its phone is served. Nothing moves to a target that the plan has `Silent`.
+
+- **A target that had just returned cost 64 records their whole hold.** The one renewal after their seal had it `Silent`, and nothing asked for another. A held record now asks again.
+- **Most of the 28 tests had a majority.** They ran the world without the simulated control, to stop at the instant of a move. So did the seeds' fault in mid-move. `Site::run_to_release` runs both, and stops once the record is on its link.
+- **The shards' scenes pause or slow one gateway that leads both the room and Raft.** A move would then wait with or without its barrier, so there the simulated control renews at once.
 
 ## One link for each pair
 

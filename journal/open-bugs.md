@@ -17,7 +17,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 
 | ID | Issue | Shown by |
 |---|---|---|
-| known-7 | Two gateways that reach no majority, and whose clocks … | `nor_if_both_stop_again_and_again_and_the_phone_outlives_each_stop`. [A cure to build](numbers-and-leases.md#a-clock-that-stops). |
 | raft-reading-1 | A copy of a gateway's disk takes its place … | `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number`. [A limit](limits-of-control.md): it looks like a disk that has moved. |
 | raft-reading-2 | Most voters that are restored from backups together elect … | `nor_do_they_while_all_that_know_better_are_away`. [A limit](limits-of-control.md): it looks like a power cut. |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |

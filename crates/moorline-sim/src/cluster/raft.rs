@@ -40,6 +40,8 @@ pub struct Raft {
     pub delay_max: Micros,
     /// While this is set, no voter leads.
     pub is_down: bool,
+    /// A process that has the latest plan is renewed at once, whatever has failed. Then only the shards hold its moves up.
+    pub renews_at_once: bool,
     plan: Arc<Plan>,
     /// Each machine's latest process.
     processes: BTreeMap<HostId, Process>,
@@ -134,6 +136,7 @@ impl Raft {
         Self {
             delay_max: DELAY_MAX,
             is_down: false,
+            renews_at_once: false,
             plan: Arc::new(Plan::new(moorline_log::SHARDS)),
             processes,
             disks,
@@ -274,6 +277,10 @@ impl Raft {
                 || self.voters.iter().any(|&voter| voter != from && ways.delay(voter, from).is_some());
             let process = self.processes.get_mut(&from).expect("it was listed");
             process.reached_at = if is_reached { self.now } else { process.reached_at };
+            if self.renews_at_once && process.version == self.plan.version {
+                let renewals = std::mem::take(&mut process.handle.queues().renewals);
+                renewals.into_iter().for_each(|asked| process.handle.tell(ControlEvent::Renewed(asked)));
+            }
             let mut queues = process.handle.queues();
             if !std::mem::take(&mut queues.has_new_report) && queues.renewals.is_empty() && self.now < process.next_beat
             {

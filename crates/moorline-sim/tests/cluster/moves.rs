@@ -112,14 +112,13 @@ fn nothing_is_sent_to_a_target_that_has_just_paused() {
     ask_for(&mut scene, target);
     assert_eq!(scene.count(Metric::ClusterMovesSent), 0);
 
-    // If it pauses again as soon as it has been heard, no more than 64 records await it.
+    // If it pauses again as soon as it has granted their places, no more than 64 records await it.
     scene.site.world[target].paused = false;
-    // The partitions have asked for a few places at first.
     let counts = |world: &moorline_sim::world::World| {
         [(target, Metric::ClusterMovesAdopted), (source, Metric::ClusterMovesSent)]
             .map(|(host, it)| world[host].count(it))
     };
-    let is_under_way = |world: &World| matches!(counts(world), [adopted, sent] if adopted > 0 && sent > adopted + 10);
+    let is_under_way = |world: &World| matches!(counts(world), [adopted, sent] if sent >= adopted + 64);
     assert_eq!(scene.site.run_to_event(SECOND, is_under_way), Ok(true));
     let [first, _] = counts(&scene.site.world);
     scene.record().plan.targets.clear();

@@ -41,11 +41,12 @@ fn nor_does_it_pass_a_message_in_a_group_that_it_has_not_joined() {
 fn a_connection_whose_record_has_waited_in_vain_is_served_where_it_was() {
     let mut stage = Stage::new();
     let (mover, local) = (stage.connect(1), stage.endpoint(1).local_group(7));
-    // It can move only after a renewal of the leases.
     stage.run(SECOND);
     stage.pause_leader(true);
     stage.group(1).publish(b"stuck").unwrap();
     mover.cue(|turn, _| turn.move_to_gateway(2));
+    let source = stage.gateways[1];
+    assert!(stage.site.run_to_event(SECOND, |world| world[source].count(Metric::ClusterMovesSent) > 0).unwrap());
     stage.run(150 * MS);
     mover.join(local.clone());
     stage.run(20 * MS);

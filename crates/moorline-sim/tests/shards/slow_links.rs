@@ -48,6 +48,8 @@ fn join_behind_a_slow_link(phases: u64, limit: moorline_core::Micros) {
 #[test]
 fn a_member_misses_nothing_when_it_moves_from_a_gateway_that_is_seconds_behind() {
     let (mut scene, room, gateways, phones) = room_among::<6>();
+    // The slow link is the one from Raft's leader too.
+    scene.site.raft_mut().renews_at_once = true;
     back_up(&mut scene, gateways[0], gateways[3]);
     publisher(&scene, gateways[0], room).publish(&[0]).unwrap();
     scene.run_for(2500 * MS).unwrap();

@@ -202,6 +202,8 @@ impl Stage {
     pub fn with_budget(budget: usize) -> Self {
         let (mut site, cast) = (Site::new(1), Arc::new(Cast::default()));
         site.workers = 2;
+        // The room's leader leads Raft too, and its faults must not hide a move that fails to wait for the room.
+        site.raft_mut().renews_at_once = true;
         site.world.set_network(Balancer(cast.clone(), site.wires.clone()));
         let gateways = [0, 1, 2].map(|number| site.add(number));
         for host in gateways {

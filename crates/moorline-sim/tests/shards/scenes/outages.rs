@@ -62,7 +62,6 @@ fn a_member_may_be_told_to_move_as_its_gateway_returns_from_a_long_pause() {
 fn a_stalled_room_of_players_keeps_no_connection_from_moving() {
     let mut stage = Stage::new();
     let mover = stage.connect(1);
-    // It can move only after a renewal of the leases.
     stage.run(SECOND);
     let room = stage.endpoint(1).room(stage.room, &crate::seats::Text);
     // No row can change, and the copy on gateway 0 answers nothing.
