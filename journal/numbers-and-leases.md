@@ -95,7 +95,7 @@ adopted a connection from a source whose plan was as old, and the source's next 
 | **Hold each sealed record until a Raft read that began after the seal** | [Built last](#a-renewal-after-the-seal). It needs no gateway's clock. But every move silences its phone for a read, and nothing can leave without a majority. |
 | No lapse | As [above](#options): a machine that dies for good would hold back resets until an operator removed it. |
 
-A stop of the target's after the record has left is harmless in the same way: the phone hears the target and retires its IDs, or times out. A leader's stop only makes a lapse later.
+We held a stop of the target's after the record has left harmless in the same way: the phone hears the target and retires its IDs, or times out. A leader's stop only makes a lapse later.
 The price: the lease grew from 113 s to 192 s, which is how long a restart beside a dead gateway sends no reset, and renewals from one in 5 s to one in 0.6 s.
 With renewals only on demand, 28 scripted tests failed, since a new connection could not move once the majority had gone.
 
@@ -110,7 +110,10 @@ The target needs one, of any length, and one long stop of both suffices if a sle
 
 A record leaves only once a renewal that was asked for after its seal has shown the target `Up`. The target then lapses no sooner than `lease_s` after the seal, by a leader's clock, whose stops only make that later.
 A sealed connection is silent, so no number of stops of its source can keep the phone waiting for more than two idle timeouts. A record that is taken back needs a new seal, and so a new renewal.
-The lease keeps its spare lifetime, since the last packets of the sealing step may leave after a stop. If the phone's own clock stops too, it can still be reset, but only after a silence longer than its idle timeout.
+The lease keeps its spare lifetime, since the last packets of the sealing step may leave after a stop.
+
+**So no ID is reset until a whole lease of true time after its connection's seal.** A target whose clock runs has closed a connection that still keeps it by then (R3). A target that is cut off and stopped may not have, and the phone then gets a reset in place of that close.
+A reader found two such schedules, which no test plays. In one the phone sleeps and its own clock stops too. In the other only its way down works, so it retires nothing, and the target's probes between eight stops keep it waiting.
 
 | option | verdict |
 |---|---|

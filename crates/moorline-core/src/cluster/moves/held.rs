@@ -1,7 +1,7 @@
 //! Records that wait at their source until all that it had accepted for its groups is confirmed, and a renewal that began
 //! after their seal has shown the target `Up`. Nothing has been sent, so the source may take one back by itself.
 //!
-//! Any gateway's clock may stop. But a sealed connection is silent, so its phone's own idle timeout bounds that renewal's age.
+//! The source's clock may stop. But a sealed connection is silent, so its phone's own idle timeout bounds that renewal's age.
 
 use super::{Departure, Ledger, Name, Record};
 use crate::Instant;
