@@ -172,6 +172,9 @@ With those fixes, 3,000 fresh seeds of `--cluster --control` and 3,000 of `--mov
 | Nobody dials a gateway that has returned | A scripted test |
 | Resets before admission | A scripted test. Its first form missed this, since IDs that may move are spared anyway. |
 
+Since a record awaits a renewal, no seed should reach the first two: the phone has timed out before such a record is adopted. So the first patch now takes the source's check out too, and the second is gone.
+Both are left to `a_record_that_waits_for_its_target_through_a_lapse_is_refused_with_the_old_lease_and_with_a_new_one`.
+
 No test aims at R6's demand for a fresh plan, or at R2's that the plan has the gateway `Up`. Those rest on the argument alone.
 
 ## Exits
