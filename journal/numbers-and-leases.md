@@ -131,6 +131,12 @@ The first move after a quiet spell begins up to 50 ms later, while its phone is 
 - **Most of the 28 tests had a majority.** They ran the world without the simulated control, to stop at the instant of a move. So did the seeds' fault in mid-move. `Site::run_to_release` runs both, and stops once the record is on its link.
 - **The shards' scenes pause or slow one gateway that leads both the room and Raft.** A move would then wait with or without its barrier, so there the simulated control renews at once.
 
+**The second reader's verdict, by reading: the rule holds.** A renewal from before the seal, a record that is taken back, a second move in a tunnel, and a source that stops with the record on its link each gave no reset within the lease.
+The two schedules above end only a connection that was due to be closed. Wishes are tried every 50 ms, so renewals every 0.6 s cannot keep the gate shut.
+
+The changed tests are as strict. The one without a majority changed with the promise, and now forbids more. The scenes with `renews_at_once` keep C5 and their schedules, but some make moves that the product would now put off.
+One check is weaker: no sweep plants a lease that is too long, and nobody has seen the scripted test fail for it.
+
 ## One link for each pair
 
 Two gateways that dialled each other at once kept two links, and used the older. After a long pause that was the one that the sibling had given up, and rooms waited 2.0 to 2.5 s more until probes had ended it.
