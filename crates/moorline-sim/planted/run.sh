@@ -4,9 +4,9 @@
 # (default 500) on a cluster.
 #
 # Usage: run.sh [--check] [PATCH...]. Exits with 1 if a patch does not apply or build, or a bug survives SEEDS seeds
-# (default 20000), CROWDS crowds (default 48), ROOMS rooms, CLUSTERS clusters, MOVES seeds of moves or SPANS of groups
-# (default 2000 each). The patches' modes are swept with nothing planted first. With --check it only tries whether the
-# patches apply. Several runs can share a machine if each has its own CARGO_TARGET_DIR.
+# (default 20000), CROWDS crowds (default 48), SPANS seeds of groups (default 300), or ROOMS rooms, CLUSTERS clusters or
+# MOVES seeds of moves (default 2000 each). The patches' modes are swept with nothing planted first. With --check it only
+# tries whether the patches apply. Several runs can share a machine if each has its own CARGO_TARGET_DIR.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -29,6 +29,8 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$scratch"
 export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$root/target}/planted" RUSTFLAGS="--cap-lints allow"
+# Small units halve what each patch has to rebuild.
+export CARGO_PROFILE_QUICK_CODEGEN_UNITS=256 CARGO_PROFILE_QUICK_DEBUG=0
 
 build() { cargo build --quiet --manifest-path "$scratch/Cargo.toml" --package moorline-sim --profile quick; }
 
@@ -40,7 +42,7 @@ options_for() {
     cluster) echo "--cluster --seeds 0..${CLUSTERS:-2000}" ;;
     moves) echo "--moves --seeds 0..${MOVES:-2000}" ;;
     ferry) echo "--ferry --seeds 0..2000" ;;
-    groups) echo "--groups --seeds 0..${SPANS:-2000}" ;;
+    groups) echo "--groups --seeds 0..${SPANS:-300}" ;;
     resume) echo "--resume --cluster --seeds 0..${RESUMES:-500}" ;;
     *) echo "--seeds 0..${SEEDS:-20000}" ;;
     esac

@@ -277,8 +277,8 @@ export class Member {
       for (let number = decided + 1n; number <= count; number++) {
         this.#decide(number < lastRefused ? "unknown" : number === lastRefused ? "refused" : "confirmed");
       }
-      // If its own messages were all that it skipped, it has missed nothing.
-      if (asked.index + inLog !== position.index) gap = "history-gone";
+      // If it has skipped only its own messages, and knows their fates, it has missed nothing.
+      if (asked.index + inLog !== position.index || decided + 1n < lastRefused) gap = "history-gone";
     }
     // A position that the application stores must not be past a gap that it has yet to hear of.
     if (!gap) this.#start = position;

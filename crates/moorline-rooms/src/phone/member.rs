@@ -409,8 +409,8 @@ impl Member {
                         Ordering::Greater => Fate::Confirmed,
                     })?;
                 }
-                // If its own messages were all that it skipped, it has missed nothing.
-                (asked.index + in_log != position.index).then_some(GapCause::HistoryGone)
+                // If it has skipped only its own messages, and knows their fates, it has missed nothing.
+                (asked.index + in_log != position.index || decided + 1 < last_refused).then_some(GapCause::HistoryGone)
             }
         };
         let players = || Vec::from_iter(welcome.players.iter().map(Bytes::copy_from_slice));

@@ -38,6 +38,11 @@ fn seeds_on_a_cluster_keep_the_promises() {
 }
 
 #[test]
+fn a_member_that_has_missed_only_its_own_messages_is_told_of_a_gap_if_one_is_unknown() {
+    assert_eq!(run_resume_in_cluster(179_959_490_004_393, false).violation, None);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for run in [run_resume, run_resume_in_cluster] {
         assert_eq!(run(2, true).trace, run(2, true).trace);
