@@ -50,6 +50,39 @@ A feed is now cut into runs of 64 KiB. One that doubled at its half of the budge
 
 **What is left is a limit.** In the first column the paused gateway misses about 4 MB. A copy whose owed bytes fill their half must drop them, pass its budget, or stop the room for a gateway that may be dead.
 
+## Floors that added up
+
+[A record](record-of-the-faster-cluster.md#finds) found gateways at twice a budget of 6 or 8 MiB. Both causes were a floor for each thing, with no bound on the things: 256 KiB for each room in which a member had moved
+in the last minute, and 64 KiB for each feed, of which a dead gateway has one in every shard. Figures are the most that one gateway held of 4 MiB, in virtual time. Dials are refused from 3.1 MB.
+
+| For 30 ended moves, where no moves hold 2.5 MB | Result |
+|---|---|
+| Before | 8.4 MB |
+| Only delete the floor of a held room | Not built. Ended moves would still fill what is owed for a minute, and so take sessions' last 5 s and real movers' history. |
+| The source ends its `Hold` when the move is answered | Not built. The target's join may not be in the log by then, and one fault can delay it for long. |
+| Count `Hold`s and joins | Not built. A join can pass its own `Hold`, and would then end another member's. |
+| **A `Hold` names its member, and that member's join ends it, in either order** | 2.4 MB |
+
+A move that fails leaves its `Hold` until the member's next move or for a minute, and so does one that a recruit's snapshot caught halfway. The rule below bounds those.
+A target that joins and then refuses the connection ends the `Hold` early, or with a late join the next one. That move then has only ordinary history, so a slow one can get code 3. It cannot get a silent gap.
+
+| For a dead gateway, where the same traffic with none holds 2.2 MB | Result |
+|---|---|
+| Before | 4.9 MB, and rising |
+| Do not count feeds toward refusing dials | Not built. The memory is held all the same. |
+| Weigh every feed, and drop the longest first with no regard to age | Not built. A real mover in a loud room would go before old holds in quiet ones. |
+| Weigh every feed. The floor is 256 KiB for feeds and held rooms alike, and falls to nothing as the age that memory allows falls from 2 s | 4.3 MB. The test passed, since it asked only for the least of 2 s. It now asks for the most. |
+| And the logs' other bytes count among "all else", and a feed is dropped whole | 3.4 MB |
+| **And the age halves at each tick, where it fell by a quarter** | 3.0 MB |
+
+Dropping a feed whole at its deadline was wrong: a reader that had been sent the overdue items, and was only late to say so, would have had a gap. The rest now goes only if the reader has a gap anyway, or has no link.
+Each of a gateway's 16 nodes may always owe 64 KiB, which is the only floor left that no budget moves, beside 16 KiB for a room with an unfinished move.
+
+**The price.** A paused gateway's feed of under 64 KiB was safe on any budget, and now is not, once what all have missed passes half of the free budget. A copy cannot tell it from a dead gateway's.
+
+**Empty logs.** About one seed in 2,000 ended with over 256 KiB in logs that had no room. Nothing leaked. A gateway had a copy of all 64 shards, and each kept a table for three rooms, 1,008 bytes, and for seven gateways, 1,680.
+A shard with no room now fits both tables to their contents. Freeing the first alone took one such gateway from 264 KB to 202.
+
 ## A flood
 
 48 publishers in 16 rooms flood beside a paused copy, on a budget of 4 MiB. Each row is one simulated run. The fourth and fifth also count links.

@@ -35,8 +35,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-38 | Streams can wait over 3 s on a worker … | `streams_keep_moving_under_that_quota_on_a_worker_that_has_nearly_all_its_places_taken`. Case `quota`. None for [the surge](bounded-queue.md). |
 | known-66 | Past seven eighths of the memory budget, a room … | `a_room_of_only_long_messages_goes_on_past_seven_eighths_of_the_budget`, `a_room_of_only_long_messages_goes_on_once_the_budget_is_nearly_spent` |
-|  | For a minute after a raw member has moved, its … | `moves_that_have_ended_leave_the_copies_within_their_budget` |
-|  | What a dead gateway has missed can fill a … | `what_a_dead_gateway_has_missed_leaves_room_for_its_players` |
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | When many phones change network at once, a full … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds`, `so_is_one_in_another_such_crowd` |
@@ -48,7 +46,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | While other phones surge, a few quiet ones wait … | Case `bystanders` |
 | known-58 | In an overload the allocator can keep 75% more … | Case `memory` |
-|  | In 1 of 4,000 simulated clusters, a gateway kept … | `logs_with_no_room_keep_only_small_tables` |
 
 ## Stalls and lost connections
 

@@ -36,7 +36,7 @@ a new rule for code 3, and [a budget for what is owed](memory-of-the-logs.md#wha
    Probably quinn held its credit back behind a full window, until its probe timer ended. This was not traced, and has no test. Four pauses of 20 s on the default budget reset one member, of a loud room, while the recorder lagged.
 
 The first two are the last record's second find again. Its cure kept the history, and its test passes, but that has one room, and no dial is refused in it.
-Both have tests that are expected to fail, in `tests/shards/held_rooms.rs`. Each first shows that the same traffic fits without the fault.
+Both have tests in `tests/shards/held_rooms.rs`, each of which first shows that the same traffic fits without the fault. [Both are now fixed](memory-of-the-logs.md#floors-that-added-up).
 
 ## Runs
 

@@ -8,8 +8,10 @@ use serde_bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A feed this short is not dropped for memory. That would free little, and reset all of its gateway's raw members.
-const SPARED: u64 = 64 << 10;
+/// A tape that doubled would take twice what a paused reader has missed. So it is cut into runs at this length, and at the
+/// other whenever it is weighed.
+const RUN_LEN: usize = 64 << 10;
+const RUN_LEN_MIN: usize = 4 << 10;
 
 /// Whole items, as they are sent.
 pub(crate) type Run = Arc<Vec<u8>>;
@@ -77,8 +79,7 @@ impl Feed {
             self.counts.own_dropped += u64::from(room.is_none());
         } else if bytes.len() < PIECE {
             wire::put(&item, self.tape.writer());
-            // A tape that doubled would take twice what a paused reader has missed.
-            if self.tape.len() as u64 > SPARED {
+            if self.tape.len() > RUN_LEN {
                 self.seal();
             }
         } else {
@@ -131,21 +132,22 @@ impl Feed {
 
     /// Gives back the memory that it no longer needs, and counts its share of the rest.
     pub fn shrink(&mut self) -> usize {
+        if self.tape.len() > RUN_LEN_MIN {
+            self.seal();
+        }
         self.runs.shrink_to(2 * self.runs.len());
-        self.tape.shrink();
-        self.bytes_held()
+        self.tape.shrink() + self.bytes_in_runs()
     }
 
-    /// Whether it may be dropped for memory.
-    pub fn is_long(&self) -> bool {
-        self.end() - self.start > SPARED
+    pub fn is_longer_than(&self, len: usize) -> bool {
+        self.end() - self.start > len as u64
     }
 
     pub fn bytes_owed(&self) -> usize {
-        if self.is_long() { self.bytes_held() } else { 0 }
+        self.tape.len() + self.bytes_in_runs()
     }
 
-    fn bytes_held(&self) -> usize {
-        self.tape.bytes_held() + self.runs.iter().map(|(_, run)| run.capacity() / Arc::strong_count(run)).sum::<usize>()
+    fn bytes_in_runs(&self) -> usize {
+        self.runs.iter().map(|(_, run)| run.capacity() / Arc::strong_count(run)).sum()
     }
 }

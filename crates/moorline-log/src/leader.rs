@@ -146,15 +146,18 @@ impl Leader {
             if owes_floors {
                 self.tell_floor(source, feed.floor(), cx);
             }
-            let patience = match feed.is_long() {
+            let patience = match feed.is_longer_than(cx.ages.len_spared()) {
                 _ if cx.roster.has_ended(source) => 0,
                 false => PATIENCE_MAX,
                 true => patience,
             };
-            if let Some((count, _)) =
-                gateway.mark.take_if(|(count, at)| *count <= feed.floor() || *at + patience < cx.now)
-            {
+            gateway.mark.take_if(|(count, _)| *count <= feed.floor());
+            if let Some((count, _)) = gateway.mark.take_if(|(_, at)| *at + patience < cx.now) {
                 self.trim(source, feed, count, cx);
+                // Any gap ends its reader's turns, so the rest would be kept for nobody.
+                if gateway.reader.as_ref().is_none_or(|reader| reader.has_gap(feed)) {
+                    self.trim(source, feed, feed.count(), cx);
+                }
             }
             if feed.start() < feed.end() {
                 gateway.mark.get_or_insert((feed.count(), cx.now));

@@ -182,7 +182,10 @@ impl<R: Room> Machine<R> {
 
     /// Gives back the memory that it no longer needs, and counts the rest.
     pub fn shrink(&mut self) -> usize {
-        if self.rooms.capacity() > 4 * self.rooms.len() + 4 {
+        if self.rooms.is_empty() {
+            self.rooms.shrink_to_fit();
+            self.gateways.shrink_to_fit();
+        } else if self.rooms.capacity() > 4 * self.rooms.len() + 4 {
             self.rooms.shrink_to(2 * self.rooms.len());
         }
         let gateways = self.gateways.values_mut().map(|it| it.feed.shrink() + it.intake.partial.capacity());

@@ -31,6 +31,10 @@ impl Reader {
         self.sent == Some(feed.end())
     }
 
+    pub fn has_gap(&self, feed: &Feed) -> bool {
+        self.sent < Some(feed.start())
+    }
+
     pub fn holds_back(&self, feed: &Feed, now: Micros) -> bool {
         self.sent.is_some_and(|sent| feed.end() - sent >= BEHIND_MAX) && now < self.sent_at + LATE_AFTER
     }

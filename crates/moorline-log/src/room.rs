@@ -16,6 +16,14 @@ pub struct Ages {
     pub owed: Millis,
 }
 
+impl Ages {
+    /// A feed or a held history this short is kept past its age, since that costs little and saves its members a reset.
+    /// But many such can fill the budget. So once memory allows under 2 s, this falls too.
+    pub fn len_spared(self) -> usize {
+        (256 << 10) * self.owed.min(2000) as usize / 2000
+    }
+}
+
 /// The two kinds have separate names, so that a raw group's bytes never reach a room of players.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RoomId {

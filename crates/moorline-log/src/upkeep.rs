@@ -16,13 +16,15 @@ const RECENT: Millis = 5000;
 
 pub(crate) const PATIENCE_MAX: Micros = 60 * CYCLE;
 const PATIENCE_MIN: Micros = 2 * CYCLE;
+/// A node may always owe this much. Dropping it would free little, and reset raw members.
+const OWED_MIN: usize = 64 << 10;
 
 /// A node's memory, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Memory {
     /// Its rooms, queues, logs, feeds and links, beyond what each shard keeps however little is said. Nothing could free that.
     pub all: usize,
-    /// The part of that which somebody waits for: long feeds, and history that is held for a move.
+    /// The part of that which somebody waits for: feeds, and history that is held for a move.
     pub owed: usize,
 }
 
@@ -33,7 +35,7 @@ pub struct Budget {
     pub old: usize,
     /// Any history that is not owed, by the same.
     pub recent: usize,
-    /// What is owed, down to feeds that are 2 s behind, by [`Memory::owed`].
+    /// What is owed, down to feeds that are 2 s behind, by [`Memory::owed`]. It counts as at least 64 KiB.
     pub owed: usize,
 }
 
@@ -53,8 +55,8 @@ struct Ration {
 impl Ration {
     const AMPLE: Self = Self { age_max: AGE_MAX, is_short: false };
 
-    fn review(&mut self, is_short: bool, passed: Millis) {
-        let age_max = if is_short { self.age_max * 3 / 4 } else { AGE_MAX.min(self.age_max + passed) };
+    fn review(&mut self, is_short: bool, quarters_kept: u64, passed: Millis) {
+        let age_max = if is_short { self.age_max * quarters_kept / 4 } else { AGE_MAX.min(self.age_max + passed) };
         *self = Self { age_max, is_short };
     }
 
@@ -87,8 +89,9 @@ impl Upkeep {
         let passed = (now / TICK).saturating_sub(std::mem::replace(&mut self.ticks, now / TICK));
         if passed > 0 {
             let budget = if self.spare.age_max > RECENT { self.budget.old } else { self.budget.recent };
-            self.spare.review(held.all > budget, passed * TICK / 1000);
-            self.owed.review(held.owed > self.budget.owed, passed * TICK / 1000);
+            self.spare.review(held.all > budget, 3, passed * TICK / 1000);
+            // Nothing is left to yield after what is owed, so its age must fall before that has grown much more.
+            self.owed.review(held.owed > self.budget.owed.max(OWED_MIN), 2, passed * TICK / 1000);
         }
         let (count, hurries) = (shards as u64, (self.spare.is_short || self.owed.is_short) && passed > 0);
         let turns = count + now / CYCLE * count + now % CYCLE * count / CYCLE;

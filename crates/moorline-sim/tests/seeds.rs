@@ -70,11 +70,14 @@ fn so_is_one_in_another_such_crowd() {
     run_crowd(842961284003).violation.inspect(|violation| panic!("{violation}"));
 }
 
-/// One gateway of six keeps 268 KB, and the others under 100. It is not traced.
+/// A gateway with a copy of every shard kept the spare places of all their tables.
 #[test]
-#[should_panic(expected = "empty logs hold")]
 fn logs_with_no_room_keep_only_small_tables() {
-    run_groups(Mode::Mixed, 11931140900098).violation.inspect(|violation| panic!("{violation}"));
+    for (mode, seed) in
+        [(Mode::Mixed, 11931140900098), (Mode::OneFault, 179959490000062), (Mode::TwoFaults, 179959490000995)]
+    {
+        run_groups(mode, seed).violation.inspect(|violation| panic!("{violation}"));
+    }
 }
 
 #[test]

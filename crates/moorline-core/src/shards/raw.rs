@@ -21,12 +21,12 @@ pub(super) fn split_author(entry: &[u8]) -> (u64, &[u8]) {
 
 impl Stripe {
     /// A seat that is fed joins from `start`.
-    pub(super) fn add_raw(&mut self, group: &Group, seat: Seat, start: Start) -> SeatIndex {
-        let member = self.rooms.unique().to_le_bytes();
+    pub(super) fn add_raw(&mut self, group: &Group, mut seat: Seat, start: Start) -> SeatIndex {
+        let (member, instance) = (self.rooms.unique().to_le_bytes(), seat.as_raw().author);
         let join = seat.is_fed().then_some(Join {
             turn: 0,
             member: &member,
-            instance: 0,
+            instance,
             attempt: 0,
             is_first: true,
             start,

@@ -386,12 +386,12 @@ impl Stripe {
 
     /// The member is about to move. Returns false if this gateway may be so far behind that its position has left the history.
     pub fn hold_history(&mut self, index: SeatIndex) -> bool {
-        let room = self.seat(index).room;
+        let (room, author) = (self.seat(index).room, self.seat(index).as_raw().author);
         if self.rooms.shard(room).catching_up > 0 {
             return false;
         }
         // Nothing waits for its answer.
-        self.node.submit(room, self.rooms.next_token, |out| Command::Hold.encode(out));
+        self.node.submit(room, self.rooms.next_token, |out| Command::Hold(author).encode(out));
         self.rooms.next_token += 1;
         true
     }

@@ -35,7 +35,7 @@ pub struct Join<'a> {
     /// A room has one seat for each name: a player's, from the login, or a raw member's unique ID.
     #[serde(with = "serde_bytes")]
     pub member: &'a [u8],
-    /// Tells a player's devices, and runs of its app, apart.
+    /// Tells a player's devices, and runs of its app, apart. A raw member keeps its own when it moves.
     pub instance: u64,
     /// Grows with each of the instance's joins, so that a late one cannot fence a newer one.
     pub attempt: u64,
@@ -93,8 +93,9 @@ pub enum Command<'a> {
     Gone(Source),
     /// Ends the graces and the seats that are due. The leader sends it.
     Tick,
-    /// A member is moving, so the history that it will ask for is kept for a minute, as far as memory allows.
-    Hold,
+    /// The raw member with that [`Join::instance`] is moving. History is kept until it has joined from a position, for at
+    /// most a minute, and as far as memory allows.
+    Hold(u64),
     /// How far behind this gateway's members are. It must be repeated within a second.
     Lag(Lag),
 }

@@ -32,6 +32,9 @@ impl Ledger {
             return cx.end((source, join.turn), end);
         }
 
+        if self.is_group && matches!(join.start, Start::After(_)) {
+            self.holds.note_join(join.instance, source, cx.now);
+        }
         let is_new = join.is_first || !is_same;
         let at = found.unwrap_or_else(|| self.seats.add(Seat::vacant(join.member)));
         self.seats.get_mut(at).attempt = join.attempt;

@@ -6,12 +6,13 @@
 //! A room has one *seat* for each member, which outlives streams and gateways. A *turn* is one stay in a seat. Each join
 //! fences the turn before it, so the count of messages in its answer is final, and the member knows what to send again.
 //!
-//! Only history and lags differ between copies, since each trims its own. That can turn a replay into a gap, or let a
+//! Only history, holds and lags differ between copies, since each trims its own. That can turn a replay into a gap, or let a
 //! publisher go on early, and changes nothing else.
 
 mod command;
 mod event;
 mod history;
+mod holds;
 mod joining;
 mod lags;
 mod rules;
@@ -29,6 +30,7 @@ pub use saved::Histories;
 use crate::wire::put as encode;
 use crate::{Ages, Effects, Millis, Room, RoomId, Source, Step, mix};
 use history::History;
+use holds::{HOLD_TIME, Holds};
 use lags::Lags;
 use rules::Context;
 use seats::{Name, Seats};
@@ -44,8 +46,6 @@ pub const GROUP_SEAT_TIME: Millis = 10_000;
 const PLAYER_PATIENCE: Millis = 10_000;
 /// A raw member cannot resume, so it keeps its turn for as long as a phone waits for a paused gateway by default.
 const GROUP_PATIENCE: Millis = 30_000;
-/// How long a `Hold` keeps a room's history, which is longer than a connection outlives a move with no answer.
-const HOLD_TIME: Millis = 60_000;
 
 /// What a room keeps however short memory is: all of its last moment, and a little for longer.
 struct Spared {
@@ -56,7 +56,7 @@ struct Spared {
 
 /// For a move whose `Hold` is on its way, and for one whose join is.
 const SPARED: Spared = Spared { all_time: 200, time: 1000, len: 16 << 10 };
-const SPARED_WHILE_HELD: Spared = Spared { all_time: 1000, time: 10_000, len: 256 << 10 };
+const SPARED_WHILE_HELD: Spared = Spared { all_time: 1000, time: 10_000, ..SPARED };
 
 /// One room's state. It is forgotten with its last seat.
 #[derive(Clone, Debug)]
@@ -69,8 +69,7 @@ pub struct Ledger {
     present: BTreeSet<Name>,
     history: History,
     lags: Lags,
-    /// Until then no history is dropped for its age.
-    held_until: Millis,
+    holds: Holds,
     /// A successor has been given the history up to this index.
     copied_ahead: Cell<u64>,
 }
@@ -89,7 +88,7 @@ impl Room for Ledger {
             present: BTreeSet::new(),
             history: History::default(),
             lags: Lags::default(),
-            held_until: 0,
+            holds: Holds::default(),
             copied_ahead: Cell::new(0),
         }
     }
@@ -114,15 +113,17 @@ impl Room for Ledger {
     }
 
     fn trim(&mut self, now: Millis, ages: Ages, limits: &HistoryLimits) -> usize {
-        let is_held = now < self.held_until;
+        self.holds.forget_lapsed(now);
+        let is_held = self.holds.until().is_some();
         let (time_min, spared, age_max) = match is_held {
             true => (limits.time_min + HOLD_TIME, SPARED_WHILE_HELD, ages.owed),
             false => (limits.time_min, SPARED, ages.spare),
         };
+        let len_spared = if is_held { spared.len.max(ages.len_spared()) } else { spared.len };
         let time_max = if self.is_group { time_min } else { limits.time_max.max(time_min) };
         self.history.drop_while(|last_at, len| {
             let age = now.saturating_sub(last_at);
-            let must_yield = age >= age_max.max(spared.all_time) && (age >= spared.time || len > spared.len);
+            let must_yield = age >= age_max.max(spared.all_time) && (age >= spared.time || len > len_spared);
             must_yield || age >= time_max || age >= time_min && len > limits.long_len_max
         });
         if is_held { self.history.footprint() } else { 0 }
@@ -133,7 +134,8 @@ impl Room for Ledger {
     }
 
     fn bytes_held(&self) -> usize {
-        self.seats.footprint() + self.present.len() * 2 * size_of::<Name>() + self.history.footprint()
+        let present = self.present.len() * 2 * size_of::<Name>();
+        self.seats.footprint() + present + self.holds.footprint() + self.history.footprint()
     }
 
     fn save(&self, out: &mut Vec<u8>) {

@@ -2,7 +2,7 @@
 
 use super::history::{Kind, Record};
 use super::seats::State;
-use super::{Command, End, Entry, Event, GROUP_SEAT_TIME, HOLD_TIME, Lag, Ledger, PLAYER_SEAT_TIME, Turn, encode};
+use super::{Command, End, Entry, Event, GROUP_SEAT_TIME, Lag, Ledger, PLAYER_SEAT_TIME, Turn, encode};
 use crate::{Effects, Millis, Source};
 
 /// What a room is lent for one command.
@@ -40,7 +40,7 @@ impl Ledger {
             },
             Command::Kick(member) => self.dismiss(self.seats.of_member(member), End::Kicked, cx),
             Command::Close => self.dismiss(0..self.seats.all().len(), End::Closed, cx),
-            Command::Hold => self.held_until = cx.now + HOLD_TIME,
+            Command::Hold(instance) => self.holds.note_hold(instance, source, cx.now),
             Command::Lag(lag) => self.note_lag(source, lag, cx),
             Command::Mark | Command::Gone(_) | Command::Tick => {}
         }

@@ -25,12 +25,12 @@ struct Saved<'a> {
 }
 
 pub(super) fn write(ledger: &Ledger, out: &mut Vec<u8>) {
-    let &Ledger { log, is_group, last_seat, ref seats, present: _, lags: _, ref history, held_until, ref copied_ahead } =
+    let &Ledger { log, is_group, last_seat, ref seats, present: _, lags: _, ref history, ref holds, ref copied_ahead } =
         ledger;
     let (from, head) = (history.oldest().max(copied_ahead.get()), history.head());
     let history_start = history.copy(from, from, out);
     out.push(VERSION);
-    let (seats, due) = (seats.all().into(), seats.due());
+    let (seats, due, held_until) = (seats.all().into(), seats.due(), holds.until().unwrap_or(0));
     encode(&Saved { log, is_group, last_seat, seats, due, held_until, history_start, head }, out);
     history.copy(from, head, out);
 }
@@ -49,7 +49,7 @@ pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
         present,
         history,
         lags: super::Lags::default(),
-        held_until,
+        holds: super::Holds::restore(held_until),
         copied_ahead: 0.into(),
     })
 }

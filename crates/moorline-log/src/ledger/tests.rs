@@ -303,11 +303,13 @@ fn history_is_packed_and_lasts_from_ten_seconds_to_two_minutes() {
     assert!(matches!(kept(RoomId::Group(1), 20), (10..=15, _)));
 }
 
+const MOVER: u64 = 77;
+
 #[test]
 fn a_raw_group_keeps_its_history_for_a_member_that_is_moving() {
     let mut bench = Bench::new(RoomId::Group(7));
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
-    bench.run(A, Command::Hold);
+    bench.run(A, Command::Hold(MOVER));
     bench.run(A, Command::Detach(1));
     bench.run(A, Command::Post(b"meanwhile"));
     bench.pass(Millis::from(GRACE) - 1, None);
@@ -328,7 +330,7 @@ fn a_move_finds_its_history_however_short_memory_is() {
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
     bench.run(B, Command::Post(b"ahead of the hold"));
     trim_after(&mut bench, 100);
-    bench.run(A, Command::Hold);
+    bench.run(A, Command::Hold(MOVER));
     trim_after(&mut bench, 5000);
     bench.run(B, Command::Join(Join { is_announced: false, is_first: true, ..bench.again(2, "b", 0) }));
     assert_eq!(bench.take(B), ["welcome 2: seat 2 count 0 at 0 [ahead of the hold]"]);
@@ -338,7 +340,7 @@ fn a_move_finds_its_history_however_short_memory_is() {
 fn so_does_a_quick_move_in_a_loud_room() {
     let mut bench = Bench::new(RoomId::Group(7));
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
-    for (command, time) in [(Command::Mark, 100), (Command::Hold, 800)] {
+    for (command, time) in [(Command::Mark, 100), (Command::Hold(MOVER), 800)] {
         bench.run(A, command);
         (0..40).for_each(|_| bench.run(B, Command::Post(&[b'.'; 8000])));
         bench.step.now += time;
@@ -349,13 +351,38 @@ fn so_does_a_quick_move_in_a_loud_room() {
     assert!(bench.ledger.history.footprint() <= bench.limits.long_len_max);
 }
 
+#[test]
+fn history_is_owed_only_until_every_mover_has_joined() {
+    let (hold, join) = (|source, instance| (source, instance, false), |target, instance| (target, instance, true));
+    for (steps, is_owed) in [
+        (&[hold(A, 1)][..], true),
+        (&[hold(A, 1), join(B, 1)], false),
+        (&[join(B, 1), hold(A, 1)], false),
+        (&[hold(A, 1), hold(A, 1), join(B, 1)], false),
+        (&[hold(A, 1), hold(A, 2), join(B, 1)], true),
+        (&[hold(A, 2), join(B, 1)], true),
+        // A refused move is tried again, and one whose source died before its `Hold` left is followed by another.
+        (&[join(B, 1), hold(A, 1), hold(A, 1)], true),
+        (&[join(B, 1), hold(B, 1)], true),
+    ] {
+        let mut bench = Bench::new(RoomId::Group(7));
+        bench.run(A, Command::Join(first(1, "a")));
+        for &(source, instance, is_join) in steps {
+            let join = Join { instance, is_first: true, ..bench.again(2, "b", 0) };
+            bench.run(source, if is_join { Command::Join(join) } else { Command::Hold(instance) });
+        }
+        assert_eq!(bench.ledger.trim(bench.step.now, SPENT, &bench.limits) > 0, is_owed, "{steps:?}");
+        assert_eq!(bench.ledger.trim(bench.step.now + HOLD_TIME, SPENT, &bench.limits), 0);
+    }
+}
+
 /// A copy must bound its memory, and cannot know that the mover's target is only slow.
 #[test]
 #[should_panic(expected = "the mover has a gap")]
 fn known_issue_a_slow_move_in_a_loud_room_loses_its_place() {
     let mut bench = Bench::new(RoomId::Group(7));
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
-    bench.run(A, Command::Hold);
+    bench.run(A, Command::Hold(MOVER));
     (0..600).for_each(|_| bench.run(B, Command::Post(&[b'.'; 8000])));
     assert_eq!(bench.ledger.history.oldest(), 0, "the mover has a gap");
 }

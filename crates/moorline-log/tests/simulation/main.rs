@@ -61,8 +61,8 @@ fn sweep(name: &str, seeds: Range<u64>) {
 }
 
 macro_rules! sweeps {
-    ($($(#[$attribute:meta])* $name:ident: $seeds:expr,)*) => {
-        $(#[test] $(#[$attribute])* fn $name() { sweep(stringify!($name), $seeds) })*
+    ($($name:ident: $seeds:expr,)*) => {
+        $(#[test] fn $name() { sweep(stringify!($name), $seeds) })*
     };
 }
 
@@ -78,7 +78,6 @@ zone: 0..10,
 pair: 0..10,
     power: 0..10,
     chaos: 0..20,
-    #[ignore = "takes long, with 100 gateways"]
     large: 0..1,
 }
 

@@ -160,9 +160,7 @@ fn a_member_moves_over_a_slow_link_while_the_leader_is_short_of_memory() {
     assert_eq!(endings[1], None, "it has lost its place");
 }
 
-/// A known issue: a `Hold` lasts a minute, though its move has ended, and spares 256 KiB of each room whatever the budget.
 #[test]
-#[should_panic(expected = "the history of ended moves has passed the budget")]
 fn moves_that_have_ended_leave_the_copies_within_their_budget() {
     const BUDGET: u64 = 4 << 20;
     const ROOMS: u64 = 30;
@@ -188,12 +186,11 @@ fn moves_that_have_ended_leave_the_copies_within_their_budget() {
         peak
     });
     assert!(peaks[0] < BUDGET * 3 / 4, "{peaks:?}");
-    assert!(peaks[1] < BUDGET, "the history of ended moves has passed the budget: {peaks:?}");
+    assert!(peaks[1] < BUDGET * 3 / 4, "the history of ended moves has passed the budget: {peaks:?}");
 }
 
-/// A known issue: a feed of 64 KiB is never dropped for memory, and a silent gateway has one in every shard.
+/// A silent gateway has a short feed in every shard.
 #[test]
-#[should_panic(expected = "its players would be refused")]
 fn what_a_dead_gateway_has_missed_leaves_room_for_its_players() {
     const BUDGET: u64 = 4 << 20;
     const ROOMS: u64 = 120;
@@ -206,15 +203,15 @@ fn what_a_dead_gateway_has_missed_leaves_room_for_its_players() {
         if dies {
             stage.site.kill(stage.gateways[1]);
         }
-        let mut least = u64::MAX;
+        let mut most = 0;
         for tick in 0..100 {
             (0..ROOMS).for_each(|room| stage.endpoint(0).cluster_group(room).publish(&[b'.'; 300]).unwrap());
             stage.run(100 * MS);
             if tick >= 80 {
-                least = least.min(stage.endpoint(0).total(Metric::HeldBytes));
+                most = most.max(stage.endpoint(0).total(Metric::HeldBytes));
             }
         }
-        least
+        most
     });
     assert!(held[0] < BUDGET * 3 / 4, "{held:?}");
     assert!(held[1] < BUDGET * 3 / 4, "its players would be refused: {held:?}");

@@ -87,10 +87,11 @@ impl Stripe {
         let budget = endpoint.config().memory_budget as usize;
         let old = if endpoint.is_under_pressure() { budget / 16 } else { budget / 4 };
         let rest = (endpoint.held() as usize).saturating_sub(others.all + held.all);
-        let needed = (budget.saturating_sub(rest) / 2).max(old);
+        let unowed = (others.all + held.all).saturating_sub(others.owed + held.owed);
+        let [recent, owed] = [rest, rest + unowed].map(|taken| (budget.saturating_sub(taken) / 2).max(old));
         // A busy node may have what the others leave.
         let share = |of: usize, others: usize| of.saturating_sub(others).max(of / STRIPES);
-        let (recent, owed) = (share(needed, others.all), share(needed, others.owed));
+        let (recent, owed) = (share(recent, others.all), share(owed, others.owed));
         self.node.set_budget(Budget { old: share(old, others.all), recent, owed });
         self.rooms.figures.unconfirmed = self.rooms.unconfirmed as u64;
     }
