@@ -83,6 +83,11 @@ Each of a gateway's 16 nodes may always owe 64 KiB, which is the only floor left
 **Empty logs.** About one seed in 2,000 ended with over 256 KiB in logs that had no room. Nothing leaked. A gateway had a copy of all 64 shards, and each kept a table for three rooms, 1,008 bytes, and for seven gateways, 1,680.
 A shard with no room now fits both tables to their contents. Freeing the first alone took one such gateway from 264 KB to 202.
 
+**The second reader's verdict, by reading: no schedule gives a silent gap, and the two tests of the budget are stricter.** It tried a `Hold` and a join in each order over three gateways, a record that is taken back, and a new leader with no reader yet.
+One schedule broke the manual, which said that a short feed goes only if dropping the long ones is not enough. A loud shard fills what may be owed within a second of a pause. No feed goes before 2 s, and by then the floor has fallen to nothing,
+so a quiet shard's few bytes on that node go in the same tick, and its raw members get code 3. The manual now says so. Holding the floor until a long feed has gone would cure it, and was not built.
+The three seeds of the empty logs play differently since moves have changed, so they may no longer reach that case. Every seed still checks the bound.
+
 ## A flood
 
 48 publishers in 16 rooms flood beside a paused copy, on a budget of 4 MiB. Each row is one simulated run. The fourth and fifth also count links.
