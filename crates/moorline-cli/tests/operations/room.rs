@@ -3,7 +3,7 @@
 use crate::site::{Gateway, PATIENCE, Site};
 use moorline::{Bytes, Server, ServerTls};
 use moorline_rooms::{Reply, RoomHandler, Rooms, Terms};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, ChildStdin};
 use std::sync::mpsc::{Receiver, channel};
@@ -107,6 +107,21 @@ fn a_line_that_is_not_confirmed_fails_the_command_and_costs_no_other() {
     let _tablet = Player::enter(&site, "Bo", &[&gateway]);
     let (status, log) = bo.finish();
     assert!(status == Some(1) && log.contains("joined the room from elsewhere"), "{log}");
+}
+
+#[test]
+fn a_player_that_is_stopped_before_the_room_has_answered_its_leave_fails() {
+    let site = Site::new();
+    let gateway = site.gateway("");
+    let mut ada = Player::enter(&site, "Ada", &[&gateway]);
+    gateway.signal(Signal::KILL);
+    // The first signal has it leave, and the next ends its wait.
+    while ada.child.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(100));
+        kill_process(Pid::from_child(&ada.child), Signal::TERM).unwrap();
+    }
+    let (status, log) = ada.finish();
+    assert!(status == Some(1) && log.contains("messages may have been missed"), "{log}");
 }
 
 #[test]
