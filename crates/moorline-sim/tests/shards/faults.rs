@@ -330,11 +330,22 @@ fn a_fixed_set_of_seeds_of_each_mode_keeps_every_rule() {
     assert_eq!(seeds.into_par_iter().filter_map(failure).collect::<Vec<_>>(), []);
 }
 
-/// The links lose one packet in 100 on round trips of up to 40 ms, so they carry little more than the rooms say.
+/// The links lose one packet in 100 on round trips of 40 ms, so they carry little more than the room says.
 #[test]
 #[should_panic(expected = "cannot leave")]
 fn a_gateway_hands_loud_rooms_over_within_five_seconds_on_lossy_links() {
-    run_groups(Mode::Mixed, 179_959_500_000_462).violation.inspect(|violation| panic!("{violation}"));
+    let (mut scene, copies, _) = busy_room(6);
+    scene.record().plan.bursts = 0.02;
+    scene.run_for(10 * SECOND).unwrap();
+    let wires = scene.gateways.iter().flat_map(|&from| scene.gateways.iter().map(move |&to| (from, to)));
+    scene.site.wires.borrow_mut().faults.extend(wires.map(|wire| (wire, Some(20 * MS))));
+    scene.site.wires.borrow_mut().loss = 0.01;
+    scene.site.cluster(copies[0]).hand_over_logs();
+    let has_left = |scene: &Scene| scene.site.cluster(copies[0]).has_handed_over_logs();
+    let is_in_time = scene.run_until(5 * SECOND, has_left).unwrap();
+    scene.site.wires.borrow_mut().loss = 0.0;
+    assert!(scene.run_until(60 * SECOND, has_left).unwrap(), "it stays although the links are mended");
+    assert!(is_in_time, "it cannot leave");
 }
 
 fn outcome(publisher: &mut Publisher) -> Poll<Result<(), SendError>> {
