@@ -38,6 +38,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-44 | Once the application has left a budget's worth unread … | `senders_wait_before_any_unread_byte_goes_for_memory`. [Why it is a limit](places-and-backlogs.md#bytes-that-the-application-leaves). |
 | known-41 | If `connections_per_worker_max` is raised, and 125,000 phones of one … | `a_mass_move_stalls_no_stream_on_a_worker_whose_limit_was_raised` |
 | crowd-100795 | When many phones change network at once, a full … | `a_message_that_a_full_socket_drops_in_a_mass_move_is_answered_within_three_seconds`, `so_is_one_in_another_such_crowd` |
+|  | While memory is short, a receive rate can stall … | `every_stream_moves_under_a_receive_rate_while_memory_is_short` |
 | known-42 | On an overloaded worker, members of loud, large rooms … | Case `halls` |
 | copies-1, 2 | Rooms can wait over 10 s while the links … | `known_issue_saturated_links_make_long_waits`, `known_issue_stalls_in_turn_add_up` |
 | known-19 | No more than 100 gateways have run. Dozens of … | **None.** [0.2.0's runs](replacements-traced.md#400-gateways-again). |
@@ -56,6 +57,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-18 | If a phone's networks keep failing just after they … | `networks_that_go_just_as_they_answer_do_not_use_up_the_clients_ids` |
 | dials-11 | A phone that has changed address, and whose UDP … | `and_on_a_longer_path` |
 | known-43 | If a NAT changes a phone's port every round … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
+|  | If its peer has gone, an aborted connection keeps … | `an_aborted_connection_is_freed_once_its_peer_must_have_timed_out` |
 | rooms-8 | While a long message crosses, it holds up the … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
 | known-20 | A gateway that dies while connections move to it … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |
 |  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`, `known_issue_it_misses_a_part_of_a_loud_one`. [Why](memory-of-the-logs.md). |

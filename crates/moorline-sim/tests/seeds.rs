@@ -80,6 +80,20 @@ fn logs_with_no_room_keep_only_small_tables() {
     }
 }
 
+/// The receiver refuses packets, so the sender's window shrinks to two, and its other streams' repairs fill those.
+#[test]
+#[should_panic(expected = "P5 progress")]
+fn every_stream_moves_under_a_receive_rate_while_memory_is_short() {
+    run_and_pass([6757, 11060, 16910, 23085].map(|seed| 179_959_600_000_000 + seed).into());
+}
+
+/// Its `close_timeout` is over two hours, and its idle timeout 4 s.
+#[test]
+#[should_panic(expected = "P5 leak")]
+fn an_aborted_connection_is_freed_once_its_peer_must_have_timed_out() {
+    run_and_pass(vec![179_959_600_001_130]);
+}
+
 #[test]
 fn crowds_of_each_kind_keep_the_bounds_on_overload() {
     let reports: Vec<_> = (0..12).into_par_iter().map(run_crowd).collect();
