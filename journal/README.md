@@ -13,7 +13,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Any network | [Routes](routes.md), [dialling a name](dialling-a-name.md), [the ferry](ferry.md), [its cost](ferry-cost.md), [a player's address](ferry-address.md), [why a player lags](why-a-player-lags.md) |
 | Overload | [A heavy sender's backlog](backlogs.md), [a player's rate](receive-rate.md), [newcomers in a surge](newcomers.md), [a restart's rush](restart-rush.md), [one eviction score](one-score.md) |
 | CPU | [The baseline](baseline.md), [a message](cost-of-a-message.md), [where a backlog waits](where-the-backlog-waits.md), [a byte of bulk](cost-of-a-byte.md), [a handshake](handshake-cost.md), [socket calls](socket-edge.md), [AF_XDP](af-xdp.md), [choosing it by default](choosing-the-datapath.md), [the tail](the-tail.md), [our own time](our-own-time.md), [packet keys](packet-keys.md), [a packet's way](way-of-a-packet.md), [the streams](streams-hot-path.md), [the loop](cost-of-the-loop.md), [fan-out](fan-out.md), [ciphers](ciphers.md), [receiving past UDP](receiving-past-udp.md), [handshakes together](handshakes-together.md), [the handles](handles-speed.md), [their tail](handles-tail.md), [their downloads](downloads-on-the-handles.md), [the flat record](flat-record.md), [outside the connection](outside-the-connection.md), [clean paths](clean-paths.md), [the handles' memory](handles-memory.md), [their overlap](handles-overlap.md), [short backlogs](short-backlogs.md), [slow spells](slow-spells.md), [training a cluster](training-a-cluster.md) |
-| Measurements | [0.2.1's figures](figures-of-0.2.1.md), [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [what the cures since 0.2.0 cost](cost-of-the-bug-round.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
+| Measurements | [0.3.0's figures](figures-of-0.3.0.md), [0.2.1's figures](figures-of-0.2.1.md), [0.2.0's speed](speed-of-0.2.0.md), [0.1.0's figures](figures-of-0.1.0.md), [what the fixes of lost data cost](cost-of-0.2.0.md), [what the cures since 0.2.0 cost](cost-of-the-bug-round.md), [varied mixes](mixes.md), [capacity](capacity.md), [figures of earlier code](earlier-figures.md) |
 | The manual | [A newcomer's trial, and its size](newcomers-trial.md) |
 | Starting points | [The prototypes](prototypes.md), [the changes before 0.1.0](changes-before-0.1.0.md) |
 | The loop | [One loop, and its sockets](one-loop.md), [one scheduler](scheduler.md), [our own lateness](our-own-lateness.md), [allowances that fit](allowances.md), [paced turns](bugs/K24-K26-K27-stalls-past-capacity.md), [a connection in parts](connection-parts.md), [how 0.1.0 shares](shares-in-0.1.0.md) |
