@@ -119,6 +119,18 @@ The planner allows a gateway 64 recruits at once. That was one in 32 of 2,048 sh
 
 That shows nothing, and with 2,048 shards the same seconds had 200 to 600 ms too. It also ends the panic of `known_issue_saturated_links_make_long_waits` at its seed. Next, time it on a quiet machine, and then pace by bytes the snapshots of shards that have three copies.
 
+**The simulator shows the same cause, with no phone and no move.** Six gateways of one worker have 2,000 rooms, and one evacuates. The others post to rooms every 5 ms. These are single runs, with a gateway's costs for packets and bytes, and none for restoring a room.
+
+| logs on each gateway | zones | work takes | recruits on one gateway | a post's worst wait, ms |
+|---|---|---|---|---|
+| 23 MB | 3 | three times as long, as with a third of a core free | 32 | 120 |
+| 23 MB | 3 | as long | 32 | 50 |
+| 23 MB | 1 | three times as long | 7 | 45 |
+| 1 MB | 3 | three times as long | not seen | under 5 |
+
+The wait lasts only while snapshots flow, and follows the bytes that one gateway takes in. It is a copy of other shards too, whose entries share its links. So changes of leader and the plan cost nothing that shows.
+No cure is small. Fewer recruits at once cost Raft commits for each wave, which slow disks would multiply. A window for snapshots needs a new frame, and must grow with the round trip. Neither was built.
+
 ## Left as it was
 
 - **One stalled shard still holds up all of a gateway's moves.** A mover may next publish in any group, and must not pass what its source had accepted there. To hold it up only for that shard, the target would have to wait for the source's word, which [was rejected](moves-behind-a-barrier.md#the-options).

@@ -128,6 +128,9 @@ Slow links add to the 250 ms, up to a quarter of the idle timeout, as for the ba
 The first move after a quiet spell begins up to 50 ms later, while its phone is served. Nothing moves to a target that the plan has `Silent`.
 
 - **A target that had just returned cost 64 records their whole hold.** The one renewal after their seal had it `Silent`, and nothing asked for another. A held record now asks again.
+- **The hold let a move's claim pass its record, and 5 seeds of 1,000 then reset a live connection.** My own 100 had passed. A source tells a restarted issuer that the connection is on its way there. The arrival had the same count of moves, so it was taken for old news,
+  and a search found the name nowhere. An arrival now wins that tie. The barrier had allowed the same, but seldom held a record.
+- **A record that was taken back was in no list for a moment**, in which a search on another partition could miss it. Its names are now noted under the same lock. This was found by reading, and no test reaches it.
 - **Most of the 28 tests had a majority.** They ran the world without the simulated control, to stop at the instant of a move. So did the seeds' fault in mid-move. `Site::run_to_release` runs both, and stops once the record is on its link.
 - **The shards' scenes pause or slow one gateway that leads both the room and Raft.** A move would then wait with or without its barrier, so there the simulated control renews at once.
 

@@ -385,6 +385,11 @@ fn a_retry_token_is_good_at_another_gateway() {
 }
 
 #[test]
+fn a_connection_that_returns_to_its_issuer_behind_the_claim_of_that_move_is_not_reset() {
+    assert_eq!(run_moves(179_959_700_000_154).violation, None);
+}
+
+#[test]
 fn a_fixed_set_of_seeds_keeps_every_rule_and_reaches_the_rare_events() {
     let seeds = Vec::from_iter(0..40);
     let reports: Vec<_> = seeds.par_iter().map(|&seed| run_moves(seed)).collect();

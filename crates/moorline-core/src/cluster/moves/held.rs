@@ -46,7 +46,7 @@ impl Ledger {
     /// Its target has refused nothing, so the connection leans as it did.
     pub fn take_withdrawn(&mut self, held: &Held) -> Option<Departure> {
         let mut departure = self.departures.awaited.remove(&(held.link.gateway(), held.number))?;
-        self.leanings.set(departure.reserved, std::mem::take(&mut departure.leaning));
+        self.note_return(&mut departure);
         Some(departure)
     }
 

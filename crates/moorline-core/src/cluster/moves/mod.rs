@@ -315,10 +315,17 @@ impl Ledger {
         let mut departure = self.departures.awaited.remove(&(link.gateway(), number))?;
         if !is_adopted {
             departure.leaning.note_refusal(link.gateway(), now);
-            self.leanings.set(departure.reserved, std::mem::take(&mut departure.leaning));
+            self.note_return(&mut departure);
             self.channel(link).into_iter().for_each(|channel| channel.refused_at = Some(now));
         }
         Some(departure)
+    }
+
+    /// Before the lock is given up, or a search on another partition could find its names nowhere.
+    fn note_return(&mut self, departure: &mut Departure) {
+        self.leanings.set(departure.reserved, std::mem::take(&mut departure.leaning));
+        let (record, here) = (departure.record(), Location::Here(departure.reserved));
+        record.names.iter().for_each(|old| self.places.note(old, here, record.moves + 1, departure.at));
     }
 
     fn inquiries(&mut self) -> impl Iterator<Item = &mut Inquiry> {

@@ -92,7 +92,9 @@ impl Places {
     pub(super) fn note(&mut self, old: &OldName, place: Location, moves: u64, now: Instant) {
         let mut entry = Entry { place, moves, due: now + old.left, forgotten_at: now + remembered_for(old.left) };
         if let Some(known) = self.entries.get(&old.name) {
-            if known.moves >= moves {
+            // The claim of a move to here may come ahead of its record, while that is held.
+            let wins_tie = matches!(place, Location::Here(_));
+            if known.moves > moves || known.moves == moves && !wins_tie {
                 return;
             }
             self.by_expiry.remove(&(known.forgotten_at, old.name));
