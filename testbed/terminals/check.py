@@ -1,0 +1,1 @@
+../resume/check.py
