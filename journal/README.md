@@ -20,7 +20,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | Memory | [The budget, and what a phone costs](memory.md), [a mass change of network](mass-move.md), [a light client](light-client.md), [shared tables, and what a peer can reach](strangers.md) |
 | Protocol | [ACKs and repeats](acks-and-repeats.md), [progress after an outage](progress.md), [congestion control](congestion.md), [moves, shedding and the MUSTs](conformance.md), [scarce IDs](scarce-ids.md), [a dead machine](failover.md), [resumption](resumption.md), [secrets and trust](secrets-and-trust.md), [restart hints](restart-hints.md), [disks](disks.md), [a stop during a reload](stop-during-a-reload.md), [senders with frames](senders-with-frames.md), [limits of paths](limits-of-paths.md) |
 | API | [Feeds, priorities and queues](feeds.md), [streams' turns](turns.md), [those of 0.1.0](turns-in-0.1.0.md), [broadcast groups](groups.md), [the async handles](async-handles.md), [take-over on the handles](take-over-on-handles.md), [beside quinn](beside-quinn.md), [a worker as a task](worker-as-a-task.md), [where a window starts](windows.md), [datagrams](datagrams.md), [the C interface](c-interface.md) |
-| Testing | [The checks of 0.2.0](checks-of-0.2.0.md), [the simulator](simulator.md), [starvation there](starvation-in-the-simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md), [a second reading](second-reading-of-0.2.0.md), [another](second-reading-overload.md) |
+| Testing | The checks of [0.2.0](checks-of-0.2.0.md) and [0.3.0](checks-of-0.3.0.md), [the simulator](simulator.md), [starvation there](starvation-in-the-simulator.md), [the release's faults](reviewed-faults.md), [models and fuzzing](model-checking-and-fuzzing.md), [simulated phones](phones.md), [interop](interop.md), [the audit](audit.md), [forty gateways](forty-gateways.md), [load runs of earlier code](earlier-load-runs.md), [deploys under faults](deploys-under-faults.md), [endings on real processes](endings-tested.md), tests that were changed [for 0.1.0](second-reading.md) and [for 0.2.0](second-reading-0.2.0.md), [a second reading](second-reading-of-0.2.0.md), [another](second-reading-overload.md) |
 | Finishing 0.2.0 | [The outside check](outside-check-of-0.2.0.md), [old bugs and fresh seeds](old-bugs-at-0.2.0.md), [the cluster on separate machines](cluster-on-machines.md), [one large gateway](one-large-gateway.md), [the published figures](figures-of-0.2.0.md), [a last look at speed](last-look-at-speed.md), [skimming](skimming.md), [upgrading from 0.1.0](upgrading-from-0.1.0.md), [words and hooks](words-and-hooks.md), [the last fixes' second reading](second-reading-of-the-last-fixes.md), [what being behind costs](cost-of-being-behind.md), [those measured again](last-figures-of-0.2.0.md) |
 | Mending 0.2.0 | [A second copy of each log](second-copy.md), [one cluster](one-cluster.md), [detours](detours.md), [one queue for a replica](one-queue-for-a-replica.md), [who is slow](slow-beside-a-real-member.md), [granted places](places-are-granted.md), [unanswered moves](unanswered-moves.md), [when a process may exit](when-a-process-may-exit.md), [calls in a take-over](calls-in-a-take-over.md), [waits over a stop](waits-over-a-stop.md), [routes by evidence](routes-by-evidence.md), [the changed tests](second-reading-of-the-first-cures.md), [checks, costs and leads](checks-of-the-first-cures.md) |
 | The second cures | [Both keepers away](both-keepers-away.md), [dead or cut off](dead-or-cut-off.md), [a cluster of two](a-cluster-of-two.md), [waiting for memory](waiting-for-memory.md), [places for a round](places-for-a-round.md), [handshakes on a full uplink](handshakes-on-a-full-uplink.md), [restored checks](restored-checks.md), [testers, costs and leads](checks-of-the-second-cures.md) |
