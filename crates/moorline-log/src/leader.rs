@@ -21,6 +21,8 @@ pub(crate) struct Leader {
     own_end: u64,
     /// That was committed when this sweep began. Otherwise a stalled log would fill with such entries.
     does_upkeep: bool,
+    /// Each reader that has asked for a lease, its attempt, and the end of the entry whose commit grants it.
+    renewals: Vec<(Id, u32, u64)>,
 }
 
 impl Leader {
@@ -37,6 +39,7 @@ impl Leader {
             owes_floors: true,
             own_end: 0,
             does_upkeep: false,
+            renewals: Vec::new(),
         }
     }
 
@@ -62,9 +65,8 @@ impl Leader {
     }
 
     pub fn on_frame<R: Room>(&mut self, from: Id, frame: Frame, copy: &mut Copy<R>, cx: &mut Context<R>) {
-        let is_attached = |source: Source| {
-            copy.machine.gateways.get(&source).and_then(|it| it.reader.as_ref()).is_some_and(|it| it.id == from)
-        };
+        let reader = |source: Source| copy.machine.gateways.get(&source)?.reader.as_ref().filter(|it| it.id == from);
+        let is_attached = |source| reader(source).is_some();
         match frame {
             Frame::Attach { source, attempt, cursor, .. } if !cx.roster.has_ended(source) => {
                 cx.links.note_member(from, source.since());
@@ -78,6 +80,13 @@ impl Leader {
                     copy.machine.prefetch_all(bytes);
                 }
                 wire::put(&Entry::Queued { at: copy.clock(cx.now), source, offset, bytes }, copy.log.writer());
+            }
+            Frame::Renew { source } => {
+                let Some(attempt) = reader(source).map(|it| it.attempt) else { return };
+                let nothing = Entry::Queued { at: copy.clock(cx.now), source, offset: 0, bytes: Bytes::new(&[]) };
+                wire::put(&nothing, copy.log.writer());
+                self.renewals.retain(|it| it.0 != from);
+                self.renewals.push((from, attempt, copy.log.end()));
             }
             Frame::Fed { source, cursor } if is_attached(source) => {
                 self.trim(source, &mut copy.machine.gateways[&source].feed, cursor, cx);
@@ -111,7 +120,11 @@ impl Leader {
         let acked = self.followers.iter().filter(|it| it.is_awaited()).map(|it| it.acked).min();
         let mut owed = copy.machine.owed.iter().filter_map(|source| copy.machine.gateways.get(source));
         let is_held = owed.any(|it| it.reader.as_ref().is_some_and(|reader| reader.holds_back(&it.feed, cx.now)));
-        let mut has_more = !is_held && copy.apply(acked.unwrap_or(copy.log.end()).max(copy.commit), cx.now, cx.space);
+        let committed = acked.unwrap_or(copy.log.end()).max(copy.commit);
+        let mut has_more = !is_held && copy.apply(committed, cx.now, cx.space);
+        for (id, attempt, _) in self.renewals.extract_if(.., |it| it.2 <= committed) {
+            cx.send(id, &Frame::Renewed { attempt });
+        }
         for follower in &mut self.followers {
             has_more |= follower.send(copy, self.epoch, false, cx);
         }

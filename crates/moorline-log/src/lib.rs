@@ -8,7 +8,7 @@
 //!
 //! | Step | File |
 //! |---|---|
-//! | It waits in its gateway's *queue* for that shard, until it is answered. | `tap` |
+//! | It waits in its gateway's *queue* for that shard, until it is answered. | `tap`, `lease` |
 //! | The leader appends the queue's bytes to the log, and sends them on. | `leader`, `follower`, `copy` |
 //! | Once all have them, each copy applies the command to its [`Room`], which is a [`ledger::Ledger`] in a gateway. | `machine` |
 //! | That adds an item to the *feed* of each gateway that it concerns. | `feed` |
@@ -40,6 +40,7 @@ mod event;
 mod feed;
 mod follower;
 mod leader;
+mod lease;
 pub mod ledger;
 mod links;
 mod machine;

@@ -1,6 +1,6 @@
 //! What the Raft group's leader proposes. A wrong suspicion costs a copy's work, and never a message.
 
-use crate::{Change, End, Id, Member, Micros, Plan, Report, SILENT_AFTER, State};
+use crate::{Change, End, Id, Member, Micros, Plan, Report, SILENT_AFTER, State, lease};
 use benches::Benches;
 use placement::{Fitness, Placement, Stop};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,8 @@ pub struct Planner {
     /// Each member's committed state, and when this planner first saw it so.
     states: BTreeMap<Id, (State, Micros)>,
     benches: Benches,
+    /// When it first saw that all of a log's copies had ended, by the log's ID.
+    lost_at: BTreeMap<u64, Micros>,
     /// The last inputs that called for no new rows.
     settled: Option<(u64, BTreeMap<Id, Fitness>, bool, Stop)>,
 }
@@ -32,7 +34,13 @@ pub struct Planner {
 impl Planner {
     /// `seed` must be random, since new logs' IDs come from it.
     pub fn new(seed: u64) -> Self {
-        Self { random: seed, states: BTreeMap::new(), benches: Benches::default(), settled: None }
+        Self {
+            random: seed,
+            states: BTreeMap::new(),
+            benches: Benches::default(),
+            lost_at: BTreeMap::new(),
+            settled: None,
+        }
     }
 
     /// What should change in `plan`, which must be committed. A change that is not applied is made again.
@@ -76,9 +84,15 @@ impl Planner {
         let ends = ends.filter(|&(id, shard, end)| is_current(&(id, shard, end.epoch)));
         let ends: BTreeMap<u16, &End> = ends.map(|(_, shard, end)| (shard, end)).collect();
 
+        let lost =
+            plan.rows.iter().filter(|row| row.log != 0 && row.copies.iter().all(|&id| plan.member(id).is_none()));
+        self.lost_at = lost.map(|row| (row.log, self.lost_at.get(&row.log).copied().unwrap_or(now))).collect();
+        let leased = BTreeSet::from_iter(self.lost_at.iter().filter(|it| now < it.1 + lease::TERM).map(|it| *it.0));
+
         if !ready.is_empty() || !ends.is_empty() || self.settled.as_ref() != Some(&inputs) {
-            change.rows = Placement::new(plan, &inputs.1, inputs.2, stop).rows(&ready, &ends, &mut self.random);
-            self.settled = change.rows.is_empty().then_some(inputs);
+            let placement = Placement::new(plan, &inputs.1, inputs.2, stop, &leased);
+            change.rows = placement.rows(&ready, &ends, &mut self.random);
+            self.settled = (change.rows.is_empty() && leased.is_empty()).then_some(inputs);
         }
         (!change.is_empty()).then_some(change)
     }

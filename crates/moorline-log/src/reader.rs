@@ -13,7 +13,7 @@ const BEHIND_MAX: u64 = 4 << 20;
 
 pub(crate) struct Reader {
     pub id: Id,
-    attempt: u32,
+    pub attempt: u32,
     /// An offset in the feed, or `None` while it must be told of a gap.
     sent: Option<u64>,
     sent_at: Micros,

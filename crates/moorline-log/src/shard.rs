@@ -138,6 +138,10 @@ impl<R: Room> Shard<R> {
             }
             Frame::Feed { attempt, bytes } => return self.tap.on_feed(attempt, bytes, cx),
             Frame::Skip { attempt, cursor, own } => return self.tap.on_skip(attempt, cursor, own, cx),
+            Frame::Renewed { attempt } => {
+                self.tap.on_renewed(attempt);
+                return Some(());
+            }
             // The fence: nothing of an older epoch counts. Its sender is told, in case the plan is slow to reach it.
             Frame::Attach { epoch, .. } | Frame::Append { epoch, .. } if epoch != self.row.epoch => {
                 cx.send(from, &Frame::Row(self.row.clone()));
@@ -149,7 +153,7 @@ impl<R: Room> Shard<R> {
                 return Some(());
             }
             // The next epoch asks for it again.
-            Frame::Publish { .. } if self.row.is_sealed => return Some(()),
+            Frame::Publish { .. } | Frame::Renew { .. } if self.row.is_sealed => return Some(()),
             _ => {}
         }
         let Some((copy, role)) = self.held.as_deref_mut() else { return Some(()) };

@@ -1,5 +1,6 @@
 //! A gateway's use of one shard: one queue going out and one cursor coming in, however many rooms it has there.
 
+use crate::lease::Lease;
 use crate::shard::Context;
 use crate::tape::Tape;
 use crate::wire::{self, Frame, Item, Record};
@@ -25,6 +26,7 @@ pub(crate) struct Tap {
     sent: Option<u64>,
     /// No leader of this log has been sent the queue beyond this.
     ever_sent: u64,
+    lease: Lease,
     attempt: u32,
     /// The beginning of an item that comes in pieces.
     partial: Tape,
@@ -54,6 +56,7 @@ impl Tap {
     /// The one repair, for a new row and a new link alike.
     pub fn detach(&mut self) {
         self.sent = None;
+        self.lease.give_up_asking();
         self.attempt = self.attempt.wrapping_add(1);
         self.partial.forget(self.partial.len());
     }
@@ -67,6 +70,8 @@ impl Tap {
             self.tell_cursor(row, cx);
         }
         let (Some(leader), Some(source), true) = (row.leader(), cx.roster.own(), self.is_used()) else { return false };
+        let is_alone = *row.copies == [cx.me] && row.recruit.is_none();
+        let end = if is_alone { self.queue.end() } else { self.lease.cover(self.queue.end(), cx.now) };
         if self.sent >= Some(self.queue.end()) || !cx.links.has_room(leader) {
             return false;
         }
@@ -75,14 +80,24 @@ impl Tap {
             cx.send(leader, &Frame::Attach { epoch: row.epoch, source, attempt: self.attempt, cursor: self.cursor });
             self.bytes_untold = 0;
         }
+        if !is_alone && !self.tokens.is_empty() && self.lease.ask(self.queue.end(), cx.now) {
+            cx.send(leader, &Frame::Renew { source });
+        }
         let offset = self.sent.unwrap_or(0).max(self.queue.start());
-        let bytes = Bytes::new(self.queue.piece(offset));
+        let piece = self.queue.piece(offset);
+        let bytes = Bytes::new(&piece[..piece.len().min(end.saturating_sub(offset) as usize)]);
         if !bytes.is_empty() {
             cx.send(leader, &Frame::Publish { source, offset, bytes });
         }
         let sent = offset + bytes.len() as u64;
         (self.sent, self.ever_sent) = (Some(sent), self.ever_sent.max(sent));
-        self.sent < Some(self.queue.end())
+        sent < end
+    }
+
+    pub fn on_renewed(&mut self, attempt: u32) {
+        if attempt == self.attempt {
+            self.lease.on_renewed();
+        }
     }
 
     /// Lets the copies forget what this gateway has had.

@@ -81,6 +81,15 @@ pub(crate) enum Frame<'a> {
         epoch: u64,
         offset: u64,
     },
+
+    /// Asks the leader to show, by a commit, that the log is alive.
+    Renew {
+        source: Source,
+    },
+    /// It has, for the reader that attached with that `attempt`.
+    Renewed {
+        attempt: u32,
+    },
 }
 
 /// What a gateway's queue holds.

@@ -67,10 +67,18 @@ pub(super) struct Placement<'a> {
     wanted: usize,
     is_overloaded: bool,
     stop: Stop,
+    /// Lost logs that a gateway may still be sending to.
+    leased: &'a BTreeSet<u64>,
 }
 
 impl<'a> Placement<'a> {
-    pub fn new(plan: &'a Plan, heard: &BTreeMap<Id, Fitness>, is_overloaded: bool, stop: Stop) -> Self {
+    pub fn new(
+        plan: &'a Plan,
+        heard: &BTreeMap<Id, Fitness>,
+        is_overloaded: bool,
+        stop: Stop,
+        leased: &'a BTreeSet<u64>,
+    ) -> Self {
         let count = |worst| heard.values().filter(|&&fitness| fitness <= worst).count();
         let unreachable = heard.len() - count(Fitness::LeavingAndBenched);
         let (worst, wanted) = match (count(Fitness::Sound), count(Fitness::Benched)) {
@@ -83,7 +91,7 @@ impl<'a> Placement<'a> {
         let gateway = |(&id, &fitness): (&Id, _)| {
             (id, Gateway { fitness, zone: plan.members[&id.number].zone, load: 0, leads: 0, recruits: 0 })
         };
-        Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded, stop }
+        Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded, stop, leased }
     }
 
     pub fn rows(mut self, ready: &BTreeSet<u16>, ends: &BTreeMap<u16, &End>, random: &mut u64) -> Vec<(u16, Row)> {
@@ -192,7 +200,7 @@ impl<'a> Placement<'a> {
         copies.extend(old.recruit.filter(|_| is_ready));
         // A silent copy may be alive, and may still be confirming with the other two.
         if copies.iter().all(|&id| self.plan.member(id).is_none()) {
-            return (self.stop == Stop::No)
+            return (self.stop == Stop::No && !self.leased.contains(&old.log))
                 .then(|| self.new_log(shard, random))
                 .flatten()
                 .unwrap_or_else(|| Row { is_stranded: old.log != 0, ..old.clone() });

@@ -138,9 +138,7 @@ fn a_log_whose_copies_have_all_restarted_is_lost_and_its_members_are_told() {
     scene.settle().unwrap();
 }
 
-/// It sends them to the old leader, and cannot tell later that this had ended by then.
 #[test]
-#[should_panic(expected = "unconfirmed kept")]
 fn the_next_logs_members_hear_a_gateway_that_learns_late_of_a_lost_log() {
     let (mut scene, copies, others) = room_of(7);
     cut_off(&scene, &others[..1]);

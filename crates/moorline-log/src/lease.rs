@@ -1,0 +1,50 @@
+//! How much of a gateway's queue may go to the log that it knows.
+//!
+//! **The invariant: nothing that is submitted after a log has begun is sent to an earlier one.** What a lost log was sent is in
+//! doubt, and can go to no other, so it must not be owed to the next log's members. A commit shows that the log was alive when
+//! the gateway asked for it, and the planner lets [`TERM`] pass between a log's end and the next.
+
+use crate::Micros;
+
+/// A longer one delays the log that follows a lost one. A shorter one makes more of a quiet gateway's commands wait for a commit.
+pub(crate) const TERM: Micros = 2_000_000;
+
+#[derive(Default)]
+pub(crate) struct Lease {
+    until: Micros,
+    /// The queue's end, as of the last moment within the lease.
+    covered: u64,
+    /// The same two, once the leader has answered.
+    asked: Option<(Micros, u64)>,
+}
+
+impl Lease {
+    /// How far a queue that now ends at `end` may be sent.
+    pub fn cover(&mut self, end: u64, now: Micros) -> u64 {
+        if now < self.until {
+            self.covered = end;
+        }
+        self.asked.iter_mut().filter(|asked| now < asked.0).for_each(|asked| asked.1 = end);
+        self.covered
+    }
+
+    /// Whether to ask for another now. It asks early, so that a busy queue never waits.
+    pub fn ask(&mut self, end: u64, now: Micros) -> bool {
+        let is_due = self.asked.is_none() && self.until < now + TERM / 2;
+        if is_due {
+            self.asked = Some((now + TERM, end));
+        }
+        is_due
+    }
+
+    pub fn on_renewed(&mut self) {
+        if let Some(asked) = self.asked.take() {
+            (self.until, self.covered) = (asked.0, asked.1.max(self.covered));
+        }
+    }
+
+    /// No answer will come.
+    pub fn give_up_asking(&mut self) {
+        self.asked = None;
+    }
+}
