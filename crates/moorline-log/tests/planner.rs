@@ -90,6 +90,9 @@ fn a_log_is_replaced_only_once_every_copy_has_ended() {
         assert_eq!((row.log, &row.copies, row.is_stranded), (old.log, &old.copies, true));
         cluster.plan.apply(cluster.plan.version + 1, &Change { ended: vec![id], ..Change::default() });
     }
+    // A gateway may send to it for so long yet.
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.plan.rows[0].log, old.log);
     cluster.run(TICK);
     let row = &cluster.plan.rows[0];
     assert!(row.log != old.log && row.copies.len() == 3 && !row.is_stranded, "{row:?}");
