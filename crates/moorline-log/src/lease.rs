@@ -2,12 +2,13 @@
 //!
 //! **The invariant: nothing that is submitted after a log has begun is sent to an earlier one.** What a lost log was sent is in
 //! doubt, and can go to no other, so it must not be owed to the next log's members. A commit shows that the log was alive when
-//! the gateway asked for it, and the planner lets [`TERM`] pass between a log's end and the next.
+//! the gateway asked for it. The planner begins the next log once every gateway knows of the end, or [`TERM`] after it.
 
 use crate::Micros;
 
-/// A longer one delays the log that follows a lost one. A shorter one makes more of a quiet gateway's commands wait for a commit.
-pub(crate) const TERM: Micros = 2_000_000;
+/// A silent gateway holds up the log that follows a lost one for this long. After so long a quiet, or with commits nearly that slow,
+/// a command waits for two of them: journal/leases-on-logs.md.
+pub(crate) const TERM: Micros = 8_000_000;
 
 #[derive(Default)]
 pub(crate) struct Lease {
@@ -30,7 +31,7 @@ impl Lease {
 
     /// Whether to ask for another now. It asks early, so that a busy queue never waits.
     pub fn ask(&mut self, end: u64, now: Micros) -> bool {
-        let is_due = self.asked.is_none() && self.until < now + TERM / 2;
+        let is_due = self.asked.is_none() && self.until < now + TERM * 3 / 4;
         if is_due {
             self.asked = Some((now + TERM, end));
         }

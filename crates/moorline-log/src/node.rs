@@ -393,7 +393,7 @@ impl<R: Room> Node<R> {
             shards().filter(|(_, it)| it.has_ready_recruit()).map(|(shard, it)| (shard, it.row.epoch)).collect();
         let (late, copying_from) =
             (self.common.links.late(now).collect(), self.common.links.copying_from(now).collect());
-        Report { late, copying_from, ready, ends, ..Report::default() }
+        Report { version: self.common.roster.version, late, copying_from, ready, ends, ..Report::default() }
     }
 
     /// How many submitted commands have not come back.

@@ -145,6 +145,8 @@ impl Plan {
 /// What a gateway tells the planner. Each report replaces the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// Of the plan that it follows.
+    pub version: u64,
     /// Peers that are slow to answer it.
     pub late: Vec<Id>,
     /// Peers whose snapshots fill their links to it. That makes each of the two late for the other, and is no fault.
@@ -164,6 +166,7 @@ pub struct Report {
 impl Report {
     /// Adds the report of another node of the same gateway.
     pub fn merge(&mut self, other: &Report) {
+        self.version = self.version.min(other.version);
         for (ours, theirs) in [(&mut self.late, &other.late), (&mut self.copying_from, &other.copying_from)] {
             ours.extend(theirs);
             ours.sort_unstable();

@@ -25,8 +25,8 @@ pub struct Planner {
     /// Each member's committed state, and when this planner first saw it so.
     states: BTreeMap<Id, (State, Micros)>,
     benches: Benches,
-    /// When it first saw that all of a log's copies had ended, by the log's ID.
-    lost_at: BTreeMap<u64, Micros>,
+    /// The version and the time at which it first saw that all of a log's copies had ended, by the log's ID.
+    lost_at: BTreeMap<u64, (u64, Micros)>,
     /// The last inputs that called for no new rows.
     settled: Option<(u64, BTreeMap<Id, Fitness>, bool, Stop)>,
 }
@@ -84,10 +84,9 @@ impl Planner {
         let ends = ends.filter(|&(id, shard, end)| is_current(&(id, shard, end.epoch)));
         let ends: BTreeMap<u16, &End> = ends.map(|(_, shard, end)| (shard, end)).collect();
 
-        let lost =
-            plan.rows.iter().filter(|row| row.log != 0 && row.copies.iter().all(|&id| plan.member(id).is_none()));
-        self.lost_at = lost.map(|row| (row.log, self.lost_at.get(&row.log).copied().unwrap_or(now))).collect();
-        let leased = BTreeSet::from_iter(self.lost_at.iter().filter(|it| now < it.1 + lease::TERM).map(|it| *it.0));
+        let oldest =
+            plan.members.values().map(|member| sightings.get(&member.id).map_or(0, |it| it.report.version)).min();
+        let leased = self.leased(plan, oldest.unwrap_or(0), now);
 
         if !ready.is_empty() || !ends.is_empty() || self.settled.as_ref() != Some(&inputs) {
             let placement = Placement::new(plan, &inputs.1, inputs.2, stop, &leased);
@@ -95,6 +94,15 @@ impl Planner {
             self.settled = (change.rows.is_empty() && leased.is_empty()).then_some(inputs);
         }
         (!change.is_empty()).then_some(change)
+    }
+
+    /// The lost logs that a gateway may still be sending to, if none follows a plan before `oldest`.
+    fn leased(&mut self, plan: &Plan, oldest: u64, now: Micros) -> BTreeSet<u64> {
+        let lost =
+            plan.rows.iter().filter(|row| row.log != 0 && row.copies.iter().all(|&id| plan.member(id).is_none()));
+        self.lost_at = lost.map(|row| (row.log, *self.lost_at.get(&row.log).unwrap_or(&(plan.version, now)))).collect();
+        let leased = self.lost_at.iter().filter(|&(_, &(version, at))| oldest < version && now < at + lease::TERM);
+        leased.map(|(&log, _)| log).collect()
     }
 
     fn state_of(&mut self, member: &Member, silence: Option<Micros>, now: Micros) -> State {

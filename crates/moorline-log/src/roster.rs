@@ -30,6 +30,11 @@ impl Roster {
         self.members.get(&id.number).is_some_and(|member| member.0 == id)
     }
 
+    /// Whether a process that the plan at `version` listed has ended since.
+    pub fn has_lost(&self, id: Id, version: u64) -> bool {
+        version <= self.version && !self.has(id)
+    }
+
     pub fn is_silent(&self, id: Id) -> bool {
         self.silent.contains_key(&id)
     }

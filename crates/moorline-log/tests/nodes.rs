@@ -296,7 +296,7 @@ fn a_gateway_whose_lease_has_run_out_sends_a_deposed_leader_nothing() {
     let mut cluster = Cluster::new(3, 1, &[0, 2]);
     cluster.lease(1, ROOM);
     cluster.submit(1, 1, Act::Join);
-    cluster.run(&[0, 1], 2 * SECOND);
+    cluster.run(&[0, 1], 8 * SECOND);
     cluster.submit(1, 2, Act::Say);
     cluster.run(&[0, 1], SECOND);
     cluster.place(2, &[1], None, &[1]);
@@ -305,12 +305,28 @@ fn a_gateway_whose_lease_has_run_out_sends_a_deposed_leader_nothing() {
 }
 
 #[test]
+fn a_gateway_that_knows_of_its_leaders_end_sends_it_nothing_under_a_lease() {
+    let mut cluster = Cluster::new(3, 1, &[0]);
+    cluster.lease(1, ROOM);
+    // It hears of this leader only in the plan that has ended it.
+    cluster.place(1, &[2], None, &[]);
+    cluster.plan.apply(5, &Change { ended: vec![id(2)], ..Change::default() });
+    cluster.nodes[1].adopt(&cluster.plan, 0);
+    cluster.submit(1, 1, Act::Join);
+    cluster.settle(&[1]);
+    assert_eq!(cluster.nodes[1].report(0).version, 5);
+    cluster.place(2, &[1], None, &[1]);
+    cluster.settle(&[1]);
+    assert_eq!(cluster.heard[1], [Heard::Lost, Heard::Unanswered(1, Some(false))]);
+}
+
+#[test]
 fn commands_get_through_although_each_commit_outlasts_a_lease() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     for number in 1..=4 {
         cluster.submit(1, number, if number == 1 { Act::Join } else { Act::Say });
         cluster.pass(1, 0);
-        cluster.now += 3 * SECOND;
+        cluster.now += 9 * SECOND;
         cluster.pass(0, 1);
     }
     cluster.take(1, 1);
@@ -322,7 +338,7 @@ fn a_busy_gateway_never_waits_for_a_lease() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.lease(1, ROOM);
     for number in 1..20 {
-        cluster.now += SECOND / 2;
+        cluster.now += 3 * SECOND;
         cluster.submit(1, number, Act::Join);
         cluster.pass(1, 0);
         cluster.pass(0, 1);

@@ -90,12 +90,24 @@ fn a_log_is_replaced_only_once_every_copy_has_ended() {
         assert_eq!((row.log, &row.copies, row.is_stranded), (old.log, &old.copies, true));
         cluster.plan.apply(cluster.plan.version + 1, &Change { ended: vec![id], ..Change::default() });
     }
-    // A gateway may send to it for so long yet.
-    cluster.run(2 * SECOND);
-    assert_eq!(cluster.plan.rows[0].log, old.log);
+    cluster.reports.iter_mut().for_each(|report| report.version = cluster.plan.version);
     cluster.run(TICK);
     let row = &cluster.plan.rows[0];
     assert!(row.log != old.log && row.copies.len() == 3 && !row.is_stranded, "{row:?}");
+}
+
+#[test]
+fn the_next_log_outwaits_the_lease_of_a_gateway_that_does_not_know_of_the_end() {
+    let mut cluster = Cluster::new(6);
+    let old = cluster.plan.rows[0].clone();
+    cluster.plan.apply(cluster.plan.version + 1, &Change { ended: old.copies.to_vec(), ..Change::default() });
+    cluster.reports.iter_mut().for_each(|report| report.version = cluster.plan.version);
+    let late = *cluster.plan.members.keys().next().unwrap();
+    cluster.reports[usize::from(late)].version -= 1;
+    cluster.run(8 * SECOND);
+    assert_eq!(cluster.plan.rows[0].log, old.log);
+    cluster.run(TICK);
+    assert_ne!(cluster.plan.rows[0].log, old.log);
 }
 
 #[test]

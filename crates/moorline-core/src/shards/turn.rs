@@ -102,8 +102,8 @@ impl Shards {
             stripe.is_awaited = led.any(|row| row.recruit.is_some() || row.is_sealed);
         }
         if std::mem::replace(&mut reports[index], report) != reports[index] {
-            let mut all = Report::default();
-            reports.iter().for_each(|report| all.merge(report));
+            let mut all = reports[0].clone();
+            reports[1..].iter().for_each(|report| all.merge(report));
             cluster.report(all);
         }
     }

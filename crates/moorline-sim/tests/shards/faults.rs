@@ -146,6 +146,8 @@ fn the_next_logs_members_hear_a_gateway_that_learns_late_of_a_lost_log() {
     copies.iter().for_each(|&it| scene.restart(it));
     scene.run_for(3 * SECOND).unwrap();
     join_on(&mut scene, others[1]);
+    let is_greeted = |scene: &Scene| scene.record().parties.iter().any(|party| party.is_greeted());
+    assert!(scene.run_until(6 * SECOND, is_greeted).unwrap());
     scene.set_pool(others[..2].to_vec());
     scene.run_for(SECOND).unwrap();
     scene.site.wires.borrow_mut().faults.clear();
