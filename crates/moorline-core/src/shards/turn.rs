@@ -7,7 +7,6 @@ use crate::cluster::Cluster;
 use crate::connection::Context;
 use crate::endpoint::lock;
 use crate::{Instant, MILLISECOND, Metric, Micros, SECOND};
-use moorline_log::Report;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// A gateway whose work waits so long, or has within the last second, says that it is slow. It is then no witness against a
