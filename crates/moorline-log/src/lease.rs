@@ -1,14 +1,15 @@
 //! How much of a gateway's queue may go to the log that it knows.
 //!
 //! **The invariant: nothing that is submitted after a log has begun is sent to an earlier one.** What a lost log was sent is in
-//! doubt, and can go to no other, so it must not be owed to the next log's members. A commit shows that the log was alive when
-//! the gateway asked for it. The planner begins the next log once every gateway knows of the end, or [`TERM`] after it.
+//! doubt, and can go to no other, so it must not be owed to the next log's members. The planner begins that log once every
+//! gateway knows of the end, or [`TERM`] after it. So a gateway may send for that long after a time at which the plan had no end.
+//!
+//! A fresh plan shows such a time. Rooms must go on without one, and then the gateway asks the log to show it by a commit.
 
 use crate::Micros;
 
-/// A silent gateway holds up the log that follows a lost one for this long. After so long a quiet, or with commits nearly that slow,
-/// a command waits for two of them: journal/leases-on-logs.md.
-pub(crate) const TERM: Micros = 8_000_000;
+/// A silent gateway holds up the log that follows a lost one for this long: journal/leases-on-logs.md.
+pub(crate) const TERM: Micros = 2_000_000;
 
 #[derive(Default)]
 pub(crate) struct Lease {
@@ -20,6 +21,10 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
+    pub fn extend(&mut self, until: Micros) {
+        self.until = self.until.max(until);
+    }
+
     /// How far a queue that now ends at `end` may be sent.
     pub fn cover(&mut self, end: u64, now: Micros) -> u64 {
         if now < self.until {
@@ -29,9 +34,9 @@ impl Lease {
         self.covered
     }
 
-    /// Whether to ask for another now. It asks early, so that a busy queue never waits.
+    /// Whether to ask the log for more now. It asks early, so that a busy queue never waits.
     pub fn ask(&mut self, end: u64, now: Micros) -> bool {
-        let is_due = self.asked.is_none() && self.until < now + TERM * 3 / 4;
+        let is_due = self.asked.is_none() && self.until < now + TERM / 2;
         if is_due {
             self.asked = Some((now + TERM, end));
         }
@@ -40,7 +45,8 @@ impl Lease {
 
     pub fn on_renewed(&mut self) {
         if let Some(asked) = self.asked.take() {
-            (self.until, self.covered) = (asked.0, asked.1.max(self.covered));
+            self.extend(asked.0);
+            self.covered = self.covered.max(asked.1);
         }
     }
 

@@ -7,7 +7,7 @@ use crate::shard::{Context, Shard};
 use crate::tape::Tape;
 use crate::upkeep::Upkeep;
 use crate::wire::{self, Frame, MAGIC, PIECE, VERSION};
-use crate::{Budget, Event, Id, LinkError, Memory, Micros, Plan, Report, Room, RoomId, Row, SHARDS};
+use crate::{Budget, Event, Id, LinkError, Memory, Micros, Plan, Report, Room, RoomId, Row, SHARDS, lease};
 use std::collections::VecDeque;
 
 mod lone;
@@ -154,6 +154,12 @@ impl<R: Room> Node<R> {
             self.new_rows.extend(row.map(|row| (place, row.clone())));
             self.ready.push(place);
         }
+    }
+
+    /// Says that no later plan than the last one adopted had been committed at that time. While that is recent, no command
+    /// waits for its log to show that it is alive.
+    pub fn note_current(&mut self, at: Micros) {
+        self.common.roster.leased_until = at + lease::TERM;
     }
 
     /// Nothing has been sent of the queues, since no plan has listed this process.

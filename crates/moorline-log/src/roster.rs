@@ -5,6 +5,8 @@ use crate::{Id, Map, Micros, Millis, Plan, Source, State};
 #[derive(Default)]
 pub(crate) struct Roster {
     pub version: u64,
+    /// By the last time at which that plan was known to be current.
+    pub leased_until: Micros,
     own: Option<Source>,
     /// By number.
     members: Map<u16, (Id, Source)>,

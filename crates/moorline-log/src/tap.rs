@@ -70,6 +70,7 @@ impl Tap {
             self.tell_cursor(row, cx);
         }
         let (Some(leader), Some(source), true) = (row.leader(), cx.roster.own(), self.is_used()) else { return false };
+        self.lease.extend(cx.roster.leased_until);
         let is_alone = *row.copies == [cx.me] && row.recruit.is_none();
         let end = if is_alone { self.queue.end() } else { self.lease.cover(self.queue.end(), cx.now) };
         if self.sent >= Some(self.queue.end()) || cx.roster.has_lost(leader, row.epoch) || !cx.links.has_room(leader) {

@@ -67,14 +67,8 @@ impl Cluster {
         let nodes = (0..count).map(|number| Node::new(id(number), Part { shards, ..ONE_SHARD }, HISTORY_MS)).collect();
         let mut cluster = Self { plan, nodes, heard: vec![Vec::new(); count], now: 0 };
         cluster.place(1, copies, None, &Vec::from_iter(0..count));
+        cluster.nodes.iter_mut().for_each(|node| node.note_current(0));
         cluster
-    }
-
-    /// Has that gateway's next commands for that room's shard leave at once. The room must have no members.
-    fn lease(&mut self, number: usize, room: RoomId) {
-        submit(&mut self.nodes[number], room, 0, Act::Say, 0);
-        self.settle(&Vec::from_iter(0..self.nodes.len()));
-        assert_eq!(std::mem::take(&mut self.heard[number]), [Heard::Item(0, 1)]);
     }
 
     /// Gives all shards that row, and tells only the gateways in `told`.
@@ -156,7 +150,6 @@ fn a_recruit_must_reach_the_end_of_the_inherited_log() {
 #[test]
 fn a_ready_recruit_is_awaited_before_any_row_lists_it() {
     let mut cluster = Cluster::new(3, 1, &[0, 1]);
-    cluster.lease(0, ROOM);
     cluster.place(1, &[0, 1], Some(2), &[0, 1, 2]);
     cluster.settle(&[0, 1, 2]);
     assert!(cluster.is_recruit_ready(0));
@@ -187,7 +180,6 @@ fn a_recruits_word_does_not_outlast_its_epoch() {
 #[test]
 fn a_gateway_that_is_up_may_be_most_of_a_minute_behind() {
     let mut cluster = Cluster::new(2, 1, &[0]);
-    cluster.lease(1, ROOM);
     cluster.submit(1, 1, Act::Join);
     cluster.pass(1, 0);
     cluster.run(&[0], 55 * SECOND);
@@ -214,7 +206,7 @@ fn a_gateway_is_gone_only_if_its_links_are_silent_too() {
 #[test]
 fn a_new_leader_drops_the_half_of_an_entry_that_it_has() {
     let mut cluster = Cluster::new(2, 1, &[0, 1]);
-    cluster.lease(0, ROOM);
+    cluster.settle(&[0, 1]);
     submit(&mut cluster.nodes[0], ROOM, 1, Act::Say, 50_000);
     let bytes = cluster.take(0, 1);
     cluster.nodes[1].receive(id(0), &bytes[..20_000]);
@@ -257,7 +249,6 @@ fn a_gateway_that_is_long_behind_is_told_of_the_gap_and_of_what_was_logged() {
 #[test]
 fn what_a_lost_log_left_unanswered_goes_to_no_other() {
     let mut cluster = Cluster::new(2, 1, &[0]);
-    cluster.lease(1, ROOM);
     cluster.submit(1, 1, Act::Join);
     cluster.take(1, 0);
     let stranded = Row { is_stranded: true, ..cluster.plan.rows[0].clone() };
@@ -280,7 +271,6 @@ fn what_a_lost_log_left_unanswered_goes_to_no_other() {
 #[test]
 fn what_a_lost_log_was_never_sent_is_not_in_doubt() {
     let mut cluster = Cluster::new(2, 1, &[0]);
-    cluster.lease(1, ROOM);
     submit(&mut cluster.nodes[1], ROOM, 1, Act::Join, 100_000);
     cluster.submit(1, 2, Act::Say);
     // The link takes nothing, so it fills.
@@ -294,9 +284,8 @@ fn what_a_lost_log_was_never_sent_is_not_in_doubt() {
 #[test]
 fn a_gateway_whose_lease_has_run_out_sends_a_deposed_leader_nothing() {
     let mut cluster = Cluster::new(3, 1, &[0, 2]);
-    cluster.lease(1, ROOM);
     cluster.submit(1, 1, Act::Join);
-    cluster.run(&[0, 1], 8 * SECOND);
+    cluster.run(&[0, 1], 2 * SECOND);
     cluster.submit(1, 2, Act::Say);
     cluster.run(&[0, 1], SECOND);
     cluster.place(2, &[1], None, &[1]);
@@ -307,7 +296,6 @@ fn a_gateway_whose_lease_has_run_out_sends_a_deposed_leader_nothing() {
 #[test]
 fn a_gateway_that_knows_of_its_leaders_end_sends_it_nothing_under_a_lease() {
     let mut cluster = Cluster::new(3, 1, &[0]);
-    cluster.lease(1, ROOM);
     // It hears of this leader only in the plan that has ended it.
     cluster.place(1, &[2], None, &[]);
     cluster.plan.apply(5, &Change { ended: vec![id(2)], ..Change::default() });
@@ -323,10 +311,11 @@ fn a_gateway_that_knows_of_its_leaders_end_sends_it_nothing_under_a_lease() {
 #[test]
 fn commands_get_through_although_each_commit_outlasts_a_lease() {
     let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.now += 3 * SECOND;
     for number in 1..=4 {
         cluster.submit(1, number, if number == 1 { Act::Join } else { Act::Say });
         cluster.pass(1, 0);
-        cluster.now += 9 * SECOND;
+        cluster.now += 3 * SECOND;
         cluster.pass(0, 1);
     }
     cluster.take(1, 1);
@@ -334,11 +323,10 @@ fn commands_get_through_although_each_commit_outlasts_a_lease() {
 }
 
 #[test]
-fn a_busy_gateway_never_waits_for_a_lease() {
+fn a_busy_gateway_never_waits_for_a_lease_although_its_plan_grows_old() {
     let mut cluster = Cluster::new(2, 1, &[0]);
-    cluster.lease(1, ROOM);
     for number in 1..20 {
-        cluster.now += 3 * SECOND;
+        cluster.now += SECOND / 2;
         cluster.submit(1, number, Act::Join);
         cluster.pass(1, 0);
         cluster.pass(0, 1);
@@ -350,7 +338,6 @@ fn a_busy_gateway_never_waits_for_a_lease() {
 #[test]
 fn a_closed_log_tells_a_gateway_that_was_away_which_of_its_commands_it_took() {
     let mut cluster = Cluster::new(2, 1, &[0]);
-    cluster.lease(1, ROOM);
     cluster.submit(1, 1, Act::Join);
     submit(&mut cluster.nodes[1], ROOM, 2, Act::Say, 20_000);
     let sent = cluster.take(1, 0);
@@ -380,7 +367,6 @@ fn a_closed_log_tells_a_gateway_that_was_away_which_of_its_commands_it_took() {
 fn a_long_message_fills_its_own_queue_and_shares_the_link() {
     let mut cluster = Cluster::new(2, 2, &[0]);
     let other = (0..).map(RoomId::Players).find(|room| room.shard(2) != ROOM.shard(2)).unwrap();
-    [ROOM, other].into_iter().for_each(|room| cluster.lease(1, room));
     submit(&mut cluster.nodes[1], ROOM, 1, Act::Say, 4 << 20);
     assert!(cluster.pass(1, 0) < 100_000);
     assert!(!cluster.nodes[1].has_room(ROOM) && cluster.nodes[1].has_room(other));

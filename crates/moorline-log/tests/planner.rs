@@ -104,7 +104,7 @@ fn the_next_log_outwaits_the_lease_of_a_gateway_that_does_not_know_of_the_end() 
     cluster.reports.iter_mut().for_each(|report| report.version = cluster.plan.version);
     let late = *cluster.plan.members.keys().next().unwrap();
     cluster.reports[usize::from(late)].version -= 1;
-    cluster.run(8 * SECOND);
+    cluster.run(2 * SECOND);
     assert_eq!(cluster.plan.rows[0].log, old.log);
     cluster.run(TICK);
     assert_ne!(cluster.plan.rows[0].log, old.log);

@@ -1,4 +1,4 @@
-//! The promise that the cluster will ask a process before it resets an ID. Only moves need it.
+//! The promise that the cluster will ask a process before it resets an ID.
 //!
 //! A plan that was current after `asked` had that process `Up`. So it turns `Silent` after that, and `Lapsed` a whole
 //! `lease_s` later. journal/numbers-and-leases.md has the argument.

@@ -13,7 +13,8 @@ use crate::endpoint::Mail;
 use crate::{Endpoint, Instant, MILLISECOND, Metric, Micros, Outbox, SECOND};
 use moorline_log::{Member, Plan, Report, State};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::AcqRel, Ordering::Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Wake, Waker};
 
@@ -28,6 +29,8 @@ const REMIND_EVERY: Micros = 5 * SECOND;
 pub(super) struct Controlled {
     /// With the last report.
     control: Mutex<(Box<dyn Control>, Report)>,
+    /// When the last renewal that was answered had been asked for, or 0.
+    current_at: AtomicU64,
     plan: Mutex<Option<Arc<Plan>>>,
     /// Somebody waits for a view that is no older than this.
     wanted: Mutex<Instant>,
@@ -57,6 +60,7 @@ impl Controlled {
     pub fn new(control: Box<dyn Control>, link_endpoint: &Endpoint, partition: usize) -> Self {
         Self {
             control: Mutex::new((control, Report::default())),
+            current_at: AtomicU64::new(0),
             plan: Mutex::default(),
             wanted: Mutex::default(),
             expulsion: OnceLock::new(),
@@ -119,6 +123,11 @@ impl Cluster {
 
     pub(super) fn wake_membership(&self) {
         self.0.controlled.bell.wake_by_ref();
+    }
+
+    /// A time at which no plan was later than the last that listeners were told of.
+    pub(crate) fn plan_current_at(&self) -> Option<Instant> {
+        Some(Instant(self.0.controlled.current_at.load(Acquire))).filter(|at| at.0 > 0)
     }
 
     /// Has the lease renewed until the view is no older than `since`.
@@ -240,6 +249,7 @@ impl Membership {
         if is_new {
             self.cluster.tell(&Event::Plan);
         }
+        self.cluster.0.controlled.current_at.store(self.leases.asked.0, Release);
     }
 
     fn own(&self) -> Option<Member> {
@@ -279,14 +289,12 @@ impl Membership {
         }
     }
 
-    /// A gateway that takes no part in moves needs no lease.
     fn renew(&mut self, now: Instant) {
         let controlled = &self.cluster.0.controlled;
         let wanted = *lock(&controlled.wanted);
         let (asked, until) = (self.leases.asked, self.leases.until(self.cluster.id()));
         let is_due = asked < wanted || asked + RENEW_EVERY <= now || until <= now;
-        let needs_lease = self.cluster.moves().is_some() && self.own().is_some();
-        if needs_lease && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
+        if self.own().is_some() && is_due && (self.asked < wanted.min(now) || self.asked + TICK <= now) {
             self.asked = now;
             lock(&controlled.control).0.renew(now);
         }

@@ -45,7 +45,10 @@ impl Shards {
         // Another worker may have read its clock later, and come first.
         stripe.now = stripe.now.max(cx.now);
         let (now, cluster) = (stripe.now, cx.endpoint().cluster());
+        // Asked first, so that the inbox has the plan that it speaks of.
+        let current_at = cluster.and_then(Cluster::plan_current_at);
         let has_news = self.read_inbox(index, stripe, now);
+        current_at.into_iter().for_each(|at| stripe.node.note_current(at.0));
         let is_tick = is_own && stripe.next_tick <= now;
         if is_tick {
             stripe.tick(cluster, self.0.links.slack());

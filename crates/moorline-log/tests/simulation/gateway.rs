@@ -22,6 +22,8 @@ pub struct Gateway {
     stalled_until: Option<Micros>,
     pub is_leaving: bool,
     pub plans: VecDeque<(Micros, Rc<Plan>)>,
+    /// A version, and a time at which it was the latest.
+    pub renewal: Option<(u64, Micros)>,
     pub plan_sent: u64,
     /// The generation of each link, as far as it knows.
     links: BTreeMap<Id, u32>,
@@ -45,6 +47,7 @@ impl Gateway {
             stalled_until: None,
             is_leaving: false,
             plans: VecDeque::new(),
+            renewal: None,
             plan_sent: 0,
             links: BTreeMap::new(),
             resets: Vec::new(),
@@ -97,6 +100,9 @@ impl Gateway {
         let (me, clock) = (self.id, now + self.skew);
         while let Some((_, plan)) = self.plans.pop_front_if(|(at, _)| *at <= now) {
             self.nodes.iter_mut().for_each(|node| node.adopt(&plan, clock));
+        }
+        if let Some((_, at)) = self.renewal.take_if(|it| it.0 <= self.nodes[0].report(0).version) {
+            self.nodes.iter_mut().for_each(|node| node.note_current(at + self.skew));
         }
         for (_, peer) in self.resets.extract_if(.., |(at, _)| *at <= now).collect::<Vec<_>>() {
             self.learn(peer, network.generation(me, peer));
