@@ -236,6 +236,7 @@ fn a_gateway_that_is_long_behind_is_told_of_the_gap_and_of_what_was_logged() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);
     cluster.run(&[0, 1], 2 * SECOND);
+    cluster.nodes[1].note_current(cluster.now);
     cluster.submit(1, 2, Act::Say);
     cluster.pass(1, 0);
     cluster.take(0, 1);
