@@ -30,7 +30,8 @@ impl Repairs {
         }
         let is_up = |id: &&Id| plan.member(**id).is_some_and(|it| it.state == Up);
         let is_refilling = |row: &Row| row.recruit.is_some() && row.copies.iter().filter(is_up).count() < COPIES;
-        self.shards.retain(|&shard| is_refilling(&plan.rows[shard]));
+        // A lost log's next one begins as soon as its leases are over.
+        self.shards.retain(|&shard| is_refilling(&plan.rows[shard]) || plan.has_lost(&plan.rows[shard]));
         if self.shards.is_empty() {
             self.waiting
                 .drain(..)

@@ -2,14 +2,16 @@
 //!
 //! **The invariant: nothing that is submitted after a log has begun is sent to an earlier one.** What a lost log was sent is in
 //! doubt, and can go to no other, so it must not be owed to the next log's members. The planner begins that log once every
-//! gateway knows of the end, or [`TERM`] after it. So a gateway may send for that long after a time at which the plan had no end.
+//! gateway knows of the end, or [`OUTWAITED`] after it. So a gateway may send for a [`TERM`] after a time at which the plan had no end.
 //!
 //! A fresh plan shows such a time. Rooms must go on without one, and then the gateway asks the log to show it by a commit.
 
 use crate::Micros;
 
 /// A silent gateway holds up the log that follows a lost one for this long: journal/leases-on-logs.md.
-pub(crate) const TERM: Micros = 2_000_000;
+pub(crate) const OUTWAITED: Micros = 2_000_000;
+/// A tenth less, for clocks whose rates differ.
+pub(crate) const TERM: Micros = OUTWAITED / 10 * 9;
 
 #[derive(Default)]
 pub(crate) struct Lease {
@@ -36,7 +38,7 @@ impl Lease {
 
     /// Whether to ask the log for more now. It asks early, so that a busy queue never waits.
     pub fn ask(&mut self, end: u64, now: Micros) -> bool {
-        let is_due = self.asked.is_none() && self.until < now + TERM / 2;
+        let is_due = self.asked.is_none() && self.until < now + TERM / 3;
         if is_due {
             self.asked = Some((now + TERM, end));
         }

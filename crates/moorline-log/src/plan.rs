@@ -126,6 +126,11 @@ impl Plan {
         self.members.get(&id.number).filter(|member| member.id == id)
     }
 
+    /// Whether that row has a log, all of whose copies have ended.
+    pub fn has_lost(&self, row: &Row) -> bool {
+        row.log != 0 && row.copies.iter().all(|&id| self.member(id).is_none())
+    }
+
     /// Makes this the plan at `version`.
     pub fn apply(&mut self, version: u64, change: &Change) {
         self.version = version;

@@ -98,10 +98,9 @@ impl Planner {
 
     /// The lost logs that a gateway may still be sending to, if none follows a plan before `oldest`.
     fn leased(&mut self, plan: &Plan, oldest: u64, now: Micros) -> BTreeSet<u64> {
-        let lost =
-            plan.rows.iter().filter(|row| row.log != 0 && row.copies.iter().all(|&id| plan.member(id).is_none()));
+        let lost = plan.rows.iter().filter(|row| plan.has_lost(row));
         self.lost_at = lost.map(|row| (row.log, *self.lost_at.get(&row.log).unwrap_or(&(plan.version, now)))).collect();
-        let leased = self.lost_at.iter().filter(|&(_, &(version, at))| oldest < version && now < at + lease::TERM);
+        let leased = self.lost_at.iter().filter(|&(_, &(version, at))| oldest < version && now < at + lease::OUTWAITED);
         leased.map(|(&log, _)| log).collect()
     }
 

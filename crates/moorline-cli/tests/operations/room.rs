@@ -116,7 +116,9 @@ fn a_player_that_is_stopped_before_the_room_has_answered_its_leave_fails() {
     let mut ada = Player::enter(&site, "Ada", &[&gateway]);
     gateway.signal(Signal::KILL);
     // The first signal has it leave, and the next ends its wait.
+    let deadline = Instant::now() + PATIENCE;
     while ada.child.try_wait().unwrap().is_none() {
+        assert!(Instant::now() < deadline, "it does not stop");
         std::thread::sleep(Duration::from_millis(100));
         kill_process(Pid::from_child(&ada.child), Signal::TERM).unwrap();
     }

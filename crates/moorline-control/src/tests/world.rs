@@ -106,7 +106,7 @@ impl Process {
         let (Some(mut port), Some(plan)) = (self.port(), &self.plan) else { return };
         let rows = (0..).zip(&plan.rows).filter(|(_, row)| row.leader() == Some(port.0) && row.recruit.is_some());
         let ready = rows.map(|(shard, row)| (shard, row.epoch)).collect();
-        port.report(Report { ready, is_leaving: self.is_leaving, ..Report::default() });
+        port.report(Report { version: plan.version, ready, is_leaving: self.is_leaving, ..Report::default() });
     }
 }
 

@@ -61,7 +61,7 @@ struct Shared {
     /// By all the nodes.
     memory: stripe::Tally,
     /// Only [`Shards::new`] names it, so a program that is only a client links no log.
-    step: fn(&Shards, &Context, Micros),
+    step: fn(&Shards, &Context, &mut dyn FnMut() -> Instant, Micros),
 }
 
 #[repr(align(128))]
@@ -170,8 +170,8 @@ impl Shards {
     }
 
     /// Serves the stripes that have work, and this partition's timers.
-    pub fn step(&self, cx: &Context, queue_delay: Micros) {
-        (self.0.step)(self, cx, queue_delay);
+    pub fn step(&self, cx: &Context, clock: &mut dyn FnMut() -> Instant, queue_delay: Micros) {
+        (self.0.step)(self, cx, clock, queue_delay);
     }
 
     /// Work that is marked is no reason to end a pause, in which more gathers. It only keeps a worker from sleeping.

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 const SLOW: Micros = 100 * MILLISECOND;
 
 impl Shards {
-    pub(super) fn take_turn(&self, cx: &Context, queue_delay: Micros) {
+    pub(super) fn take_turn(&self, cx: &Context, clock: &mut dyn FnMut() -> Instant, queue_delay: Micros) {
         let has_stalled = cx.was_late.end - cx.was_late.start > SLOW && cx.now - cx.was_late.end < SECOND;
         let (is_slow, mut ticked) = (has_stalled || queue_delay > SLOW, 0);
         // It leaves the rest marked for workers that come meanwhile. Each turn begins elsewhere, or the first stripes
@@ -25,7 +25,13 @@ impl Shards {
             let is_marked = self.0.marked.load(SeqCst) & bit != 0 && self.0.marked.fetch_and(!bit, SeqCst) & bit != 0;
             let is_own = index % cx.partitions == cx.partition;
             if is_marked || is_own && slot.deadline.load(Relaxed) <= cx.now.0 {
-                let has_ticked = self.with(index, |stripe| self.serve(cx, index, stripe, is_own, is_slow));
+                let has_ticked = self.with(index, |stripe| {
+                    // Read under the lock, since no command may be later than the time by which its lease is judged.
+                    let now = if cx.endpoint().cluster().is_some() { clock() } else { cx.now };
+                    // Another worker may have read its clock later, and come first.
+                    stripe.now = stripe.now.max(cx.now).max(now);
+                    self.serve(cx, index, stripe, is_own, is_slow)
+                });
                 ticked |= if has_ticked == Some(true) { bit } else { 0 };
             }
         }
@@ -42,8 +48,6 @@ impl Shards {
 
     /// Returns whether it has had a tick.
     fn serve(&self, cx: &Context, index: usize, stripe: &mut Stripe, is_own: bool, is_slow: bool) -> bool {
-        // Another worker may have read its clock later, and come first.
-        stripe.now = stripe.now.max(cx.now);
         let (now, cluster) = (stripe.now, cx.endpoint().cluster());
         // Asked first, so that the inbox has the plan that it speaks of.
         let current_at = cluster.and_then(Cluster::plan_current_at);
