@@ -11,11 +11,10 @@ accepting a game server's messages. When it did hear, it gave up all that had no
 | The messages | Now |
 |---|---|
 | Those that had never left the gateway's queue | They go to the next log. No log can have had them. The old design did that too, and the redesign had dropped it. |
-| Those that it had given to the link to the old leader | They are still lost, and that is a known issue. |
+| Those that it had given to the link to the old leader | They were lost, until [a lease](leases-on-logs.md) kept them from being sent. |
 
 The second kind [cannot be sent again](a-lost-homes-messages.md#what-cannot-be-saved), since the gateway cannot tell whether the old log had ordered them. The old design kept them from being owed to anybody:
-a new log waited until every gateway that was in had left the old one. The shards have no such round. A cure needs one, or a lease on the leader without which a gateway sends nothing, and which a new log outwaits.
-Neither was built. The first lets one cut-off gateway hold up a new log, and the second adds a round trip to a quiet room's first message.
+a new log waited until every gateway that was in had left the old one. The shards had no such round.
 
 ## The simulated leader that took itself for gone
 

@@ -11,7 +11,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3`. [A limit](limits-of-raw-groups.md), by a proof. |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3`. [A limit](limits-of-raw-groups.md), by a proof. |
-|  | If all three copies of a room end, a gateway … | `the_next_logs_members_hear_a_gateway_that_learns_late_of_a_lost_log`. [The trace](checks-of-0.3.0.md#a-lost-log-and-a-gateway-that-hears-of-it-late). |
 
 ## Wrong answers
 

@@ -50,6 +50,8 @@ fn write(names: &[String], cert: &Path, key: &Path, lifetime: Option<Duration>) 
     // rcgen's default is P-384, which makes a handshake much dearer.
     let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     let made = rcgen::CertificateParams::new(names).and_then(|mut parameters| {
+        // Strict verifiers, such as aioquic's, refuse a certificate without it.
+        parameters.use_authority_key_identifier_extension = true;
         if let Some(lifetime) = lifetime {
             let now = SystemTime::now();
             (parameters.not_before, parameters.not_after) = ((now - BACKDATED).into(), (now + lifetime).into());
