@@ -56,4 +56,5 @@ With no majority, a shard that has been quiet for 1.8 s takes two commits for it
 ## Tests
 
 `the_next_logs_members_hear_a_gateway_that_learns_late_of_a_lost_log` now passes, and waits until the next log has greeted its member. The stories of nodes begin with a fresh plan.
-The two pinned seeds of stalls that add up play differently, so seed 28 shows that known issue now.
+The log's simulation renews each gateway's plan from its admission on, as the product does. Of 300 seeds of `stalls` and of `overload`, just those fail that failed with no lease.
+Our first model renewed all gateways together, so a new one had no lease for a while, and one seed of `one` waited 56 ms.

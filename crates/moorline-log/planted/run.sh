@@ -41,9 +41,8 @@ first_failure() {
 
 # The few seeds that `cargo test` plays come first, since most bugs need no more.
 catcher() {
-    local modes=(one two late zone split rolling overload pair power chaos) found
-    # Seed 8 of `stalls` shows a known issue.
-    found=$(first_failure 0..8 "${modes[@]}" stalls)
+    local modes=(one two late zone split rolling overload stalls pair power chaos) found
+    found=$(first_failure 0..10 "${modes[@]}")
     [[ $found ]] || found=$( (tests --no-fail-fast --test nodes --test planner 2>&1 || true) | sed -nE 's/^---- (.*) stdout ----/\1/p' | sed -n 1p)
     [[ $found ]] || found=$(first_failure "${SEEDS:-0..80}" "${modes[@]}")
     echo "$found"

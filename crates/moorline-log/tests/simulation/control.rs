@@ -116,10 +116,11 @@ impl Control {
                 self.proposal = change.map(|change| (now + random.between(3 * MS, 15 * MS), change));
             }
         }
-        let is_renewal_due = self.leader.is_some() && now.is_multiple_of(600 * MS);
-        for gateway in gateways.values_mut().filter(|it| is_renewal_due && it.paused_until <= now) {
-            if network.connects(hub, gateway.id.number) && !network.deaf.contains(&gateway.id.number) {
+        for gateway in gateways.values_mut().filter(|it| it.paused_until.max(it.next_renewal) <= now) {
+            let is_answered = self.leader.is_some() && self.plan.member(gateway.id).is_some();
+            if is_answered && network.connects(hub, gateway.id.number) && !network.deaf.contains(&gateway.id.number) {
                 gateway.renewal.get_or_insert((self.plan.version, now));
+                gateway.next_renewal = now + 600 * MS;
             }
         }
         for gateway in gateways.values_mut().filter(|it| it.plan_sent < self.plan.version) {

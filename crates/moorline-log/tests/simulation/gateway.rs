@@ -24,6 +24,7 @@ pub struct Gateway {
     pub plans: VecDeque<(Micros, Rc<Plan>)>,
     /// A version, and a time at which it was the latest.
     pub renewal: Option<(u64, Micros)>,
+    pub next_renewal: Micros,
     pub plan_sent: u64,
     /// The generation of each link, as far as it knows.
     links: BTreeMap<Id, u32>,
@@ -48,6 +49,7 @@ impl Gateway {
             is_leaving: false,
             plans: VecDeque::new(),
             renewal: None,
+            next_renewal: 0,
             plan_sent: 0,
             links: BTreeMap::new(),
             resets: Vec::new(),

@@ -104,5 +104,12 @@ fn known_issue_saturated_links_make_long_waits() {
 #[test]
 #[should_panic(expected = "stalls made others wait")]
 fn known_issue_stalls_in_turn_add_up() {
-    play("stalls", 28).unwrap();
+    play("stalls", 5059).unwrap();
+}
+
+/// The first such seed. The planted bugs' sweeps end before it.
+#[test]
+#[should_panic(expected = "stalls made others wait")]
+fn known_issue_stalls_in_turn_add_up_in_an_early_seed() {
+    play("stalls", 82).unwrap();
 }
