@@ -90,6 +90,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | specs-7 | Outside a cluster, a connection that must switch between … | `it_does_so_behind_many_living_servers_too` |
 | specs-6 | On Windows a dial waits for an unanswered AAAA … | **None.** [Only Android can ask a given network](dialling-a-name.md). |
 |  | A session in a quiet room is late to … | **None.** [What narrowed it](sessions.md#slower-rooms), and [a cure to try](limits-of-peers-and-hosts.md#what-the-second-reader-refused). |
+| sleepers-1 | Outside a cluster, a phone that sleeps through several … | Case `sleepers-1`. [What is left of dials-2](last-record-of-pages-and-bulk.md#finds). |
 | known-60 | With 2% loss, some 3% of a dead gateway's … | Case `parted-matches` |
 | checks-2 | If a route dies only from phone to server … | Case `checks-2` |
 | known-62 | A client whose certificate chain is over 8 KiB … | `a_client_with_a_large_chain_resumes` |
@@ -104,6 +105,6 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 These show limits [of peers and hosts](limits-of-peers-and-hosts.md) or [of paths](limits-of-paths.md): `a_replaced_process_does_not_wait_for_ever_for_a_task_that_holds_a_stream`, `tasks_that_publish_through_the_group_keep_their_places_in_line`,
 `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` and `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage`.
 
-The cases `known-23`, `pages-2`, `pages-4` and `pockets-1` show [other programs' bugs](../docs/other-programs.md), for which there is [evidence](limits-of-peers-and-hosts.md#other-programs-bugs).
+The cases `known-23`, `pages-2`, `pages-4`, `pockets-1` and `icmp-1` show [other programs' bugs](../docs/other-programs.md), for which there is [evidence](limits-of-peers-and-hosts.md#other-programs-bugs).
 
 Silent phones that restart hints missed in [one run of the audit](words-and-hooks.md#the-audits-unjudged-rules) have no row, since the likely cause was reverted.
