@@ -35,6 +35,7 @@ class Member:
 def judge(lines: list[Line]) -> Iterator[tuple[str, object]]:
     members, confirmed = dict[str, Member](), defaultdict[Message, float](lambda: NEVER)
     excuses, calm = [it for it in lines if it[1] == "excuse"], next(it[0] for it in lines if it[1] == "calm")
+    kills = [it[0] for it in lines if it[1] == "SIGKILL"]
 
     def is_excused(what: str, server: int, since: float, until: float) -> bool:
         """Whether a fault that may cost this touched that machine meanwhile."""
@@ -61,7 +62,15 @@ def judge(lines: list[Line]) -> Iterator[tuple[str, object]]:
             member, (how, server, heard_at, acknowledged) = members[name], rest
             member.how, member.ended, offset = how, at, 9
             cost = CAUSES.get(how, f"{member.kind} drained" if how.startswith("closed 0") else how)
-            if (how != "fin" or member.finished > at) and not is_excused(cost, server, heard_at - 1, at):
+            # One that fell silent at another gateway's kill may have been moving there.
+            was_moving = (
+                cost == "lost"
+                and member.kind != "direct"
+                and any(-0.1 < it - heard_at < 0.6 and it + 1 < at for it in kills)
+            )
+            if (how != "fin" or member.finished > at) and not (
+                was_moving or is_excused(cost, server, heard_at - 1, at)
+            ):
                 yield "end without cause", (name, member.kind, how, server, at, heard_at)
             for count, said in enumerate(member.said):
                 offset += len(message(name, count))
@@ -105,7 +114,9 @@ def lies(lines: list[Line]) -> Iterator[tuple[str, list[Line]]]:
     counts = Counter(it[2] for it in lines if it[1] == "hear")
     end = max((it for it in lines if it[1] == "end" and it[3] == "fin"), key=lambda it: counts[it[2]])
     heard = [it for it in lines if it[1:3] == ["hear", end[2]]]
-    mid = heard[len(heard) // 2]
+    mid, last_said = heard[len(heard) // 2], max(it[0] for it in lines if it[1:3] == ["say", end[2]])
+    receipts = {it[2] for it in lines if it[1] == "end" and it[3] == "fin" and it[0] < last_said}
+    unheard = next(it[3] for it in reversed(heard) if it[3] in receipts)
     for rule, old, new in [
         ("gap", [mid], []),
         ("two orders", [mid], [mid, mid]),
@@ -113,7 +124,7 @@ def lies(lines: list[Line]) -> Iterator[tuple[str, list[Line]]]:
         ("wrong message", [mid], [[*mid[:5], False]]),
         ("loss", heard[1 : len(heard) // 2], []),
         ("loss", heard[len(heard) // 2 :], []),
-        ("loss", [it for it in lines if it[1] == "hear" and it[3] == end[2]], []),
+        ("loss", [it for it in lines if it[1] == "hear" and it[3] == unheard], []),
         ("hang", [end], []),
         ("end without cause", [end], [[*end[:3], "code 3", *end[4:]]]),
         ("end without cause", [end], [[*end[:3], "closed 1 Stateless reset", *end[4:]]]),

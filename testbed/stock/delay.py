@@ -15,6 +15,7 @@ TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 
 
 def carry(device: int, delay_s: float) -> None:
+    os.nice(-20)  # A network does not wait for the gateways' CPU.
     queue = deque[tuple[float, bytes]]()
     while True:
         while queue and queue[0][0] <= time.monotonic():

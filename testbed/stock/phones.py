@@ -4,7 +4,6 @@ import json
 import random
 import selectors
 import socket
-import ssl
 import struct
 import sys
 import time
@@ -56,7 +55,7 @@ class Phone:
 
     def dial(self) -> None:
         self.peer = own_ip(random.randint(1, self.machines)) if self.kind == "direct" else FLEET_IP, PORT
-        settings = QuicConfiguration(alpn_protocols=["harbor/1"], verify_mode=ssl.CERT_NONE)
+        settings = QuicConfiguration(alpn_protocols=["harbor/1"], server_name="localhost", cafile="cert.pem")
         self.quic, self.members = QuicConnection(configuration=settings), dict[int, Member]()
         self.quic.connect(self.peer, time.monotonic())
         self.streams, self.is_up, self.gives_up_at = [-1, -1], False, time.monotonic() + 3
@@ -120,13 +119,14 @@ class Phone:
         data, notes, *_ = self.socket.recvmsg(2000, 64) if is_readable else (b"", [])
         if now < self.wakes_at:
             return
+        idle_at = self.quic._close_at
         if data:
             self.quic.receive_datagram(data, self.peer, now)
         if (self.quic.get_timer() or 1e18) <= now:
             self.quic.handle_timer(now)
         for event in list(iter(self.quic.next_event, None)):
             self.handle(event)
-        if data and not self.quic.is_closing():
+        if data and self.quic._close_at != idle_at and not self.quic.is_closing():
             (seconds, nanoseconds), (ttl,) = struct.unpack("qq", notes[0][2]), struct.unpack("i", notes[1][2])
             # Each machine has a TTL of its own, which shows who serves the connection.
             if (server := ttl + 1 - TTL_BASE) != self.server and self.members:

@@ -29,6 +29,17 @@ def rolling_in_far_zones(lab: Lab) -> None:
     rolling(lab)
 
 
+def slow_majority_in_drains(lab: Lab) -> None:
+    """Past the limit of 100 ms, so phones may be drained."""
+    *voters, near, leaver = lab.by_rank()
+    delay(((one, other) for one in voters for other in MACHINES), 0.11)
+    for it in leaver, near, voters[0]:
+        with lab.excusing([it], *DRAINED), lab.stopping(it):
+            pass
+        lab.start(it)
+    network.ip("route flush table 99")
+
+
 def leader_paused_in_drains(lab: Lab) -> None:
     for _ in range(5):
         leader, *others = lab.by_rank()
@@ -80,7 +91,8 @@ def drain_with_no_majority(lab: Lab) -> None:
 
 def stop_behind_a_cut(lab: Lab) -> None:
     for it in lab.by_rank()[::6]:
-        with lab.excusing([it], "code 3", *DRAINED), contextlib.ExitStack() as cut:
+        # A phone whose packets land behind the cut misses its close, and is reset after the restart.
+        with lab.excusing([it], "code 3", "lost", *DRAINED), contextlib.ExitStack() as cut:
             cut.enter_context(network.dropping(*network.between([it], [*lab.served])))
             sleep(1)
             with lab.stopping(it):
@@ -100,13 +112,30 @@ def cut_in_drains(lab: Lab) -> None:
 
 
 def lost_logs(lab: Lab) -> None:
-    for dead, pause_s in ([1, 2, 3], 0), ([4, 5, 6], 9), ([*MACHINES], 1):
+    for dead, pause_s in ([1, 2, 3, 4, 5], 0), ([2, 4, 6, 7], 9), ([*MACHINES], 1):
         with lab.excusing(MACHINES, "code 3", "unconfirmed"):
             lab.kill(*dead)
             sleep(pause_s)
             lab.start(*dead)
             sleep(2)
         sleep(6)
+
+
+def logs_lost_behind_a_gateways_back(lab: Lab) -> None:
+    """What that gateway acknowledges once the next logs have begun is owed to their members."""
+    for late, is_paused in (7, True), (1, False), (4, True):
+        dead = [it for it in MACHINES if it != late]
+        with lab.excusing(MACHINES, "code 3"):
+            with network.dropping(*network.between([late], dead)):
+                lab.send(SIGSTOP if is_paused else SIGCONT, late)
+                with lab.excusing(MACHINES, "unconfirmed"):
+                    lab.kill(*dead)
+                    lab.start(*dead)
+                sleep(2)
+                lab.send(SIGCONT, late)
+                sleep(2)
+            sleep(3)
+        sleep(8)
 
 
 def shrink_and_stop(lab: Lab) -> None:
