@@ -106,5 +106,6 @@ These show limits [of peers and hosts](limits-of-peers-and-hosts.md) or [of path
 `a_secret_whose_grace_is_over_stays_forgotten_after_a_restart_without_hints` and `a_quiet_phone_without_keep_alives_gets_its_message_after_a_longer_outage`.
 
 The cases `known-23`, `pages-2`, `pages-4`, `pockets-1` and `icmp-1` show [other programs' bugs](../docs/other-programs.md), for which there is [evidence](limits-of-peers-and-hosts.md#other-programs-bugs).
+So does the scene `lossy_roamers` of `testbed/stock`, which CI does not play: [the record](last-record-of-stock-phones.md#finds) has its cause.
 
 Silent phones that restart hints missed in [one run of the audit](words-and-hooks.md#the-audits-unjudged-rules) have no row, since the likely cause was reverted.

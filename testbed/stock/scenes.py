@@ -201,6 +201,13 @@ def remove_and_recover(lab: Lab) -> None:
     lab.start(*dead)
 
 
+def lossy_roamers(lab: Lab) -> None:
+    """Expected to fail: aioquic never retires an ID that arrives after the order to retire it (docs/other-programs.md)."""
+    with network.dropping("ip daddr 10.1.0.0/17 numgen random mod 4 == 0"):
+        sleep(60)
+    sleep(70)
+
+
 if __name__ == "__main__":
     network.isolate()
     moorline, parent, scene, load = [*sys.argv[1:], "2000"][:4]
