@@ -844,3 +844,4 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [wardens-4: a gateway that had been in, but never on this one's list, was awaited for ever](wardens-4-unlisted-gateway-holds-an-exit.md)
 - [web-12: a take-over closed a session whose streams had come ahead of its request](web-12-early-streams-in-a-take-over.md)
 - [web-14: withheld ACKs hid the loss of a session's answer](web-14-withheld-acks-hide-a-lost-answer.md)
+- [A member that fell silent with its gateway's pause was reset as too slow](silent-after-our-pause.md)

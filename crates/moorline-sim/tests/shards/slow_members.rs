@@ -57,6 +57,33 @@ fn a_member_that_catches_up_on_what_a_paused_leader_kept_back_is_not_reset() {
     }
 }
 
+/// Its probe timer has doubled throughout the pause, and behind a full congestion window quinn sends nothing else.
+#[test]
+fn a_member_may_stay_silent_after_its_gateways_pause_for_as_long_as_that_lasted() {
+    const BURST: usize = 2_000_000;
+    let scenes = [(4600 * MS, None), (7500 * MS, None), (20 * SECOND, TOO_SLOW)];
+    // With that share of the budget held, peers that have stopped reading lose their streams sooner.
+    for (percent, (silence, ending)) in [0, 66].into_iter().flat_map(|percent| scenes.clone().map(|it| (percent, it))) {
+        let (mut stage, mut speaker) = (Stage::with_budget(16 << 20), Speaker::default());
+        let (silent, _quick) = (stage.member(1), stage.member(1));
+        // It widens our congestion window, so that the member's credit runs out first.
+        stage.group(2).publish(&vec![b'.'; BURST]).unwrap();
+        speaker.speak(&mut stage, 200_000, SECOND);
+        stage.mute(&silent);
+        // The member then holds more than its floor.
+        speaker.speak(&mut stage, 200_000, 200 * MS);
+        stage.occupy(1, percent);
+        stage.site.world[stage.gateways[1]].paused = true;
+        speaker.speak(&mut stage, 200_000, 8 * SECOND);
+        stage.site.world[stage.gateways[1]].paused = false;
+        speaker.speak(&mut stage, 200_000, silence);
+        stage.heal();
+        stage.run(10 * SECOND);
+        assert_eq!(silent.ending(), ending, "after {silence} µs beside {percent}%");
+        assert!(ending.is_some() || silent.heard().len() == BURST + speaker.said);
+    }
+}
+
 /// The room must go on. Returns how many members were reset as too slow.
 fn shrink_a_log_on_a_slow_gateway(start: Micros) -> usize {
     let mut stage = Stage::new();

@@ -282,6 +282,13 @@ impl Stage {
         self.run(10 * MS);
     }
 
+    /// Drops all that the player's phone sends to its first gateway, until the next `heal`.
+    pub fn mute(&self, player: &Player) {
+        let cast = self.cast.0.lock().unwrap();
+        let (&phone, &(gateway, _)) = cast.iter().find(|(_, it)| Arc::ptr_eq(&it.1.0, &player.0)).unwrap();
+        self.site.wires.borrow_mut().cut_one_way(&[phone], &[gateway]);
+    }
+
     /// Cuts that gateway's link to the leader.
     pub fn cut(&self, gateway: usize) {
         self.site.wires.borrow_mut().cut(&self.gateways[..1], &[self.gateways[gateway]]);
