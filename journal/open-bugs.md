@@ -46,6 +46,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-45 | Past a worker's capacity, requests on new streams wait … | Case `bystanders`, for the requests |
 | known-47 | While other phones surge, a few quiet ones wait … | Case `bystanders` |
 | known-58 | In an overload the allocator can keep 75% more … | Case `memory` |
+|  | In one simulated room, a gateway still held 227 … | `a_room_that_all_have_left_holds_nothing` |
 
 ## Stalls and lost connections
 

@@ -183,3 +183,10 @@ fn the_program_replays_a_seed_as_the_library_does_and_refuses_an_empty_range() {
 fn a_member_that_is_far_behind_its_room_is_reset() {
     assert_eq!(run_room(179950450700044).violation, None);
 }
+
+/// Three members on lossy paths, and a slow gateway that holds 55% of its budget. It is not traced.
+#[test]
+#[should_panic(expected = "the gateway still holds")]
+fn a_room_that_all_have_left_holds_nothing() {
+    run_room(1799598090).violation.inspect(|violation| panic!("{violation}"));
+}
