@@ -49,6 +49,9 @@ Each is a known issue, with a test that is expected to fail.
 | `P5 starved` | Crowd 842961284003 | The same scene as the known one: idle phones all change network, on a socket of 400 KB, and one waits 3.02 s. |
 | The log's `wait` | 6 of 1,150 of `stalls`, 3 of 1,200 of `overload` | Up to 3.6 s and 6.4 s. They were not traced again, and have the known issue's messages. |
 
+One more has no test and no known issue. `--resume --cluster --seed 179959840000097` fails `rooms stall` at 594fede9, and plays differently on other builds. Its phone has left every room, and its `close` gives `Ok` only after 6.2 s.
+The rule allows 5 s, and `close_timeout` 10. Why it takes so long was not traced.
+
 Five seeds also showed the empty logs' 268 KB. They pass since da8c4fe3.
 
 ## The counts
@@ -72,10 +75,13 @@ The aim was 10,000 fresh seeds of each cluster mode. **The groups' modes missed 
 | Plain | | 30,000 | 5 |
 | `--knots`, `--resume`, `--room`, `--ferry`, `--crowd` | | 10,000, 2,000, 1,000, 1,000 and 60 | 0 |
 
+With the lease on logs, 7,700 more passed: 3,000 of `--cluster`, 1,900 of `--resume --cluster`, 1,400 of `--moves`, 500 of `--groups`, 475 of `--two-faults` and 425 of `--orphans`.
+So did `--groups --seed 263`, which had shown the loss that the lease cures.
+
 ## Planted bugs
 
 All 131 of the simulator's and all 28 of the log's built and were caught, at 2bf6893f. The cluster's needed at most 120 seeds. The slowest was `Packets wait for a stop's ACK`, at 17,978 of the 20,000 that it may take.
-Three that were rewritten were caught again at 7c84bfc9. A lease that lasts too long is no longer planted, and its scripted test was seen to fail under it.
+Three that were rewritten were caught again at 7c84bfc9, and so were the two of the lease on logs. A lease that lasts too long is no longer planted, and its scripted test was seen to fail under it.
 
 The sweeps with nothing planted found three bugs by themselves: groups' seed 262, the cluster's 238, and the log's `stalls` 82. The script now sweeps only its patches' modes. It gives the groups' bugs 300 seeds and the log's 80.
 
