@@ -27,7 +27,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | The third cures | [Late calls in shared memory](late-calls-in-shared-memory.md), [our own backlog](our-own-backlog.md), [large networks](large-networks.md), [dials and long frames](dials-and-long-frames.md), [rooms on lossy links](rooms-on-lossy-links.md), [testers, costs and leads](checks-of-the-third-cures.md) |
 | The fourth cures | [What was mended, what failed, and what was checked](checks-of-the-fourth-cures.md), [a second reading of the checks](second-reading-of-the-checks.md) |
 | The cluster on Raft | [One Raft group](raft-group.md), [its traffic](control-traffic.md), [old disks](old-disks.md), [a hundred gateways](a-hundred-gateways.md), [a second reading](reading-of-the-raft-group.md), [in-sync copies](in-sync-copies.md), [placing them](placing-the-copies.md), [the log's cost](cost-of-the-log.md), [checking it](checking-the-log.md), [driving the shards](driving-the-shards.md), [moves behind a barrier](moves-behind-a-barrier.md), [numbers and leases](numbers-and-leases.md), [leases on logs](leases-on-logs.md), [where the time goes](where-the-time-goes.md), [a message's waits](the-clusters-delay.md), [the first record](first-record-of-shards.md), [retiring the judges](retiring-the-judges.md), [making it the only one](the-only-cluster.md), [readiness](readiness.md), [closing the logs](closing-the-logs.md), [the logs' memory](memory-of-the-logs.md), [waiting for members](waiting-for-members.md), limits of [control](limits-of-control.md) and of [raw groups](limits-of-raw-groups.md), [the labs](labs-on-the-new-cluster.md), the [second](second-record-of-raw-groups.md) and [third](third-record-of-rooms-and-groups.md) records, [one under overload](record-under-overload.md), [one of the faster cluster](record-of-the-faster-cluster.md), and [the last of stock phones](last-record-of-stock-phones.md) |
-| Rooms that resume | [The prototype](resuming-rooms.md), [the ledger](ledger.md), [the server's layer](rooms-layer.md), [sessions](sessions.md), [those in C and C#](sessions-in-c.md), [in TypeScript](typescript-client.md), [a record of all three](record-of-three-clients.md), [one of pages that move, and of bulk](last-record-of-pages-and-bulk.md), [the last record](last-record-of-sessions.md), [confirmations](rooms-confirmations.md) |
+| Rooms that resume | [The prototype](resuming-rooms.md), [the ledger](ledger.md), [the server's layer](rooms-layer.md), [sessions](sessions.md), [those in C and C#](sessions-in-c.md), [in TypeScript](typescript-client.md), [a record of all three](record-of-three-clients.md), [one of pages that move, and of bulk](last-record-of-pages-and-bulk.md), [the last record](last-record-of-sessions.md), [zones that are cut off](zones-that-are-cut-off.md), [confirmations](rooms-confirmations.md) |
 | Fixes since 0.2.1 | [The seal](the-seal.md), [a close and a reset just after a fault](just-after-a-fault.md), [whole messages](whole-messages.md), [the bounded queue](bounded-queue.md), [turns that send their work](turns-that-send-their-work.md), [places, backlogs and blocks](places-and-backlogs.md), [real hosts and files](real-hosts.md), [safe defaults](safe-defaults.md), those [in streams](safe-defaults-in-streams.md) and [in take-overs](safe-defaults-in-take-overs.md), limits of [endings](limits-of-endings.md) and of [take-overs](limits-of-take-overs.md), of [peers and hosts](limits-of-peers-and-hosts.md), [a second reading](reading-of-the-direct-fixes.md), and [another](second-reading-of-proofs-and-tests.md) |
 
 Beside the entries are [the seal's patch](the-seal.patch), [a patch for the first testers' scripts](first-testers-scripts.patch) and [a plot of p99 against phones](p99.svg).

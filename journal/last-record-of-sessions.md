@@ -13,16 +13,16 @@ Earlier records had not judged whether a gap was needed, when a player counts as
 | A killed player stays present for its 30 s of grace, and is gone within 75 s. Nobody else goes unasked. A newcomer is told who is there. | Held |
 | `moorline room` exits with 0 only if all was confirmed and nothing missed | Broken (1), and then fixed |
 | Two kills, pauses, deploys, take-overs and one gateway's cut cost no gap | Held, unless memory is short (4) |
-| A gateway that is cut off sends its sessions elsewhere | **Broken** if it is not cut off alone (2) |
+| A gateway that is cut off sends its sessions elsewhere | Broken if it was not cut off alone (2), and then mostly fixed |
 | Without a majority a room only waits | **Broken** in busy rooms (3) |
 
 ## Finds
 
 1. **`moorline room` exited with 0 after it had missed 100 of 100 lines.** Its gateway was paused, so its leave had no answer, and a second SIGTERM ended it. It took that abort for a leave. Reading `room.rs` suggested it.
-2. **Open: gateways that are cut off together keep their sessions.** A gateway counts as cut off only if it hears no sibling at all. So a session in a zone that is cut off waits 6 s for its room to count as stalled,
-   5 s for its next join, and 10 s more if it then dials the same zone. In cuts of 20 s, a player was at most 1.8 s behind its room if one gateway was cut off, and 16 s if two were.
+2. **Gateways that were cut off together kept their sessions.** A gateway counted as cut off only if it heard no sibling at all. So a session in a zone that was cut off waited 6 s for its room to count as stalled,
+   5 s for its next join, and 10 s more if it then dialled the same zone. In cuts of 20 s, a player was at most 1.8 s behind its room if one gateway was cut off, and 16 s if two were.
    A split of three from three for 14 s gave 43 gaps among 600 phones in loud rooms. Most of those rooms had gone on for their other members.
-   A gateway could send players away once their shard is silent and it hears no majority. That was not tried, and costs redials when no side has a majority.
+   A gateway [now sends phones away](zones-that-are-cut-off.md) once their shard is silent and it hears no majority.
 3. **Open: history ages while a room stands still.** Four of six gateways were dead for 14 s. When they came back, the room's backlog was logged at once and passed 256 KiB, so all that was over 10 s old went,
    before players that lacked the last entries had resumed. That cause was read, and not traced. Two of 196 had a gap, in rooms of 50 KB/s. Another run had none, nor had five pauses of all gateways for 14 s.
 4. **Small budgets cost gaps**, as the rooms' limits say. All were told.

@@ -26,6 +26,9 @@ const ASK_TICKS: u32 = 5;
 const ASKED_AT_ONCE: usize = 3;
 /// After so many it is cut off.
 const CUT_OFF_TICKS: u32 = 15;
+/// One that has not heard most voters for so many may be cut off with others. It cannot know whether any side has a majority,
+/// so it sends phones to look for one only while they could still resume within a room's 10 s of history.
+const MINORITY_TICKS: std::ops::Range<u32> = 10..70;
 
 pub(super) enum Input {
     /// A predecessor's node, and what it copied ahead of that.
@@ -53,6 +56,8 @@ pub(super) struct Links {
     peers: RwLock<BTreeMap<Id, Peer>>,
     /// Ticks since any sibling was heard.
     quiet: AtomicU32,
+    /// Ticks since most voters were.
+    outvoted: AtomicU32,
     /// The longest round trip of a link, at the last tick.
     rtt_max: AtomicU64,
     /// For what they held then.
@@ -195,6 +200,10 @@ impl Shards {
         self.0.links.quiet.load(Relaxed) >= CUT_OFF_TICKS + (self.0.links.slack() / super::stripe::TICK) as u32
     }
 
+    pub(super) fn is_new_minority(&self) -> bool {
+        MINORITY_TICKS.contains(&self.0.links.outvoted.load(Relaxed))
+    }
+
     pub(super) fn measure_links(&self, endpoint: &Endpoint) {
         let held = self.0.links.peers().values().map(|peer| peer.link.bytes_held()).sum();
         *lock(&self.0.links.charge) = (held > 0).then(|| endpoint.charge(held));
@@ -209,6 +218,8 @@ impl Shards {
     /// At each tick.
     pub(super) fn tend_links(&self, cluster: &Cluster, now: Instant) {
         let Some(plan) = cluster.plan().filter(|_| self.0.has_players.load(Relaxed)) else { return };
+        let outvoted = &self.0.links.outvoted;
+        outvoted.store(if cluster.hears_most_voters() { 0 } else { outvoted.load(Relaxed).saturating_add(1) }, Relaxed);
         let is_sibling = |it: &&moorline_log::Member| it.state == State::Up && it.id != cluster.id();
         let siblings = Vec::from_iter(plan.members.values().filter(is_sibling).map(|member| member.id));
         if siblings.is_empty() {

@@ -46,8 +46,8 @@ pub trait Listener: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Loss {
-    /// This gateway hears no sibling. See [`Endpoint::is_cut_off`].
-    #[error("this gateway hears no sibling")]
+    /// This gateway [hears no sibling](Endpoint::is_cut_off), or has just lost most voters and a copy of the room.
+    #[error("this gateway is cut off from its cluster")]
     CutOff,
     /// The room's log has not answered for seconds, or none of its copies is heard.
     #[error("the room's log does not answer")]

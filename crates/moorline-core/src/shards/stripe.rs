@@ -236,9 +236,9 @@ impl Rooms {
         self.to_detach.extend(is_open.then_some(index));
     }
 
-    fn lose_shard(&mut self, shard: usize, cause: Loss, is_hit: impl Fn(RoomId) -> bool) {
-        let rooms = self.shards[shard].rooms.iter().filter(|&(&id, _)| is_hit(id));
-        let seats = BTreeSet::from_iter(rooms.flat_map(|(_, room)| room.seats.iter().copied()));
+    fn lose_shard(&mut self, shard: usize, cause: Loss, is_hit: impl Fn(&Seat) -> bool) {
+        let seats = self.shards[shard].rooms.values().flat_map(|room| room.seats.iter().copied());
+        let seats = BTreeSet::from_iter(seats.filter(|&index| is_hit(&self.seats[index as usize])));
         let before = self.figures.members_lost;
         seats.into_iter().for_each(|index| self.lose(index, cause));
         if let lost @ 1.. = self.figures.members_lost - before {

@@ -55,7 +55,7 @@ impl Shards {
         current_at.into_iter().for_each(|at| stripe.node.note_current(at.0));
         let is_tick = is_own && stripe.next_tick <= now;
         if is_tick {
-            stripe.tick(cluster, self.0.links.slack());
+            stripe.tick(cluster, self.0.links.slack(), self.is_new_minority());
             if self.is_cut_off() {
                 stripe.send_players_away();
             }

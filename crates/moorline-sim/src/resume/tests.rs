@@ -2,7 +2,8 @@
 
 use super::radio::public_address;
 use super::{Judgement, Said, Scene, Tunnel, run_resume, run_resume_in_cluster};
-use moorline_core::{Dial, Direction, Handler, Member, Micros, StreamId, Turn};
+use moorline_core::{Dial, Direction, Handler, Instant, Member, Micros, StreamId, Turn};
+use moorline_log::RoomId;
 use moorline_rooms::{End, Event, Fate, SessionConfig, Start};
 use moorline_sim::Report;
 use moorline_sim::cluster::Site;
@@ -90,7 +91,7 @@ fn silences_after_a_kill(seed: u64, size: usize, rate: f64, config: &SessionConf
     let (victim, killed_at) = (seed as usize % 4, scene.now());
     scene.site.kill(scene.machines()[victim]);
     chat(&mut scene, rng, 24, rate, 8 * SECOND, say);
-    let silence = |events: &[(moorline_core::Instant, Event)]| {
+    let silence = |events: &[(Instant, Event)]| {
         events.iter().find(|it| it.0 > killed_at && it.1 == Event::Back).map_or(Micros::MAX, |it| it.0 - killed_at)
     };
     let silences = scene.record().stays.iter().skip(victim).step_by(4).map(|stay| silence(&stay.events)).collect();
@@ -286,6 +287,70 @@ fn a_phone_leaves_a_gateway_that_is_cut_off_from_its_cluster() {
     let heard = |it: &&(_, Event)| it.0 > cut_at + 100 * MS && matches!(it.1, Event::Message { .. });
     let silence = scene.record().stays[0].events.iter().find(heard).map(|it| it.0 - cut_at);
     assert!(silence.is_some_and(|silence| silence < 3 * SECOND), "it heard its room after {silence:?}");
+    finish(scene);
+}
+
+/// The longest time from `since` until now in which the stay heard no message.
+fn longest_silence(scene: &Scene, stay: usize, since: Instant) -> Micros {
+    let record = scene.record();
+    let heard = record.stays[stay].events.iter().filter(|it| it.0 > since && matches!(it.1, Event::Message { .. }));
+    let times = Vec::from_iter([since].into_iter().chain(heard.map(|it| it.0)).chain([scene.now()]));
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn phones_leave_gateways_that_are_cut_off_together_well_within_the_history() {
+    for seed in 0..3 {
+        let (mut scene, rng) = (rooms_of(6, 3, 6, seed, &SessionConfig::default()), &mut StdRng::seed_from_u64(seed));
+        (0..18).for_each(|phone| _ = scene.join(phone, 3 + phone as u64 % 2, Start::Now));
+        scene.run_for(SECOND).unwrap();
+        let (machines, cut_at) = (scene.machines(), scene.now());
+        // The first gateway's phones dial the second next.
+        scene.site.wires.borrow_mut().cut(&machines[..2], &machines[2..]);
+        chat(&mut scene, rng, 18, 4.0, 20 * SECOND, |scene, stay| assert!(scene.say(stay, 1000)));
+        let silences = Vec::from_iter((0..18).map(|stay| longest_silence(&scene, stay, cut_at)));
+        assert!(silences.iter().all(|&it| it < 7 * SECOND), "seed {seed}: {silences:?}");
+        scene.site.wires.borrow_mut().faults.clear();
+        chat(&mut scene, rng, 18, 4.0, 5 * SECOND, say);
+        finish(scene);
+    }
+}
+
+#[test]
+fn with_no_majority_anywhere_working_rooms_go_on_and_the_others_resume_with_no_gap() {
+    let (mut scene, rng) = (Scene::new(0, 7, 1, false), &mut StdRng::seed_from_u64(0));
+    scene.await_whole().unwrap();
+    scene.run_for(10 * SECOND).unwrap();
+    let (machines, plan) = (scene.machines(), scene.site.raft().plan().clone());
+    let voters = Vec::from_iter(scene.site.raft().voters().iter().copied());
+    let victims = &voters[..voters.len() / 2 + 1];
+    let works = |room: &u64| {
+        let row = &plan.rows[usize::from(RoomId::Players(*room).shard(plan.rows.len() as u16))];
+        row.copies.iter().all(|id| victims.iter().all(|&host| scene.site.machine(host).number != id.number))
+    };
+    let (working, stalled) = ((0..1000).find(works).unwrap(), (0..1000).find(|it| !works(it)).unwrap());
+    let first = machines.iter().position(|it| !victims.contains(it)).unwrap();
+    let phones = ["one", "two", "both"].map(|name| scene.add_phone(name, first, SessionConfig::default()));
+    let stays = phones.map(|phone| scene.join(phone, working, Start::Now));
+    scene.join(phones[2], stalled, Start::Now);
+    for number in 0..8 {
+        let phone = scene.add_phone(&format!("waiting {number}"), first, SessionConfig::default());
+        scene.join(phone, stalled, Start::Now);
+    }
+    scene.run_for(2 * SECOND).unwrap();
+    let paused_at = scene.now();
+    victims.iter().for_each(|&host| scene.site.world[host].paused = true);
+    chat(&mut scene, rng, 12, 10.0, 20 * SECOND, say);
+    assert_eq!([0, 1].map(|stay| count(&scene, stay, |it| *it == Event::Back)), [0, 0]);
+    // The third leaves a gateway when its own patience with the stalled room ends.
+    let silences = stays.map(|stay| longest_silence(&scene, stay, paused_at));
+    assert!(silences.iter().all(|&it| it < 2 * SECOND), "{silences:?}");
+    assert!((3..12).all(|stay| longest_silence(&scene, stay, paused_at) > 19 * SECOND));
+    let healed_at = scene.now();
+    victims.iter().for_each(|&host| scene.site.world[host].paused = false);
+    chat(&mut scene, rng, 12, 10.0, 15 * SECOND, say);
+    let silences = Vec::from_iter((3..12).map(|stay| longest_silence(&scene, stay, healed_at)));
+    assert!(silences.iter().all(|&it| it < 10 * SECOND), "{silences:?}");
     finish(scene);
 }
 

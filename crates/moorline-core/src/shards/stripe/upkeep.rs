@@ -6,7 +6,7 @@ use crate::endpoint::Operation;
 use crate::shards::STRIPES;
 use crate::shards::links::ping;
 use crate::shards::rooms::Loss;
-use crate::shards::seat::{Handle, Turn};
+use crate::shards::seat::{Handle, Seat, Turn};
 use crate::{Endpoint, Instant, MILLISECOND, Member, Micros, SECOND};
 use moorline_log::ledger::{Command, HistoryLimits};
 use moorline_log::{Budget, Id, Memory, RoomId};
@@ -60,8 +60,8 @@ impl Tally {
 
 impl Stripe {
     /// `slack` is how much longer than usual an answer may take, since the links are slow.
-    pub fn tick(&mut self, cluster: Option<&Cluster>, slack: Micros) {
-        cluster.into_iter().for_each(|cluster| self.watch_shards(cluster, (slack / TICK) as u32));
+    pub fn tick(&mut self, cluster: Option<&Cluster>, slack: Micros, is_new_minority: bool) {
+        cluster.into_iter().for_each(|cluster| self.watch_shards(cluster, (slack / TICK) as u32, is_new_minority));
         // A member that moves has been behind by one way round, and then needs two more.
         let time_min = self.limits.time_min + 4 * slack / MILLISECOND;
         self.node.set_settings(HistoryLimits { time_min, ..self.limits });
@@ -106,7 +106,9 @@ impl Stripe {
         self.rooms.seats.is_empty() && self.node.deadline().is_none() && !self.node.has_unsent()
     }
 
-    fn watch_shards(&mut self, cluster: &Cluster, slack: u32) {
+    fn watch_shards(&mut self, cluster: &Cluster, slack: u32, is_new_minority: bool) {
+        // A phone may have to try several gateways of a zone that is cut off, so each must answer soon.
+        let doubt_after = if is_new_minority { PING_TICKS } else { PROBE_TICKS };
         let (mut doubted, was_paused) = (BTreeSet::new(), self.was_paused(self.now));
         for index in 0..self.rooms.shards.len() {
             let shard = &mut self.rooms.shards[index];
@@ -120,13 +122,13 @@ impl Stripe {
                 let room = *shard.rooms.keys().min().expect("it has rooms");
                 self.node.submit(room, PROBE, |out| Command::Mark.encode(out));
             }
-            if shard.quiet < PROBE_TICKS {
+            if shard.quiet < doubt_after {
                 shard.unlinked = 0;
                 continue;
             }
             let copies = &self.node.row((index * STRIPES + self.rooms.stripe) as u16).copies;
             let others = || copies.iter().copied().filter(|&copy| copy != cluster.id());
-            doubted.extend(others().filter(|_| shard.quiet > PROBE_TICKS && shard.quiet % PING_TICKS == 1));
+            doubted.extend(others().filter(|_| shard.quiet > doubt_after && shard.quiet % PING_TICKS == 1));
             let is_linked = |copy: Id| self.links.contains_key(&copy);
             let has_copy = others().any(is_linked) || copies.contains(&cluster.id()) && !self.links.is_empty();
             // Any one copy can lead next. But voters that are short of CPU may take many seconds to say which.
@@ -136,6 +138,9 @@ impl Stripe {
             if shard.quiet >= patience + slack {
                 shard.quiet = PROBE_TICKS;
                 self.rooms.lose_shard(index, Loss::Stalled, |_| true);
+            } else if is_new_minority && shard.unlinked > 0 && shard.unlinked.is_multiple_of(UNLINKED_TICKS + slack) {
+                // Not at every tick, since each join waits for the log. A game server has nowhere else to go.
+                self.rooms.lose_shard(index, Loss::CutOff, |seat| is_player(seat) && seat.stream.is_some());
             }
         }
         doubted.into_iter().for_each(|copy| ping(cluster, copy));
@@ -143,9 +148,12 @@ impl Stripe {
 
     /// Players keep their messages, so they need not wait for this gateway as raw members do.
     pub fn send_players_away(&mut self) {
-        let is_hit = |room| matches!(room, RoomId::Players(_));
-        (0..self.rooms.shards.len()).for_each(|shard| self.rooms.lose_shard(shard, Loss::CutOff, is_hit));
+        (0..self.rooms.shards.len()).for_each(|shard| self.rooms.lose_shard(shard, Loss::CutOff, is_player));
     }
+}
+
+fn is_player(seat: &Seat) -> bool {
+    matches!(seat.room, RoomId::Players(_))
 }
 
 impl Rooms {

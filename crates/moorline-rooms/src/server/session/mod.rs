@@ -357,7 +357,9 @@ impl Session {
             turn.stop(stream, CODE_AGAIN);
         }
         // To its phones a gateway that cannot reach its cluster looks healthy, so it must tell them to dial another.
-        if matches!(role, Role::Seated(seated) if seated.is_cut_off()) {
+        // A room that still works is worth more than that search, since no side may have a majority.
+        let works = |(_, role): &(_, Role)| matches!(role, Role::Seated(seated) if seated.is_welcomed());
+        if matches!(role, Role::Seated(seated) if seated.is_cut_off()) && !self.streams.iter().any(works) {
             turn.abort(CODE_AGAIN, "this gateway is cut off from its cluster");
         }
     }

@@ -67,6 +67,10 @@ impl Seated {
         Some((self.room, self.news.contested.load(Acquire))).filter(|contest| contest.1 != 0)
     }
 
+    pub fn is_welcomed(&self) -> bool {
+        self.news.is_welcomed.load(Acquire)
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.news.is_cut_off.load(Acquire)
     }
