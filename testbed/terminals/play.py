@@ -11,6 +11,7 @@ import sys
 import time
 from asyncio.subprocess import PIPE
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import judge
@@ -126,6 +127,16 @@ def stop_and_kill(play: Play) -> None:
     play.start([stopping])
 
 
+def lose_logs_unseen(play: Play) -> None:
+    """One gateway is paused or cut off while three others restart."""
+    dying = zones(play, 3, 1)
+    absent = random.choice([each for each in play.all if each not in dying])
+    with ThreadPoolExecutor() as pool:
+        absence = pool.submit(play.pause if random.random() < 0.5 else play.cut, [absent], random.choice([3, 6, 12]))
+        play.kill(dying, 0)
+        absence.result()
+
+
 SCENES: dict[str, Callable[[Play], None]] = {
     "two": lambda play: play.kill(random.sample(play.all, 2), random.choice([0, 2, 6])),
     "pause": lambda play: play.pause(random.sample(play.all, min(2, len(play.all))), random.choice([1, 3, 7, 13])),
@@ -136,6 +147,7 @@ SCENES: dict[str, Callable[[Play], None]] = {
     "cut-one": lambda play: play.cut(zones(play, 1, 1), 20),
     "cut-zone": lambda play: play.cut(zones(play, 1, 2), 20),
     "log": lambda play: play.kill(zones(play, 3, 1), random.choice([0, 3, 9])),
+    "log-unseen": lose_logs_unseen,
     "all": lambda play: play.kill(play.all, random.choice([0, 3])),
     "take-over": Play.take_overs,
     "mixed": Play.mixed,
