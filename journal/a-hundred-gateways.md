@@ -110,7 +110,7 @@ Six gateways at 69% of their cores, with 30,000 Harbor phones behind a consisten
 
 A profile of that second shows the leaver's zone mate at 100% for 0.2 s. It gets all of the leaver's copies, as fast as it can read them, and its phones wait meanwhile.
 
-The planner allowed a gateway 64 recruits at once. That was one in 32 of 2,048 shards, and **limited nothing at 64 shards**, in an overload either. We tried one in 32 again, and reverted it:
+The planner allows a gateway 64 recruits at once. That was one in 32 of 2,048 shards, and **limits nothing at 64 shards**, in an overload either. We tried one in 32 again, and reverted it:
 
 | in turn, on a busy machine, all invalid | worst, ms |
 |---|---|
@@ -127,7 +127,7 @@ The log's simulation, which has 4 to 19 shards, showed little more:
 | One shard in 8 | 2,531 and 2,838 | 14 and 16 | 866 and 2,218 | 346 and 663 |
 | One in 32 | 2,564 and 2,838 | 14 and 16 | 890 and 2,218 | 346 and 663 |
 
-**So the limit is deleted.** A limit that binds also leaves shards on two copies for longer. Nothing changes at 64 shards. With more, the same bytes now move at once too, and `large` passes with 2,048.
+We deleted the limit (1d41cc83), and put it back. A second reader saw that it still binds the large clusters that have more shards, whose overloads those seeds do not play.
 The next step is to pace by bytes the snapshots of shards that have three copies.
 
 **The simulator shows the same cause, with no phone and no move.** Six gateways of one worker have 2,000 rooms, and one evacuates. The others post to rooms every 5 ms. These are single runs, with a gateway's costs for packets and bytes, and none for restoring a room.

@@ -65,6 +65,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |  | A raw member gets code 3 if its room … | `known_issue_a_slow_move_in_a_loud_room_loses_its_place`, `known_issue_it_misses_a_part_of_a_loud_one`. [Why](memory-of-the-logs.md). |
 |  | None of a gateway's connections moves while a raw … | `and_its_connection_moves_all_the_same`, for slow links, and `a_backlog_keeps_no_stranger_from_moving`. `a_connection_whose_record_has_waited_in_vain_is_served_where_it_was` and `all_copies_of_a_log_outstay_their_deadline_if_they_are_stopped_behind_a_cut` show the waits. |
 | known-24 | Dropping a reader stops another QUIC stack's sending at … | `the_acks_that_waited_behind_such_a_fin_keep_the_spacing_of_their_packets`, for the rate. `so_does_it_if_the_peer_reads_nothing_for_3_s` |
+|  | After its gateway's pause of 8 s, a quinn … | `a_member_may_stay_silent_after_its_gateways_pause_for_as_long_as_that_lasted`. [A cure that failed](bugs/silent-after-our-pause.md). |
 | known-25 | A member that reads promptly is reset as too … | `a_member_that_reads_at_once_keeps_up_with_a_room_that_its_window_can_carry` |
 |  | If the network drops AF_XDP's frames to phones … | **None.** `frames_that_reach_nobody_are_noticed_beside_a_neighbour_that_answers` shows [the part that is cured](choosing-the-datapath.md#what-a-tester-found). |
 | known-28 | Behind a balancer that rewrites addresses, a phone that … | `two_gateways_with_one_number_do_not_reset_each_others_phones`. None for the balancer. |

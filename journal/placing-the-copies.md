@@ -14,7 +14,7 @@ make an overload worse by moving copies. A wrong suspicion may cost work, but ne
 | A leaver | Drop it, or replace it first | Its lead passes at once, and its copy goes after the recruit is listed. |
 | A slow copy | The same choice | It is *benched*: dropped at once if two remain, for 5 s, and for up to 40 s if that soon recurs. |
 | Who is slow | Its own word, or its peers' | Its peers': a ping that is 250 ms late. The fewest gateways that explain all late links are blamed. |
-| An overload | Count those in trouble at this instant, as the prototype did, or in the last 15 s | The last 15 s. With one or two, a blamed gateway is benched at once. With more, it must have been blamed for a second. With more than a zone's worth, only a link that is dead for 3 s counts, and nothing is balanced. A limit of 64 recruits at a time [was deleted](a-hundred-gateways.md#a-rolling-restart). |
+| An overload | Count those in trouble at this instant, as the prototype did, or in the last 15 s | The last 15 s. With one or two, a blamed gateway is benched at once. With more, it must have been blamed for a second. With more than a zone's worth, only a link that is dead for 3 s counts, nothing is balanced, and a gateway takes 64 recruits at a time. |
 
 ## Mistakes
 

@@ -33,7 +33,7 @@ a new rule for code 3, and [a budget for what is owed](memory-of-the-logs.md#wha
    A feed of up to 64 KiB waits a minute, and with 64 shards that is 4 MiB for each silent gateway. In virtual time one kill takes 1.8 MB to 4.9.
    One kill beside four loud rooms on 8 MiB gave 14 MB, and up to 14 gaps. That is probably the 2 s for which a long feed is always kept.
 3. **Members that read at once got code 1 after their gateway's pause of 8 s**, none, one and six in three runs on 16 MiB. Each had heard nothing for 3 to 4.6 s after the gateway woke, and nor had its echo stream.
-   Probably quinn held its credit back behind a full window, until its probe timer ended. The simulator [shows such a reset, which is fixed](bugs/silent-after-our-pause.md). Four pauses of 20 s on the default budget reset one member, of a loud room, while the recorder lagged.
+   Probably quinn held its credit back behind a full window, until its probe timer ended. The simulator [shows such a reset](bugs/silent-after-our-pause.md). Four pauses of 20 s on the default budget reset one member, of a loud room, while the recorder lagged.
 
 The first two are the last record's second find again. Its cure kept the history, and its test passes, but that has one room, and no dial is refused in it.
 Both have tests in `tests/shards/held_rooms.rs`, each of which first shows that the same traffic fits without the fault. [Both are now fixed](memory-of-the-logs.md#floors-that-added-up).

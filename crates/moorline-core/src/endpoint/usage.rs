@@ -37,9 +37,6 @@ pub(crate) struct Usage {
     pub load_permille: Gauge,
     /// The instant at which its last stall ended.
     pub resumed_at: Gauge,
-    /// The end and the length of the stall after which its peers may stay silent until latest.
-    pub long_stall_end: Gauge,
-    pub long_stall_len: Gauge,
     /// From its [`Tally`](crate::connection::Tally).
     pub acked: Gauge,
     pub missed: Gauge,

@@ -5,7 +5,7 @@
 use super::Partition;
 use super::schedule::Class;
 use super::tuning::LATE;
-use crate::connection::{Connection, Use};
+use crate::connection::Use;
 use crate::driver::BATCH;
 use crate::endpoint::{Key, Operation};
 use crate::group::{Inspection, REVIEW_EVERY as GROUP_REVIEW_EVERY, SlowMembers, Subscription, Visit};
@@ -149,10 +149,8 @@ impl Partition {
         let wait = Class::ALL.into_iter().map(|class| scheduler.wait(class)).fold(scheduler.socket_wait, u64::max);
         group.inspect(self.cx.partition, |key, stream| {
             let connection = self.connections.get(key.slot).filter(|it| it.key == key);
-            let is_excused = |it: &Connection| {
-                (has_stalled || self.may_be_backing_off(it)) && !it.had_stopped_before(&self.cx, stream)
-            };
-            let Some(connection) = connection.filter(|&it| !is_excused(it)) else {
+            let Some(connection) = connection.filter(|it| !has_stalled || it.had_stopped_before(&self.cx, stream))
+            else {
                 return Inspection::KeptWaiting(0).of_member(0, false);
             };
             // It gives credit for half of its window or more, for a round trip and a wait at each end of that.

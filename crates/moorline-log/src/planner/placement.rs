@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const COPIES: usize = 3;
 
+/// How many recruits a gateway has at once, before it takes more for shards that have all their copies.
+const RECRUITS_MAX: usize = 64;
+
 type Copies = SmallVec<[Id; COPIES]>;
 
 /// How much a gateway is wanted as a copy, best first.
@@ -43,6 +46,7 @@ struct Gateway {
     /// Its copies, once the moves that are under way have ended.
     load: usize,
     leads: usize,
+    recruits: usize,
 }
 
 /// Lower is better: its fitness, how many other copies share its zone, and its load.
@@ -85,7 +89,7 @@ impl<'a> Placement<'a> {
             _ => (Fitness::LeavingAndBenched, heard.len().min(2)),
         };
         let gateway = |(&id, &fitness): (&Id, _)| {
-            (id, Gateway { fitness, zone: plan.members[&id.number].zone, load: 0, leads: 0 })
+            (id, Gateway { fitness, zone: plan.members[&id.number].zone, load: 0, leads: 0, recruits: 0 })
         };
         Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded, stop, leased }
     }
@@ -95,6 +99,7 @@ impl<'a> Placement<'a> {
         for row in &plan.rows {
             row.copies.iter().chain(&row.recruit).for_each(|&id| self.alter(id, |it| it.load += 1));
             row.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads += 1));
+            row.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits += 1));
         }
         // The copy that each recruit will replace.
         let doomed: Vec<_> = plan.rows.iter().map(|row| self.doom(&row.copies, row.recruit)).collect();
@@ -103,6 +108,7 @@ impl<'a> Placement<'a> {
             doomed.into_iter().for_each(|id| self.alter(id, |it| it.load += 1));
             old.copies.iter().chain(&old.recruit).for_each(|&id| self.alter(id, |it| it.load -= 1));
             old.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads -= 1));
+            old.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits -= 1));
 
             let mut new = match ends.get(&shard).filter(|_| self.stop == Stop::BesideSilent) {
                 Some(&end) => Row { closed: old.closed.iter().chain([end]).cloned().collect(), ..Row::default() },
@@ -111,6 +117,7 @@ impl<'a> Placement<'a> {
 
             new.copies.iter().chain(&new.recruit).for_each(|&id| self.alter(id, |it| it.load += 1));
             new.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads += 1));
+            new.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits += 1));
             self.doom(&new.copies, new.recruit);
             if new != *old {
                 self.forget_ends(&mut new.closed);
@@ -179,11 +186,12 @@ impl<'a> Placement<'a> {
     }
 
     /// The best gateway that is not among `copies`, to stand beside `others`.
-    fn best(&self, shard: u16, copies: &[Id], others: &[Id]) -> Option<Id> {
+    fn best(&self, shard: u16, copies: &[Id], others: &[Id], recruits_max: usize) -> Option<Id> {
         let fit = self.heard.iter().filter(|(id, it)| it.fitness <= self.worst && !copies.contains(id));
         let lot = |id: Id| mix(u64::from(shard) << 16 | u64::from(id.number));
         let zones = self.zones(others.iter().copied());
-        fit.min_by_key(|(id, it)| (it.cost(&zones), lot(**id))).map(|(&id, _)| id)
+        let (&best, gateway) = fit.min_by_key(|(id, it)| (it.cost(&zones), lot(**id)))?;
+        (gateway.recruits < recruits_max).then_some(best)
     }
 
     /// The counts leave this shard out.
@@ -207,7 +215,7 @@ impl<'a> Placement<'a> {
         }
         let recruit =
             old.recruit.filter(|&id| self.is_fit(id) && !is_ready).or_else(|| match self.fit(&heard) < self.wanted {
-                true => self.best(shard, &copies, &heard),
+                true => self.best(shard, &copies, &heard, self.recruits_max(heard.len())),
                 false => self.better(shard, &heard),
             });
         // A new leader begins a recruit's snapshot again, so the lead moves for balance only when that costs nothing.
@@ -226,6 +234,16 @@ impl<'a> Placement<'a> {
         Row { copies: heard, recruit, is_stranded: false, is_sealed: self.stop == Stop::BesideSilent, ..old.clone() }
     }
 
+    /// How many recruits a gateway may have, and still take one for a shard with so many copies. Snapshots share the links
+    /// with rooms, so only a shard that waits for one never waits its turn.
+    fn recruits_max(&self, copies: usize) -> usize {
+        match copies {
+            ..2 => usize::MAX,
+            2 if !self.is_overloaded => usize::MAX,
+            _ => RECRUITS_MAX,
+        }
+    }
+
     /// A gateway that would do better than one of `copies`, by its zone or its load.
     fn better(&self, shard: u16, copies: &Copies) -> Option<Id> {
         if self.is_overloaded || self.worst != Fitness::Sound || copies.len() < COPIES {
@@ -234,7 +252,7 @@ impl<'a> Placement<'a> {
         let gain = |place: usize| {
             let mut others = copies.clone();
             let old = others.remove(place);
-            let new = self.best(shard, copies, &others)?;
+            let new = self.best(shard, copies, &others, RECRUITS_MAX)?;
             (self.cost(new, &others) < self.cost(old, &others)).then_some(new)
         };
         (0..copies.len()).find_map(gain)
@@ -243,7 +261,7 @@ impl<'a> Placement<'a> {
     fn new_log(&self, shard: u16, random: &mut u64) -> Option<Row> {
         let mut copies = Copies::new();
         while copies.len() < self.wanted
-            && let Some(best) = self.best(shard, &copies, &copies)
+            && let Some(best) = self.best(shard, &copies, &copies, usize::MAX)
         {
             copies.push(best);
         }

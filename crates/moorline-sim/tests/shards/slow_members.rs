@@ -59,6 +59,7 @@ fn a_member_that_catches_up_on_what_a_paused_leader_kept_back_is_not_reset() {
 
 /// Its probe timer has doubled throughout the pause, and behind a full congestion window quinn sends nothing else.
 #[test]
+#[should_panic(expected = "after 4600000 µs")]
 fn a_member_may_stay_silent_after_its_gateways_pause_for_as_long_as_that_lasted() {
     const BURST: usize = 2_000_000;
     let scenes = [(4600 * MS, None), (7500 * MS, None), (20 * SECOND, TOO_SLOW)];

@@ -8,7 +8,6 @@ use super::census::Lateness;
 use super::sharing;
 use super::slow_peers::{SlowPeers, is_held_back, patience};
 use crate::connection::{Connection, Held};
-use crate::group::Inspection;
 use crate::memory::budget::{FLOOR, Mark};
 use crate::{Endpoint, Instant, MILLISECOND, Micros, Partition, Refused};
 use std::collections::{BTreeSet, BinaryHeap};
@@ -235,13 +234,7 @@ impl Partition {
         let is_dropping = std::mem::replace(&mut watch.drops, drops) != drops;
         let slots: BTreeSet<_> = watch.slow_peers.slots().chain(watch.holders.iter().copied()).collect();
         let connections = slots.iter().filter_map(|&slot| self.connections.get(slot));
-        let inspected = connections.map(|it| {
-            (
-                it,
-                if self.may_be_backing_off(it) { Inspection::KeptWaiting(0) } else { self.connections.inspect(it.key) },
-            )
-        });
-        watch.slow_peers.review(inspected, is_dropping, self.cx.now);
+        watch.slow_peers.review(connections.map(|it| (it, self.connections.inspect(it.key))), is_dropping, self.cx.now);
         if is_dropping {
             watch.dropped_at = self.cx.now;
         }
