@@ -11,6 +11,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3`. [A limit](limits-of-raw-groups.md), by a proof. |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3`. [A limit](limits-of-raw-groups.md), by a proof. |
+|  | A gateway whose clock stops in a pause can … | **None.** [The lease on logs](leases-on-logs.md#what-it-rests-on) needs a clock. Only a commit before each send would not. |
 
 ## Wrong answers
 
