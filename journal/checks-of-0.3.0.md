@@ -92,3 +92,15 @@ Each target ran for ten minutes at b87b2cfb's parsers, and none failed. `shards`
 | Target | `rooms` | `control` | `snapshots` | `envelopes` | `shards` | `links` |
 |---|---|---|---|---|---|---|
 | Millions of inputs | 4.3 | 8.0 | 24 | 152 | 1.1 | 261 |
+
+## The whole check on 8 CPUs
+
+`.ci/run` was written for 32, with twelve builds at once and four queues of labs. It now runs three builds at once, and one lab at a time, so each lab still has 8 CPUs. No test changed.
+
+| From nothing | |
+|---|---|
+| Builds and lints | About 16,000 core-seconds, so some 35 minutes. That run shared the machine, and the part for building the tests is an estimate. |
+| Tests | 8.7 minutes |
+| Labs | 18.7 minutes |
+
+`cargo test --workspace --test NAME` builds most dependencies a second time, probably because it leaves out a target that shares `syn` with the macros. Builds with no debug information might save five minutes, and were not tried.

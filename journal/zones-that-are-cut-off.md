@@ -33,3 +33,8 @@ The last row has its tests' limits. To count every gateway that hears no majorit
 - Each further gateway of the zone in a phone's list costs over a second, and the waits between dials grow. A list should mix the zones.
 - The cure has not been played on real processes.
 - History still ages while a room stands still. To stop its clock, a copy would have to tell a stalled room from a quiet one.
+
+## A second reading
+
+It found no loss. When most voters die and no side has a majority, every session whose rooms all stand still is closed again and again from about 2 to 8 s, with its requests and raw streams.
+A cut that heals just then probably meets the dials' longest backoff, and no test heals it before 20 s. A quiet room can be given up at 1.4 s, before its probe.
