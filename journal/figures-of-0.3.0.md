@@ -6,7 +6,7 @@ The README's headline lacked quiche, and its figure for AF_XDP was 0.2.1's, from
 
 ## Method
 
-Release builds of 0acfb261 and 5c980406 (0.2.1) played `harbor.toml` as root, in runs of 30 s, against the independent generator. quiche is [`gateway-quiche`](../testbed/bench/README.md), with the `peers` profile. No build was profile-guided.
+Release builds of 0acfb261 and 5c980406 (0.2.1) played `harbor.toml` as root, in runs of 30 s, against the independent generator. quiche is [`gateway-quiche`](../testbed/bench/README.md), with the `peers` profile. These builds were not profile-guided: [that one](#the-guided-build) has a series of its own.
 Each gateway had one worker, and one core that also polled its virtual device every 500 µs. Clusters sat behind a router with two cores, and lone gateways at the end of a veth pair. The flags were `--datapath udp`, `--datapath xdp-both` or none, and `--shared-address` in a cluster.
 
 There were three series, each on a fresh virtual machine with 32 vCPUs of an AMD EPYC of family 25, and Linux 6.18. Three to five scenes ran side by side on their own CPUs, old beside new. Each went up after a load that held, and down after one that failed.
@@ -105,6 +105,82 @@ Each number under a series is one run's p99 in ms, in order. Bold missed the bud
 
 No run of Moorline broke a promise. quiche left 1, 1 and 16 streams stalled, in the runs with a p99 of 115.5, 24.8 and 278.5.
 One run is not explained: the cluster by `xdp-both` at 11,000 had a p99 of 108.5 ms in A, with a fifth of its cores idle and nothing taken by the host.
+
+## The guided build
+
+`scripts/build-release` had seemed to gain about 15% in noisy runs. Series D played it against `cargo build --release`, both of f9bb39e3, which is before [the lease on logs](leases-on-logs.md).
+It had a fourth machine of the same kind, whose host was busy for all but the last few batches. So **compare its two columns with each other, and not with series C**.
+
+The two builds ran at the same time, and swapped CPUs after every run. Each searched by itself in steps of 1,000, which is a tenth of a cluster's figure. Clusters had 12 vCPUs each, and eight stayed idle.
+The script ran unchanged, as root, with `LLVM_PROFDATA` from conda-forge's `llvm-tools` 22.1.2. All eight trainings ran. It took about 15 minutes, and its program has 24.0 MB for 23.0.
+
+| Phones a core, and valid runs that held | Plain | Guided | Gain | 1,000 more: plain, guided |
+|---|---|---|---|---|
+| Cluster of four, sockets | 8,000, 3 of 3 | **9,000**, 3 of 3 | 13% | 2 of 4, 2 of 4 |
+| Cluster of four, `xdp-both` | 11,000, 3 of 3 | **12,000**, 3 of 3 | 9% | 2 of 4, 2 of 4 |
+| Alone, sockets | 17,000, 5 of 6 | 17,000, 5 of 5 | None | 0 of 4, 1 of 4 |
+| Alone, default flags: AF_XDP | 25,000, 3 of 4 | **27,000**, 4 of 6 | 8% | 0 of 2, 0 of 2 |
+
+- **A guided cluster carries 1,000 more phones a core.** With that many more, it had the plain one's verdict in all 16 valid pairs, and was never busier. The two were never played at equal load.
+- **The aim of 10,800 is still missed.** The guided cluster failed 11,000 on sockets in both valid runs, as the plain one failed 10,000 beside it. Series C's 10,000 and this gain would add up to 11,000, but no run shows that.
+- **Alone on sockets the gain is less than a step.** In eight pairs at equal load, a message cost 2 to 7% less.
+- **It carries over to a mix that it was not trained on.** With 6,000 phones of `mix-heavy-tail.toml`, alone on sockets, a message cost 6, 5 and 7% less. `harbor.toml` is no part of the training either.
+- So 15% was too hopeful. A cluster's µs a message do differ by about that much below, but they also fall as the load rises.
+- We did not tell whether the plain cluster's 8,000, for series C's 10,000, is all the host's doing, or partly the commits between them. It failed 10,000 twice while the host took little from its own cores. In batch 30, on a quiet host, 9,000 had a p99 of 3.7 ms, for 4.3 to 5.6 in the quiet runs of A and C.
+- No run broke a promise. In batch 2, which was invalid, the guided gateway by AF_XDP logged one line about UDP sockets, so it may have fallen back to them.
+
+Every run follows, with bold and brackets as above. Batches are numbered in order of time. *Taken* is the cores that the host took from the gateways, in the worse of the two runs.
+
+| | Batch | Plain: phones | p50, p99, p99.9, ms | Busy | µs a message | Guided: phones | p50, p99, p99.9, ms | Busy | µs a message | Taken |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Cluster, sockets | 4 | 10,000 | 6.7, (283.6), 448 | 0.93 | 20.1 | 11,000 | 6.6, (163.8), 269 | 0.93 | 18.9 | 0.18 |
+| | 6 | 10,000 | 37.5, (295.2), 476 | 0.85 | 18.4 | 11,000 | 36.1, (260.9), 359 | 0.85 | 17.3 | 0.63 |
+| | 8 | 10,000 | 3.3, **31.9**, 54 | 0.93 | 20.2 | 11,000 | 2.8, **26.6**, 54 | 0.92 | 18.7 | 0.01 |
+| | 10 | 10,000 | 2.9, **30.8**, 46 | 0.91 | 19.7 | 11,000 | 2.8, **29.2**, 45 | 0.90 | 18.2 | 0.04 |
+| | 13 | 9,000 | 3.2, **10.3**, 16 | 0.94 | 22.9 | 10,000 | 3.1, **10.1**, 15 | 0.93 | 20.0 | 0.04 |
+| | 15 | 9,000 | 4.3, **12.4**, 18 | 0.93 | 22.6 | 10,000 | 4.1, **12.4**, 19 | 0.92 | 19.9 | 0.09 |
+| | 18 | 8,000 | 2.8, 8.5, 13 | 0.88 | 25.1 | 9,000 | 2.7, 8.3, 13 | 0.88 | 21.4 | 0.09 |
+| | 21 | 8,000 | 2.5, 7.1, 10 | 0.89 | 25.2 | 9,000 | 2.4, 6.9, 11 | 0.88 | 21.4 | 0.06 |
+| | 24 | 9,000 | 3.3, 9.8, 14 | 0.93 | 22.8 | 10,000 | 3.2, 9.9, 14 | 0.93 | 20.0 | 0.05 |
+| | 27 | 8,000 | 1.9, 4.7, 7 | 0.82 | 23.4 | 9,000 | 1.9, 4.5, 6 | 0.80 | 19.5 | 0.01 |
+| | 30 | 9,000 | 1.8, 3.7, 5 | 0.77 | 18.8 | 10,000 | 1.7, 3.6, 5 | 0.76 | 16.4 | 0.00 |
+| Cluster, `xdp-both` | 3 | 12,000 | 12.6, (1262.6), 1910 | 0.83 | 15.6 | 13,000 | 12.3, (1594.4), 2380 | 0.81 | 13.9 | 0.63 |
+| | 7 | 12,000 | 11.1, (266.0), 425 | 0.80 | 15.1 | 13,000 | 10.8, (325.4), 510 | 0.78 | 13.4 | 0.65 |
+| | 12 | 12,000 | 4.6, **14.4**, 20 | 0.89 | 16.7 | 13,000 | 4.1, **13.7**, 19 | 0.85 | 14.5 | 0.21 |
+| | 16 | 12,000 | 3.6, **13.4**, 22 | 0.89 | 16.7 | 13,000 | 3.2, **12.0**, 19 | 0.85 | 14.4 | 0.14 |
+| | 20 | 11,000 | 2.9, 8.3, 12 | 0.86 | 17.3 | 12,000 | 2.7, 7.9, 13 | 0.80 | 15.1 | 0.11 |
+| | 23 | 11,000 | 2.2, 5.7, 8 | 0.78 | 15.9 | 12,000 | 2.1, 5.3, 8 | 0.75 | 14.1 | 0.03 |
+| | 26 | 12,000 | 2.9, 8.6, 13 | 0.88 | 16.5 | 13,000 | 2.7, 7.7, 12 | 0.84 | 14.3 | 0.06 |
+| | 29 | 11,000 | 2.0, 3.8, 5 | 0.74 | 15.0 | 12,000 | 1.9, 3.5, 4 | 0.69 | 13.0 | 0.00 |
+| | 32 | 12,000 | 2.0, 4.1, 5 | 0.76 | 14.2 | 13,000 | 2.0, 3.8, 5 | 0.71 | 12.1 | 0.00 |
+| Alone, sockets | 1 | 18,000 | 3.5, **33.9**, 50 | 0.98 | 12.0 | 20,000 | 3.6, **43.9**, 65 | 0.99 | 11.1 | 0.00 |
+| | 2 | 16,000 | 2.3, (55.8), 91 | 0.96 | 13.0 | 18,000 | 3.5, (110.1), 179 | 0.98 | 12.1 | 0.04 |
+| | 5 | 16,000 | 1.5, 9.7, 20 | 0.92 | 12.4 | 18,000 | 2.1, **33.0**, 56 | 0.96 | 11.8 | 0.01 |
+| | 9 | 17,000 | 1.2, 3.9, 6 | 0.86 | 11.1 | 16,000 | 1.1, 2.2, 3 | 0.80 | 10.9 | 0.00 |
+| | 11 | 17,000 | 1.9, **11.0**, 23 | 0.94 | 12.2 | 17,000 | 1.6, 6.5, 11 | 0.92 | 11.9 | 0.01 |
+| | 14 | 17,000 | 1.7, 7.5, 13 | 0.95 | 12.2 | 17,000 | 1.3, 6.0, 10 | 0.88 | 11.3 | 0.01 |
+| | 17 | 18,000 | 4.6, **33.7**, 50 | 0.99 | 12.2 | 18,000 | 2.3, **13.7**, 26 | 0.98 | 12.0 | 0.01 |
+| | 19 | 17,000 | 1.2, 5.7, 16 | 0.86 | 11.1 | 17,000 | 1.1, 6.0, 15 | 0.83 | 10.7 | 0.00 |
+| | 22 | 18,000 | 2.6, **10.8**, 20 | 0.98 | 12.0 | 18,000 | 1.7, 7.6, 11 | 0.96 | 11.8 | 0.00 |
+| | 25 | 17,000 | 1.9, 7.9, 10 | 0.97 | 12.5 | 17,000 | 1.5, 4.9, 9 | 0.93 | 12.0 | 0.01 |
+| | 28 | 18,000 | 3.0, **40.2**, 62 | 0.98 | 12.1 | 18,000 | 1.8, **12.3**, 26 | 0.96 | 11.8 | 0.00 |
+| | 31 | 17,000 | 1.1, 3.4, 5 | 0.81 | 10.4 | 17,000 | 1.0, 2.3, 3 | 0.75 | 9.7 | 0.00 |
+| Alone, AF_XDP | 1 | 27,000 | 1.6, **27.7**, 41 | 0.94 | 7.8 | 30,000 | 1.5, **35.3**, 70 | 0.94 | 7.1 | 0.00 |
+| | 2 | 25,000 | 2.2, (114.1), 183 | 0.95 | 8.4 | 28,000 | 3.2, (175.9), 290 | 0.97 | 7.7 | 0.04 |
+| | 5 | 25,000 | 1.6, (22.3), 41 | 0.94 | 8.3 | 28,000 | 1.5, **38.0**, 53 | 0.93 | 7.5 | 0.01 |
+| | 9 | 23,000 | 1.0, 2.1, 3 | 0.76 | 7.4 | 26,000 | 1.0, 2.1, 3 | 0.77 | 6.7 | 0.00 |
+| | 11 | 24,000 | 1.3, 6.5, 11 | 0.88 | 8.0 | 27,000 | 1.4, **18.2**, 34 | 0.91 | 7.5 | 0.02 |
+| | 14 | 24,000 | 1.2, 5.6, 24 | 0.87 | 7.9 | 27,000 | 1.2, 4.4, 10 | 0.87 | 7.2 | 0.01 |
+| | 17 | 25,000 | 1.6, **28.6**, 55 | 0.94 | 8.3 | 27,000 | 1.4, **14.6**, 27 | 0.93 | 7.7 | 0.02 |
+| | 19 | 25,000 | 1.1, 8.5, 39 | 0.81 | 7.2 | 26,000 | 1.0, 2.5, 4 | 0.79 | 6.8 | 0.00 |
+| | 22 | 25,000 | 1.3, 9.8, 21 | 0.92 | 8.2 | 27,000 | 1.2, 6.4, 10 | 0.90 | 7.4 | 0.00 |
+| | 25 | 26,000 | 1.5, **13.6**, 31 | 0.95 | 8.2 | 27,000 | 1.3, 5.9, 9 | 0.92 | 7.6 | 0.01 |
+| | 28 | 26,000 | 1.8, **24.6**, 38 | 0.96 | 8.3 | 28,000 | 1.5, **44.3**, 97 | 0.94 | 7.5 | 0.01 |
+| | 31 | 25,000 | 1.0, 2.1, 3 | 0.73 | 6.5 | 27,000 | 0.9, 1.9, 3 | 0.71 | 5.9 | 0.00 |
+| `mix-heavy-tail` | 1 | 6,000 | 1.1, 2.3, 6 | 0.59 | 16.3 | 6,000 | 1.0, 2.0, 3 | 0.55 | 15.3 | 0.01 |
+| | 2 | 6,000 | 2.0, (230.8), 469 | 0.75 | 20.9 | 6,000 | 1.8, (82.7), 161 | 0.71 | 19.7 | 0.23 |
+| | 5 | 6,000 | 1.2, 5.4, 14 | 0.62 | 17.3 | 6,000 | 1.1, 5.5, 18 | 0.59 | 16.4 | 0.07 |
+| | 9 | 6,000 | 1.0, 1.8, 2 | 0.56 | 15.4 | 6,000 | 0.9, 1.7, 2 | 0.51 | 14.3 | 0.00 |
 
 ## WebTransport and the ferry
 
