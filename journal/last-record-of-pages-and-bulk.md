@@ -1,6 +1,6 @@
 # A last record of pages that move, bulk on the handles, and failovers that wake
 
-Made by a model that wrote none of the code. It judged answers and not delays, on six CPUs that two or three runs shared.
+Made by a model that wrote none of the code. It judged answers and not delays, on six CPUs that up to six runs shared.
 
 ## What is promised
 
@@ -34,7 +34,7 @@ or lived under 4 s and closed straight after a message. Messages came in bursts,
 
 Phones on the C library made uploads and echoes of up to 16 MiB and downloads of up to 4 MiB, up to three at once. A sixth each read late, closed in mid-transfer or aborted.
 The server was the audit's, which notes its own reads and ends. A third of the phones asked it for Harbor, which it does not record.
-In moves it was `cluster-check gateway`, whose echo only the phones recorded. Each run had 300 ticking phones too, and the checker caught its planted lies: ten, or four where only the phone records. That recorder is not kept.
+In moves it was `cluster-check gateway`, whose echo only the phones recorded. Each run had 300 ticking phones too, and the checker caught its planted lies: ten, or four where the doctored echo had no server's record. That recorder is not kept.
 
 | At 0acfb261 | Faults | Streams read to their FIN | GB, up and down | Breaches |
 |---|---|---|---|---|
@@ -52,10 +52,23 @@ The change that made [downloads](downloads-on-the-handles.md) faster only choose
 
 No built server on the handles takes a memory budget, so I tried to fill 1 GiB with 50,000 unread echoes.
 
-- Two runs failed, and never passed half of the budget. Their connections were still open 150 s after the end, at 2 to 18 MB/s in all, on starved CPUs. No byte was wrong. In the second, 168 streams that the server had delivered were still unread when the phones gave up.
+- Two runs failed, with at most 541 MiB held. Their connections were still open 150 s after the end, at 2 to 18 MB/s in all, on starved CPUs. No byte was wrong. In the second, 168 streams that the server had delivered were still unread when the phones gave up.
 - A third had the CPUs to itself, no ticking phones, and less queued in each phone. All 54,000 streams ended, with no breach. The server stayed at half of its budget, so the marks above that are untested.
+- Beside those echoes, four kills and four drains gave no breach. The kills' run failed all the same, since no echo had gone well enough to plant lies in. Beside 12,000, five take-overs of six succeeded, and the sixth left the old process serving.
 - With 120 streams on each connection and the server overloaded, a `try_send` after `when_writable` took 41 bytes at the median, of pieces of 8.5 KB. That may be why they were slow. I did not trace it.
 - Beside 54,000 busy echoes a take-over had no outcome within 120 s, twice. Given longer, it failed after 4 minutes, while the old process served on. The manual asks for a load under 750.
+
+## On the final code
+
+The servers and the TypeScript client were a0a84d3e's. The C library was still 0acfb261's. The page's six scenes had also passed at 5215ba77, with 76,228 messages said.
+
+| | Faults | Record | Breaches |
+|---|---|---|---|
+| The page's six scenes | 90 | 68,622 messages said, 197,557 heard, and 15,170 answers | 0 |
+| Its deploys again, with the CPUs to itself | 15 | 12,473 said, 37,316 heard, 6,822 answers, and no lasting session dialled twice | 0 |
+| Bulk through take-overs, drains, kills and moves, in eight scenes | 68 | 2,542 streams read to their FIN, and 23 GB | 0 |
+
+The runs with many streams and those of wakers-1 were not repeated. Both cases below still show, and their controls do not.
 
 ## Finds
 
@@ -63,7 +76,7 @@ No built server on the handles takes a memory budget, so I tried to fill 1 GiB w
 They met again after no fault, a take-over, a drain and a kill of the first. When all three were restarted in turn, the one that was awake went round to the first. The sleeper saw a new incarnation there, and went to the second.
 By reading, it stayed at the first before that cure. One gateway's incarnation cannot say how far the partners have gone, and one restart is the likelier case. Case `sleepers-1` shows it.
 
-**icmp-1: Chromium 156's network process crashes at ICMP "port unreachable".** It did so three times in 18 kills on a loaded machine, always at one instruction, and the sessions resumed.
+**icmp-1: Chromium 156's network process crashes at ICMP "port unreachable".** It did so three times in 18 kills on a loaded machine, always at one instruction, and twice more in later runs. No message was lost in the three runs whose record outlived a crash.
 Case `icmp-1` uses none of our client: 12 crashes in 209 sessions, and none in 60 when the same packets were dropped. The guide already asked firewalls to drop those.
 
 **[wakers-1](bugs/wakers-1-short-suspend-loses-a-tunnel.md) held,** by the C library with real ferries. 16 of 16 dials by TCP kept to the first gateway through a suspend of 0 to 4.5 s and a new address.
