@@ -31,7 +31,7 @@ The last row has its tests' limits. To count every gateway that hears no majorit
 
 - A phone that dials the zone after those 8 s has only its own patience: 5 s for the first gateway, and 10 s for the next.
 - Each further gateway of the zone in a phone's list costs over a second, and the waits between dials grow. A list should mix the zones.
-- The cure has not been played on real processes.
+- [On real processes](last-record-of-sessions.md#finds) a split still gave 9 gaps where it had given 43, and repeated losses of the majority kept phones away for longer.
 - History still ages while a room stands still. To stop its clock, a copy would have to tell a stalled room from a quiet one.
 
 ## A second reading
