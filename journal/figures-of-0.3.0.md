@@ -182,6 +182,24 @@ Every run follows, with bold and brackets as above. Batches are numbered in orde
 | | 5 | 6,000 | 1.2, 5.4, 14 | 0.62 | 17.3 | 6,000 | 1.1, 5.5, 18 | 0.59 | 16.4 | 0.07 |
 | | 9 | 6,000 | 1.0, 1.8, 2 | 0.56 | 15.4 | 6,000 | 0.9, 1.7, 2 | 0.51 | 14.3 | 0.00 |
 
+## After the lease on logs
+
+Series E asked whether [the lease on logs](leases-on-logs.md) and the other late fixes cost speed. It played plain release builds of cb37366a (*before*) and of a0a84d3e's code (*after*), as clusters of four on sockets, at fixed loads.
+It had a fifth machine of the same kind. The two ran at the same time, on 12 vCPUs each, and swapped CPUs after batches 1, 3 and 5. Every run follows.
+
+| Batch | Phones a core | Before: p50, p99, p99.9, ms | µs a message | After: p50, p99, p99.9, ms | µs a message | Taken | Both |
+|---|---|---|---|---|---|---|---|
+| 1 | 9,000 | 8.4, (90.6), 146 | 19.8 | 8.4, (83.8), 132 | 19.9 | 0.57 | Not held, invalid |
+| 2 | 10,000 | 8.4, (69.6), 104 | 18.7 | 9.0, (72.4), 105 | 18.8 | 0.40 | Not held, invalid |
+| 3 | 9,000 | 2.6, (98.0), 174 | 20.2 | 2.6, (91.0), 157 | 20.5 | 0.33 | Not held, invalid |
+| 4 | 10,000 | 2.2, 5.6, 8 | 18.8 | 2.1, 5.7, 10 | 18.3 | 0.00 | Held |
+| 5 | 9,000 | 2.0, 4.3, 6 | 20.4 | 1.9, 4.2, 6 | 20.3 | 0.00 | Held |
+| 6 | 10,000 | 2.2, 5.7, 9 | 19.1 | 2.3, 6.2, 9 | 19.0 | 0.00 | Held |
+
+- **No cost shows.** In the six pairs, a message cost from 2.7% less to 1.5% more. In the three valid ones, p99 was from 0.1 ms lower to 0.5 ms higher.
+- **The plain build still holds 10,000 on a quiet host**, in both valid runs. So series D's 8,000 was most likely its host's doing.
+- The host was busy for the first three batches, which leaves two valid pairs at 10,000 and one at 9,000. That is too few to rule out a cost of a few percent. No run broke a promise.
+
 ## WebTransport and the ferry
 
 Three rounds in series A, with the four cases side by side, on loopback and with Moorline's own phones. Every run was valid and within the budget.

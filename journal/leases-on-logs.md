@@ -29,7 +29,9 @@ In the log's simulation, 100 seeds of each mode: how long others' commands waite
 
 No single length would do for commits alone: a short one costs every slow commit, and a long one every power cut. The plan comes by the control thread, which neither an overload nor a full link delays.
 
-These were only reasoned:
+On real processes, [a cluster before and after the lease](figures-of-0.3.0.md#after-the-lease-on-logs) showed no cost in delay or CPU, in three valid pairs of runs.
+
+These options were only reasoned:
 
 | | Why not |
 |---|---|
