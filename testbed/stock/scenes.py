@@ -123,10 +123,10 @@ def lost_logs(lab: Lab) -> None:
 
 def logs_lost_behind_a_gateways_back(lab: Lab) -> None:
     """What that gateway acknowledges once the next logs have begun is owed to their members."""
-    for late, is_paused in (7, True), (1, False), (4, True):
-        dead = [it for it in MACHINES if it != late]
+    for late, witness, is_paused in (7, 4, False), (1, 7, True), (4, 1, False):
+        dead = [it for it in MACHINES if it not in (late, witness)]
         with lab.excusing(MACHINES, "code 3"):
-            with network.dropping(*network.between([late], dead)):
+            with network.dropping(*network.between([late], [witness, *dead])):
                 lab.send(SIGSTOP if is_paused else SIGCONT, late)
                 with lab.excusing(MACHINES, "unconfirmed"):
                     lab.kill(*dead)
