@@ -25,17 +25,29 @@ The phones roam between gateways, sleep for up to 10 s, stay put, or dial a gate
 
 1. **Most rooms stand still without a majority.** With three voters dead in two zones, 23 of 31 rooms were silent, and their members got code 3. A log needs all of its copies, and only the majority can drop one. The manual now says so.
 2. **aioquic refused the certificate of `moorline cert`**, even as its own authority, for want of an authority key identifier. It has one now, and these phones verify it.
-3. **Raft has little slack past its limit of 100 ms.** In the first two runs at 90 ms the delaying process was short of CPU. In one the cluster had no steady leader for most of a minute, and 16 phones that could have moved were drained. With a measured 91 ms, and 133 at worst, no leader was lost.
+3. **Raft has little slack past its limit of 100 ms.** In the first two runs at 90 ms the delaying process was short of CPU. In one the cluster had no steady leader for most of a minute, and 16 phones that could have moved were drained. With a measured 91 ms, and 133 at worst, no leader was lost. At 220 ms none lasts.
 4. **A roaming phone was closed 70 s after a move**, for keeping an old ID. aioquic ignores a NEW_CONNECTION_ID that comes after a later Retire Prior To, where RFC 9000 19.15 has it retire that ID. It is [filed](../docs/other-programs.md).
+   With a quarter of their packets lost, 15 roamers had such a frame, five of them were closed, and one roamer timed out. With aioquic mended, nine had one, and no connection ended.
 
 ## Runs
 
-Every scene ran on 0acfb261, before the day's changes, or on 5215ba77, with them, and most on both.
+Most scenes ran on 0acfb261, before the day's changes, and all on 5215ba77, with them. All but `lossy_roamers` ran on **a0a84d3e, the final code**, four or five at a time on seven cores.
+There the phones said 450,000 messages, heard 1.7 million and saw 2,600 moves. No rule on messages was broken, and five runs failed for other reasons:
+
+| Scene | Flag | Cause |
+|---|---|---|
+| `leader_paused_in_drains` | A sleeper timed out | Probably find 4, unproved. It slept through its first move, and again 70 s later, when it would have been closed. The flag stands. |
+| `slow_majority_in_drains` | A gateway was not ready in 60 s | Find 3, at 220 ms. The scene asked for more than the manual promises. It now restarts gateways once the links are quick, and then passed. |
+| `shrink_and_stop`, `remove_and_recover` | Five sleepers had no end | They had stopped talking, which they do only once aioquic is closing. It reports that three probe timeouts later, so the recorder now notes the close itself. |
+| `disks` | A planted gap was called a loss | Nobody had witnessed that message's place. The lie now takes one that has a witness, and the same record passes. |
+
+In that first `shrink_and_stop`, messages took up to 10 s while four gateways left, and sleepers heard nothing for up to 31 s. The cores were overloaded, and whether the recorder or the gateways lagged was not traced.
 
 ## The checker, and what went wrong with it
 
 Each pair that a member said or heard in a row is an edge of one graph. That must have no cycle, and no other's message may lie on a path between two that were heard in a row.
 Ten lies are planted in every clean record, and a run fails unless each is caught. `disks` failed as it should on 0acfb261, which still trusted a damaged file.
+So did `logs_lost_behind_a_gateways_back`, with 13 losses. Its first form had passed there, since it killed every listener's gateway.
 
 These flags were the checker's or the scene's own fault. Each was traced before its rule changed.
 

@@ -114,7 +114,12 @@ def lies(lines: list[Line]) -> Iterator[tuple[str, list[Line]]]:
     counts = Counter(it[2] for it in lines if it[1] == "hear")
     end = max((it for it in lines if it[1] == "end" and it[3] == "fin"), key=lambda it: counts[it[2]])
     heard = [it for it in lines if it[1:3] == ["hear", end[2]]]
-    mid, last_said = heard[len(heard) // 2], max(it[0] for it in lines if it[1:3] == ["say", end[2]])
+    # Only a witness to a message's place makes its absence a gap.
+    others = sorted((it for it in lines if it[1] == "hear" and it[2] != end[2]), key=lambda it: it[2])
+    witnessed = {(*one[3:5], *other[3:5]) for one, other in pairwise(others) if one[2] == other[2]}
+    steps = [(*one[3:5], *other[3:5]) in witnessed for one, other in pairwise(heard)]
+    mid = next(heard[at] for at in range(len(heard) // 2, len(steps)) if steps[at - 1] and steps[at])
+    last_said = max(it[0] for it in lines if it[1:3] == ["say", end[2]])
     receipts = {it[2] for it in lines if it[1] == "end" and it[3] == "fin" and it[0] < last_said}
     unheard = next(it[3] for it in reversed(heard) if it[3] in receipts)
     for rule, old, new in [

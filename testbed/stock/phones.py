@@ -126,6 +126,9 @@ class Phone:
             self.quic.handle_timer(now)
         for event in list(iter(self.quic.next_event, None)):
             self.handle(event)
+        if self.is_up and self.quic._close_event:
+            # aioquic tells of it only three probe timeouts later, which a sleep can make minutes.
+            self.handle(self.quic._close_event)
         if data and self.quic._close_at != idle_at and not self.quic.is_closing():
             (seconds, nanoseconds), (ttl,) = struct.unpack("qq", notes[0][2]), struct.unpack("i", notes[1][2])
             # Each machine has a TTL of its own, which shows who serves the connection.

@@ -30,14 +30,14 @@ def rolling_in_far_zones(lab: Lab) -> None:
 
 
 def slow_majority_in_drains(lab: Lab) -> None:
-    """Past the limit of 100 ms, so phones may be drained."""
+    """Past the limit of 100 ms, so phones may be drained, and no leader may last long enough to admit a gateway."""
     *voters, near, leaver = lab.by_rank()
     delay(((one, other) for one in voters for other in MACHINES), 0.11)
     for it in leaver, near, voters[0]:
         with lab.excusing([it], *DRAINED), lab.stopping(it):
             pass
-        lab.start(it)
     network.ip("route flush table 99")
+    lab.start(leaver, near, voters[0])
 
 
 def leader_paused_in_drains(lab: Lab) -> None:
