@@ -38,10 +38,10 @@ There the phones said 450,000 messages, heard 1.7 million and saw 2,600 moves. N
 |---|---|---|
 | `leader_paused_in_drains` | A sleeper timed out | Probably find 4, unproved. It slept through its first move, and again 70 s later, when it would have been closed. The flag stands. |
 | `slow_majority_in_drains` | A gateway was not ready in 60 s | Find 3, at 220 ms. The scene asked for more than the manual promises. It now restarts gateways once the links are quick, and then passed. |
-| `shrink_and_stop`, `remove_and_recover` | Five sleepers had no end | They had stopped talking, which they do only once aioquic is closing. It reports that three probe timeouts later, so the recorder now notes the close itself. |
+| `shrink_and_stop`, `remove_and_recover` | Five sleepers had no end | They had stopped talking, which they do only once aioquic is closing. It reports that three probe timeouts later, so the recorder now notes the close itself. Both then passed. |
 | `disks` | A planted gap was called a loss | Nobody had witnessed that message's place. The lie now takes one that has a witness, and the same record passes. |
 
-In that first `shrink_and_stop`, messages took up to 10 s while four gateways left, and sleepers heard nothing for up to 31 s. The cores were overloaded, and whether the recorder or the gateways lagged was not traced.
+In that first `shrink_and_stop`, messages took up to 10 s while four gateways left, and sleepers heard nothing for up to 31 s. The cores were overloaded, and whether the recorder or the gateways lagged was not traced. With two scenes at a time, the rooms did not slow down there.
 
 ## The checker, and what went wrong with it
 
