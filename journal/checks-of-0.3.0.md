@@ -104,3 +104,8 @@ Each target ran for ten minutes at b87b2cfb's parsers, and none failed. `shards`
 | Labs | 18.7 minutes |
 
 `cargo test --workspace --test NAME` builds most dependencies a second time, probably because it leaves out a target that shares `syn` with the macros. Builds with no debug information might save five minutes, and were not tried.
+
+## On the last code
+
+At a0a84d3e, with debug assertions, 2,100 fresh seeds of `--cluster` passed, 900 of `--moves`, 1,400 of `--resume --cluster`, and 200 to 500 of each mode of the groups. So did 3,000 knots, 1,000 of `--resume`, 500 rooms, 200 ferries, 40 crowds, and 250 to 300 of each of the log's modes.
+Two failed, with the messages of known issues, and were not traced: `--groups` 179960500000108 cannot leave, and the log's `stalls` 179960500000128 waits 3.5 s. The README's install and demo passed in a fresh copy.

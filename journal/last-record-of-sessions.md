@@ -78,3 +78,4 @@ Once a gateway has held a fifth of its budget, it takes any told gap for needed.
 
 **Not judged:** refusals, brief messages, requests, second devices, game servers and browsers, which [the third record](third-record-of-rooms-and-groups.md) had. Presence after a player's first gap, since the program prints no new list.
 Links with delay, and delays under a second or so.
+A second reader found two of its excuses wide: any earlier nap, and one sample above a fifth of the budget, excuse all later told gaps. A silent gap still fails.

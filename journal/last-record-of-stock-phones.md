@@ -66,3 +66,12 @@ These flags were the checker's or the scene's own fault. Each was traced before 
 | 64b9b03e | **Stricter on its default of five gateways**, since a fault of one other gateway no longer excuses code 3. Looser in two corners that no case plays: with seven or more, any three struck gateways excuse it, whatever copies they hold, and "resets no member elsewhere" skips a fault of half of the gateways. The one case that uses this checker asks only for another rule. |
 | d4414c39 | As strict. An error is forgiven only after a shutdown and with no message unsettled, which leaves that publisher's messages owed, and a confirmation after a shutdown now fails. Planted bugs get 80 seeds in place of 300, which is stricter: seed 82 fails with no plant. |
 | 66503bbc | As strict. It changes the simulated Raft group and no rule, and adds a seed. |
+
+## A second reading of this checker
+
+No change hides the loss of a message that somebody heard or a FIN confirmed. These are looser than the manual, and are not mended:
+
+- In `logs_lost_behind_a_gateways_back`, later rounds excuse earlier ones. So acknowledged messages that nobody heard are judged only in the last round, which has no pause. **The paused case could hide a loss.**
+- A reset or a timeout from 600 ms before any kill to 100 ms after it is excused, with no evidence of a move.
+- `stop_behind_a_cut` excuses all of that gateway's phones throughout the cut, and a sleeper's backdating widens every excuse.
+- The majority's pause was cut from 6 s to 3.5 s after a failure. It should have stayed, with code 3 expected.

@@ -59,8 +59,8 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | dials-11 | A phone that has changed address, and whose UDP … | `and_on_a_longer_path` |
 | known-43 | If a NAT changes a phone's port every round … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
 |  | If its peer has gone, an aborted connection keeps … | `an_aborted_connection_is_freed_once_its_peer_must_have_timed_out` |
-|  | A session that dials a zone 8 s after … | `testbed/resume/faults.py`'s `split --for-s 14 --seconds 36 --rough --phones 600` has gaps, probably for this cause. CI does not play it. It follows from [the end of the search](zones-that-are-cut-off.md#what-is-left). |
-|  | If the majority is lost again and again, sessions … | **None.** One run of `testbed/terminals/play.py`'s `majority` [showed it](zones-that-are-cut-off.md). |
+|  | A split of the cluster can give gaps, as … | `testbed/resume/faults.py`'s `split --for-s 14 --seconds 36 --rough --phones 600` has gaps, probably for this cause. CI does not play it. It follows from [the end of the search](zones-that-are-cut-off.md#what-is-left). |
+|  | If the majority is lost again and again, sessions … | **None.** One run of `testbed/terminals/play.py`'s `majority` [showed it](last-record-of-sessions.md). |
 |  | On 7 overloaded cores, 20,000 sessions of one gateway … | **None.** [The recorder may have been the slower end](last-record-of-sessions.md). |
 |  | History ages during a lost majority or a gateway's … | `testbed/terminals/play.py`'s `majority`, `pause` and `log`, in some runs. CI does not play them. [Find 3](last-record-of-sessions.md#finds). |
 |  | After a fault, a session's `close` once took 6 … | **None.** `--resume --cluster --seed 179959840000097` shows it at 594fede9, and plays differently since. It is not traced. |
