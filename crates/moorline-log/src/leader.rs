@@ -159,7 +159,7 @@ impl Leader {
             if owes_floors {
                 self.tell_floor(source, feed.floor(), cx);
             }
-            let patience = match feed.is_longer_than(cx.ages.len_spared()) {
+            let patience = match feed.is_longer_than(cx.upkeep.rations().len_spared()) {
                 _ if cx.roster.has_ended(source) => 0,
                 false => PATIENCE_MAX,
                 true => patience,

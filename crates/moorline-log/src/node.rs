@@ -87,8 +87,7 @@ struct Common<R: Room> {
 impl<R: Room> Common<R> {
     fn context<'a>(&'a mut self, place: usize, now: Micros, tell: &'a mut dyn FnMut(Event)) -> Context<'a, R> {
         let Self { me, part, links, roster, space, upkeep } = self;
-        let ages = upkeep.ages();
-        Context { me: *me, shard: place as u16 * part.count + part.index, now, ages, links, roster, space, tell }
+        Context { me: *me, shard: place as u16 * part.count + part.index, now, upkeep, links, roster, space, tell }
     }
 }
 

@@ -7,21 +7,50 @@ use std::ops::Range;
 /// Milliseconds on a log's own clock, which its leaders stamp on entries. It never runs backwards.
 pub type Millis = u64;
 
-/// How old memory allows history to be. Each falls while its own budget is passed.
+/// What memory allows each room. Each falls while its own budget is passed, so the longest histories yield first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ages {
-    /// For history that somebody may ask for.
-    pub spare: Millis,
-    /// For history that somebody is known to need.
+pub struct Rations {
+    /// The length of a history that reaches back past its recent part.
+    pub old_len: usize,
+    /// The length of any history that is not owed.
+    pub recent_len: usize,
+    /// The age of history that somebody is known to need.
     pub owed: Millis,
 }
 
-impl Ages {
+impl Rations {
+    /// Memory sets no limit.
+    pub const AMPLE: Self = Self { old_len: usize::MAX, recent_len: usize::MAX, owed: Millis::MAX };
+
     /// A feed or a held history this short is kept past its age, since that costs little and saves its members a reset.
     /// But many such can fill the budget. So once memory allows under 2 s, this falls too.
     pub fn len_spared(self) -> usize {
         (256 << 10) * self.owed.min(2000) as usize / 2000
     }
+}
+
+/// What a copy knows as it looks after its rooms. Copies may differ in all of it.
+#[derive(Clone, Copy)]
+pub struct Sweep<'a> {
+    /// The log's clock.
+    pub now: Millis,
+    /// What memory allows.
+    pub rations: Rations,
+    /// The latest times in which the shard committed nothing, so that no join was answered.
+    pub stalls: &'a [Range<Millis>],
+    /// For how long a gateway has gone unheard. That is [`Millis::MAX`] for a process that has ended.
+    pub silence: &'a dyn Fn(Source) -> Millis,
+}
+
+/// The bytes that a room holds after [`Room::trim`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Kept {
+    /// The least [`Rations::old_len`] that would leave it as it is.
+    pub old_len: usize,
+    /// The same for [`Rations::recent_len`].
+    pub recent_len: usize,
+    /// History that somebody is known to need.
+    pub owed: usize,
 }
 
 /// The two kinds have separate names, so that a raw group's bytes never reach a room of players.
@@ -158,13 +187,10 @@ pub trait Room: Sized {
 
     /// The leader asks about once a second. To change the state as time passes, or because a gateway that has
     /// members here has been silent for long, append a command to `command`. It may be applied twice.
-    ///
-    /// The `silence` of a process that has ended is [`Millis::MAX`].
-    fn upkeep(&self, now: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>);
+    fn upkeep(&self, sweep: &Sweep<'_>, command: &mut Vec<u8>);
 
-    /// Drops history that is no longer wanted, and nearly all that is past its age. Returns the bytes of what is left
-    /// that are owed. Every copy calls this about once a second.
-    fn trim(&mut self, now: Millis, ages: Ages, settings: &Self::Settings) -> usize;
+    /// Drops history that is no longer wanted, and nearly all that is past its ration. Every copy calls this about once a second.
+    fn trim(&mut self, sweep: &Sweep<'_>, settings: &Self::Settings) -> Kept;
 
     /// Whether to forget the room. It is asked after each command, and must not depend on what `trim` has done.
     fn is_over(&self) -> bool;

@@ -8,8 +8,9 @@ use crate::roster::Roster;
 use crate::snapshot::Receiver;
 use crate::tap::Tap;
 use crate::tape::KEPT;
+use crate::upkeep::{Stalls, Upkeep};
 use crate::wire::{Frame, PIECE};
-use crate::{Ages, End, Event, Id, Memory, Micros, Room, Row};
+use crate::{End, Event, Id, Memory, Micros, Room, Row, Sweep};
 
 /// How many rooms are looked after in one turn.
 const SWEEP: usize = 128;
@@ -19,7 +20,7 @@ pub(crate) struct Context<'a, R: Room> {
     pub me: Id,
     pub shard: u16,
     pub now: Micros,
-    pub ages: Ages,
+    pub upkeep: &'a mut Upkeep,
     pub links: &'a mut Links,
     pub roster: &'a Roster,
     pub space: &'a mut Workspace<R>,
@@ -48,6 +49,7 @@ pub(crate) struct Shard<R> {
     unswept: usize,
     /// What the rooms that have been looked after in it owe.
     history_owed: usize,
+    stalls: Stalls,
     /// As of its last `tidy`.
     pub memory: Memory,
     /// What it held beside that, within its floor.
@@ -63,6 +65,7 @@ impl<R: Room> Shard<R> {
             held,
             unswept: 0,
             history_owed: 0,
+            stalls: Stalls::default(),
             memory: Memory::default(),
             in_floor: 0,
         }
@@ -90,6 +93,9 @@ impl<R: Room> Shard<R> {
         }
         if row.log != self.row.log && self.row.leader().is_some() {
             self.tap.lose(row.closed.iter().find(|end| end.log == self.row.log), cx);
+        }
+        if row.log != self.row.log || !self.row.copies.contains(&cx.me) {
+            self.stalls = Stalls::default();
         }
         self.tap.detach();
         row.copies.iter().chain(&row.recruit).for_each(|&id| cx.links.note_member(id, row.epoch));
@@ -219,6 +225,9 @@ impl<R: Room> Shard<R> {
                 is_busy = copy.catch_up(cx.now, cx.space);
             }
             owed = self.history_owed + copy.machine.gateways.values().map(|it| it.feed.bytes_owed()).sum::<usize>();
+            // An only copy waits for nobody, and is not probed.
+            let (clock, is_alone) = (copy.clock(cx.now), self.row.copies.len() == 1 && copy.applied == copy.log.end());
+            self.stalls.note(clock, if is_alone { clock } else { copy.machine.now });
             if self.unswept == 0 {
                 self.history_owed = 0;
                 self.unswept = copy.machine.rooms().len();
@@ -239,12 +248,16 @@ impl<R: Room> Shard<R> {
         self.unswept = places.start;
         let Some((copy, role)) = self.held.as_deref_mut() else { return self.unswept > 0 };
         let leader = if let Role::Leader(leader) = role { Some(leader).filter(|it| it.does_upkeep()) } else { None };
-        let (clock, mut commands) = (copy.clock(cx.now), Vec::new());
+        let (rations, silence) = (cx.upkeep.rations(), &|source| cx.roster.silence(source, cx.now));
+        let sweep = Sweep { now: copy.clock(cx.now), rations, stalls: &self.stalls.latest, silence };
+        let mut commands = Vec::new();
         copy.machine.sweep(places, |id, room| {
-            self.history_owed += room.trim(clock, cx.ages, &cx.space.settings);
+            let kept = room.trim(&sweep, &cx.space.settings);
+            self.history_owed += kept.owed;
+            cx.upkeep.note_kept(kept);
             if leader.is_some() {
                 let mut command = Vec::new();
-                room.upkeep(clock, &|source| cx.roster.silence(source, cx.now), &mut command);
+                room.upkeep(&sweep, &mut command);
                 commands.extend((!command.is_empty()).then_some((id, command)));
             }
         });

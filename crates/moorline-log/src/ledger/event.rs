@@ -51,7 +51,7 @@ pub struct Welcome<'a> {
     pub last_refused: u64,
     /// Where `replay` begins.
     pub start: Position,
-    /// The room could not begin where it was asked to, so `replay` is empty.
+    /// The room could not begin where it was asked to, so `replay` has none of the seat's messages, and is mostly empty.
     pub has_gap: bool,
     /// Who was present at `start`. It is empty unless the join is a first one, or has a gap.
     #[serde(borrow)]

@@ -79,7 +79,10 @@ struct Chunk {
     end: Mark,
 }
 
-/// How much history each room keeps. Less is kept while memory is short, and a resume from before it has a gap.
+/// How much history each room keeps. A resume from before it has a gap.
+///
+/// While memory is short, the longest histories keep less. No time counts in which a player who is present cannot ask: while it
+/// is in its grace, its gateway is silent, or the room's log stands still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistoryLimits {
     /// Every room keeps this long, within `len_max`. The default is 10 s.
@@ -169,6 +172,11 @@ impl History {
         if self.chunks.len() <= self.chunks.capacity() / 4 {
             self.chunks.shrink_to(self.chunks.len() * 2);
         }
+    }
+
+    /// What [`Self::drop_while`] would ask about first.
+    pub fn first_to_drop(&self) -> (Millis, usize) {
+        (self.chunks.front().map_or(self.head, |first| first.end).at, self.chunks_len + self.tail.len())
     }
 
     /// Appends the records after `from`, up to `to`, and returns their start. Unless the two are equal, both are between

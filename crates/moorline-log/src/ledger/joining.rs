@@ -1,7 +1,7 @@
 //! A join fences the seat's earlier turn, counts its messages and reads the history, all at one position.
 
 use super::rules::Context;
-use super::seats::{Seat, State};
+use super::seats::{Monologue, Seat, State};
 use super::{End, Entry, Event, Join, Ledger, Position, Replay, Start, Welcome};
 use crate::{Millis, Source};
 use serde_bytes::Bytes;
@@ -45,7 +45,7 @@ impl Ledger {
             self.last_seat += 1;
             let seat = self.seats.get_mut(at);
             (seat.instance, seat.number, seat.since) = (join.instance, self.last_seat, self.history.head());
-            (seat.count, seat.last_refused) = (0, 0);
+            (seat.count, seat.last_refused, seat.monologue) = Default::default();
         }
         let replay_len = self.welcome(&self.seats.all()[at], source, join, is_new, cx);
         let paid_at = &mut self.seats.get_mut(at).replays_paid_at;
@@ -61,7 +61,7 @@ impl Ledger {
             self.announce(at, false, cx);
         }
         let seat = self.seats.get_mut(at);
-        (seat.grace_ms, seat.is_announced) = (join.grace_ms, join.is_announced);
+        (seat.grace_ms, seat.is_announced, seat.away_since) = (join.grace_ms, join.is_announced, None);
         if !was_shown {
             self.announce(at, true, cx);
         }
@@ -81,8 +81,12 @@ impl Ledger {
             Start::Oldest => Some(oldest.min(last)),
         };
         let may_replay = seat.replays_paid_at < cx.now + 2 * REPLAY_TIME;
-        let found = asked.filter(|&index| index == last || may_replay && (oldest..last).contains(&index));
-        let (start, has_gap) = (Position { log: self.log, index: found.unwrap_or(last) }, found.is_none());
+        let is_kept = |&index: &u64| index == last || may_replay && (oldest..last).contains(&index);
+        let found = asked.filter(is_kept);
+        // A member that skips only its own messages has missed nothing.
+        let Monologue { after, last: own_last } = seat.monologue;
+        let past_own = asked.filter(|index| (after..own_last).contains(index)).and(Some(own_last)).filter(is_kept);
+        let (start, has_gap) = (Position { log: self.log, index: found.or(past_own).unwrap_or(last) }, found.is_none());
         let mut packed = Vec::new();
         let replay = Replay::new(self.history.copy(start.index, last, &mut packed), &packed, cx.now, seat.number);
         let lists_present = (join.is_first || has_gap) && end.is_none();

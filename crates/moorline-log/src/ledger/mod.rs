@@ -15,6 +15,7 @@ mod history;
 mod holds;
 mod joining;
 mod lags;
+mod retention;
 mod rules;
 mod saved;
 mod seats;
@@ -28,9 +29,9 @@ pub use lags::Lag;
 pub use saved::Histories;
 
 use crate::wire::put as encode;
-use crate::{Ages, Effects, Millis, Room, RoomId, Source, Step, mix};
+use crate::{Effects, Kept, Millis, Room, RoomId, Step, Sweep, mix};
 use history::History;
-use holds::{HOLD_TIME, Holds};
+use holds::Holds;
 use lags::Lags;
 use rules::Context;
 use seats::{Name, Seats};
@@ -46,17 +47,6 @@ pub const GROUP_SEAT_TIME: Millis = 10_000;
 const PLAYER_PATIENCE: Millis = 10_000;
 /// A raw member cannot resume, so it keeps its turn for as long as a phone waits for a paused gateway by default.
 const GROUP_PATIENCE: Millis = 30_000;
-
-/// What a room keeps however short memory is: all of its last moment, and a little for longer.
-struct Spared {
-    all_time: Millis,
-    time: Millis,
-    len: usize,
-}
-
-/// For a move whose `Hold` is on its way, and for one whose join is.
-const SPARED: Spared = Spared { all_time: 200, time: 1000, len: 16 << 10 };
-const SPARED_WHILE_HELD: Spared = Spared { all_time: 1000, time: 10_000, ..SPARED };
 
 /// One room's state. It is forgotten with its last seat.
 #[derive(Clone, Debug)]
@@ -103,7 +93,7 @@ impl Room for Ledger {
         }
     }
 
-    fn upkeep(&self, now: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>) {
+    fn upkeep(&self, &Sweep { now, silence, .. }: &Sweep<'_>, command: &mut Vec<u8>) {
         let patience = if self.is_group { GROUP_PATIENCE } else { PLAYER_PATIENCE };
         if let Some(gone) = self.seats.readers().find(|&reader| silence(reader) > patience) {
             Command::Gone(gone).encode(command);
@@ -112,21 +102,9 @@ impl Room for Ledger {
         }
     }
 
-    fn trim(&mut self, now: Millis, ages: Ages, limits: &HistoryLimits) -> usize {
-        self.holds.forget_lapsed(now);
-        let is_held = self.holds.until().is_some();
-        let (time_min, spared, age_max) = match is_held {
-            true => (limits.time_min + HOLD_TIME, SPARED_WHILE_HELD, ages.owed),
-            false => (limits.time_min, SPARED, ages.spare),
-        };
-        let len_spared = if is_held { spared.len.max(ages.len_spared()) } else { spared.len };
-        let time_max = if self.is_group { time_min } else { limits.time_max.max(time_min) };
-        self.history.drop_while(|last_at, len| {
-            let age = now.saturating_sub(last_at);
-            let must_yield = age >= age_max.max(spared.all_time) && (age >= spared.time || len > len_spared);
-            must_yield || age >= time_max || age >= time_min && len > limits.long_len_max
-        });
-        if is_held { self.history.footprint() } else { 0 }
+    fn trim(&mut self, sweep: &Sweep<'_>, limits: &HistoryLimits) -> Kept {
+        self.holds.forget_lapsed(sweep.now);
+        if self.holds.until().is_some() { self.trim_held(sweep, limits) } else { self.trim_unheld(sweep, limits) }
     }
 
     fn is_over(&self) -> bool {

@@ -1,7 +1,7 @@
 //! What each command does to a room, but for a join.
 
 use super::history::{Kind, Record};
-use super::seats::State;
+use super::seats::{Monologue, State};
 use super::{Command, End, Entry, Event, GROUP_SEAT_TIME, Lag, Ledger, PLAYER_SEAT_TIME, Turn, encode};
 use crate::{Effects, Millis, Source};
 
@@ -74,6 +74,8 @@ impl Ledger {
         if record.kind == Kind::Refused {
             seat.last_refused = number;
         }
+        let (Monologue { after, last }, head) = (seat.monologue, self.history.head());
+        seat.monologue = Monologue { after: if last == head { after } else { head }, last: head + 1 };
         let record = Record { author: seat.number, ..record };
         self.publish(source, Some(turn), record, cx);
     }

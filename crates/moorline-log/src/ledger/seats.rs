@@ -59,6 +59,19 @@ pub(super) struct Seat {
     /// When its member's replays so far are paid for. Like the history, it may differ between copies.
     #[serde(skip)]
     pub replays_paid_at: Millis,
+    /// Since when it has been present and unable to ask, as far as this copy knows.
+    #[serde(skip)]
+    pub away_since: Option<Millis>,
+    #[serde(skip)]
+    pub monologue: Monologue,
+}
+
+/// A seat's latest messages with no other entry between them. A gateway may hold all their confirmations back.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Monologue {
+    /// The room's index before the first, and with the last.
+    pub after: u64,
+    pub last: u64,
 }
 
 impl Seat {
@@ -78,6 +91,8 @@ impl Seat {
             grace_ms,
             is_announced,
             replays_paid_at: 0,
+            away_since: None,
+            monologue: Monologue::default(),
         }
     }
 
@@ -108,11 +123,13 @@ pub(super) struct Seats {
     due: Option<Millis>,
     index: Option<Box<Index>>,
     spilled_len: usize,
+    /// Otherwise none is in its grace or has an `away_since`, which spares a sweep the search.
+    pub may_have_away: bool,
 }
 
 impl Seats {
     pub fn restore(all: Vec<Seat>, due: Millis) -> Self {
-        let mut seats = Self { due: Some(due), ..Self::default() };
+        let mut seats = Self { due: Some(due), may_have_away: true, ..Self::default() };
         all.iter().filter_map(|seat| seat.state.turn()).for_each(|(source, _)| seats.count_turn(source, 1));
         seats.all = all;
         seats.build_index();
@@ -129,6 +146,10 @@ impl Seats {
 
     pub fn all(&self) -> &[Seat] {
         &self.all
+    }
+
+    pub fn all_mut(&mut self) -> &mut [Seat] {
+        &mut self.all
     }
 
     pub fn get_mut(&mut self, at: usize) -> &mut Seat {
@@ -158,6 +179,7 @@ impl Seats {
         }
         state.turn().into_iter().for_each(|(source, _)| self.count_turn(source, 1));
         was.turn().into_iter().for_each(|(source, _)| self.count_turn(source, -1));
+        self.may_have_away |= matches!(state, State::InGrace { .. });
         self.due = self.due.into_iter().chain(state.until()).min();
         was
     }

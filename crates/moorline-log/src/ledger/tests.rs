@@ -1,8 +1,9 @@
+use super::holds::HOLD_TIME;
 use super::*;
+use crate::{Rations, Source};
 use std::collections::BTreeMap;
 
-const AMPLE: Ages = Ages { spare: Millis::MAX, owed: Millis::MAX };
-const SPENT: Ages = Ages { spare: 0, owed: 0 };
+const SPENT: Rations = Rations { old_len: 0, recent_len: 0, owed: 0 };
 const A: Source = Source(1);
 const B: Source = Source(2);
 const GRACE: u32 = 30_000;
@@ -112,11 +113,18 @@ impl Bench {
     fn pass(&mut self, time: Millis, gone: Option<Source>) {
         self.step.now += time;
         let mut command = Vec::new();
-        self.ledger.upkeep(self.step.now, &|source| if Some(source) == gone { Millis::MAX } else { 0 }, &mut command);
+        let silence = &|source| if Some(source) == gone { Millis::MAX } else { 0 };
+        let sweep = Sweep { now: self.step.now, rations: Rations::AMPLE, stalls: &[], silence };
+        self.ledger.upkeep(&sweep, &mut command);
         if !command.is_empty() {
             self.apply(None, &command);
         }
-        self.ledger.trim(self.step.now, AMPLE, &self.limits);
+        self.ledger.trim(&sweep, &self.limits);
+    }
+
+    /// Returns what is owed.
+    fn trim_with_no_memory(&mut self, now: Millis) -> usize {
+        self.ledger.trim(&Sweep { now, rations: SPENT, stalls: &[], silence: &|_| 0 }, &self.limits).owed
     }
 
     fn take(&mut self, source: Source) -> Vec<String> {
@@ -325,7 +333,7 @@ fn a_move_finds_its_history_however_short_memory_is() {
     let mut bench = Bench::new(RoomId::Group(7));
     let trim_after = |bench: &mut Bench, time| {
         bench.step.now += time;
-        bench.ledger.trim(bench.step.now, SPENT, &bench.limits);
+        bench.trim_with_no_memory(bench.step.now);
     };
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
     bench.run(B, Command::Post(b"ahead of the hold"));
@@ -337,6 +345,18 @@ fn a_move_finds_its_history_however_short_memory_is() {
 }
 
 #[test]
+fn so_does_a_move_where_history_is_kept_for_ever() {
+    let mut bench = Bench::new(RoomId::Group(7));
+    bench.limits.time_min = Millis::MAX;
+    bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
+    bench.run(B, Command::Post(b"long ago"));
+    bench.pass(2 * HOLD_TIME, None);
+    bench.run(A, Command::Hold(MOVER));
+    bench.pass(0, None);
+    assert_eq!(bench.ledger.history.oldest(), 0);
+}
+
+#[test]
 fn so_does_a_quick_move_in_a_loud_room() {
     let mut bench = Bench::new(RoomId::Group(7));
     bench.run(A, Command::Join(Join { is_announced: false, ..first(1, "a") }));
@@ -344,10 +364,10 @@ fn so_does_a_quick_move_in_a_loud_room() {
         bench.run(A, command);
         (0..40).for_each(|_| bench.run(B, Command::Post(&[b'.'; 8000])));
         bench.step.now += time;
-        bench.ledger.trim(bench.step.now, SPENT, &bench.limits);
+        bench.trim_with_no_memory(bench.step.now);
     }
     assert_eq!(bench.ledger.history.oldest(), 0);
-    bench.ledger.trim(bench.step.now + 1000, SPENT, &bench.limits);
+    bench.trim_with_no_memory(bench.step.now + 1000);
     assert!(bench.ledger.history.footprint() <= bench.limits.long_len_max);
 }
 
@@ -371,8 +391,8 @@ fn history_is_owed_only_until_every_mover_has_joined() {
             let join = Join { instance, is_first: true, ..bench.again(2, "b", 0) };
             bench.run(source, if is_join { Command::Join(join) } else { Command::Hold(instance) });
         }
-        assert_eq!(bench.ledger.trim(bench.step.now, SPENT, &bench.limits) > 0, is_owed, "{steps:?}");
-        assert_eq!(bench.ledger.trim(bench.step.now + HOLD_TIME, SPENT, &bench.limits), 0);
+        assert_eq!(bench.trim_with_no_memory(bench.step.now) > 0, is_owed, "{steps:?}");
+        assert_eq!(bench.trim_with_no_memory(bench.step.now + HOLD_TIME), 0);
     }
 }
 
@@ -395,7 +415,7 @@ fn history_yields_to_its_limit_and_to_the_budget_with_a_gap() {
     assert!(bench.ledger.history.footprint() <= 21_000);
     assert_eq!(bench.resume(A, 3, "ada", 2)[1], "welcome 3: seat 1 count 0 at 12 gap @ada @bo");
     assert!(bench.resume(A, 4, "ada", 11)[1].contains("at 11 [xxx"));
-    bench.ledger.trim(1000, SPENT, &bench.limits);
+    bench.trim_with_no_memory(1000);
     assert_eq!(bench.ledger.history.footprint(), 0);
     assert!(bench.resume(A, 5, "ada", 11)[1].contains("at 12 gap"));
     assert!(bench.resume(A, 6, "ada", 12)[1].ends_with("at 12"));

@@ -1,6 +1,6 @@
 //! A room for tests, whose items show any disagreement between copies.
 
-use moorline_log::{Effects, Millis, Room, Source, Step};
+use moorline_log::{Effects, Kept, Millis, Room, Source, Step, Sweep};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -80,19 +80,20 @@ impl Room for Chain {
         }
     }
 
-    fn upkeep(&self, _: Millis, silence: &dyn Fn(Source) -> Millis, command: &mut Vec<u8>) {
+    fn upkeep(&self, &Sweep { silence, .. }: &Sweep<'_>, command: &mut Vec<u8>) {
         if let Some(&gone) = self.readers.iter().find(|&&reader| silence(reader) > 10_000) {
             postcard::to_io(&Command { id: 0, act: Act::Drop(gone) }, command).unwrap();
         }
     }
 
-    fn trim(&mut self, now: Millis, ages: moorline_log::Ages, kept: &Millis) -> usize {
-        while let Some((_, length)) =
-            self.history.pop_front_if(|(at, _)| now.saturating_sub(*at) >= ages.spare.min(*kept))
-        {
+    fn trim(&mut self, &Sweep { now, rations, .. }: &Sweep<'_>, kept: &Millis) -> Kept {
+        while let Some((_, length)) = self.history.pop_front_if(|(at, _)| {
+            let age = now.saturating_sub(*at);
+            age >= *kept || self.history_bytes > if age >= 5000 { 16 * rations.old_len } else { rations.recent_len }
+        }) {
             self.history_bytes -= length;
         }
-        0
+        Kept { old_len: self.history_bytes / 16, recent_len: self.history_bytes, owed: 0 }
     }
 
     fn is_over(&self) -> bool {

@@ -63,7 +63,7 @@ impl Stripe {
     pub fn tick(&mut self, cluster: Option<&Cluster>, slack: Micros, is_new_minority: bool) {
         cluster.into_iter().for_each(|cluster| self.watch_shards(cluster, (slack / TICK) as u32, is_new_minority));
         // A member that moves has been behind by one way round, and then needs two more.
-        let time_min = self.limits.time_min + 4 * slack / MILLISECOND;
+        let time_min = self.limits.time_min.saturating_add(4 * slack / MILLISECOND);
         self.node.set_settings(HistoryLimits { time_min, ..self.limits });
         self.rooms.oldest_wait(self.now);
         if let Some((cause, members)) = self.rooms.unreported.take() {
@@ -82,11 +82,12 @@ impl Stripe {
         let held = self.node.memory();
         let others = tally.replace(std::mem::replace(&mut self.held, held), held);
         self.rooms.charge.resize(held.all + self.rooms.backlog_cost);
-        // Old history yields before anything else does. But a member is reset for what it needs, so that may take half of what
-        // all else leaves.
+        // Old history yields before the endpoint comes under pressure, which is at half. But a member is reset for what it needs,
+        // so that may take half of what all else leaves.
         let budget = endpoint.config().memory_budget as usize;
-        let old = if endpoint.is_under_pressure() { budget / 16 } else { budget / 4 };
         let rest = (endpoint.held() as usize).saturating_sub(others.all + held.all);
+        let sixteenth = budget / 16;
+        let old = (7 * sixteenth).saturating_sub(rest).clamp(sixteenth, 6 * sixteenth);
         let unowed = (others.all + held.all).saturating_sub(others.owed + held.owed);
         let [recent, owed] = [rest, rest + unowed].map(|taken| (budget.saturating_sub(taken) / 2).max(old));
         // A busy node may have what the others leave.
