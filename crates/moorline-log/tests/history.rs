@@ -121,8 +121,8 @@ fn loud_rooms_yield_first_so_quiet_ones_keep_two_minutes() {
         let tick = cluster.now / TICK;
         let mut post = |room, len| cluster.submit(0, room, Command::Post(&[0; 200][..len]));
         matches.clone().for_each(|room| (0..6).for_each(|_| post(room, 100)));
-        games.clone().filter(|room| (tick + room) % 10 == 0).for_each(|room| post(room, 150));
-        chats.clone().filter(|room| (tick + room) % 50 == 0).for_each(|room| post(room, 100));
+        games.clone().filter(|room| (tick + room).is_multiple_of(10)).for_each(|room| post(room, 150));
+        chats.clone().filter(|room| (tick + room).is_multiple_of(50)).for_each(|room| post(room, 100));
         most_held = most_held.max(cluster.nodes[0].memory().all);
     });
     assert!(most_held < budget + budget / 8, "{most_held} bytes were held");
@@ -167,7 +167,7 @@ fn history_waits_for_a_player_in_its_grace_and_no_longer() {
 fn history_waits_for_the_players_of_a_silent_gateway() {
     let mut cluster = Cluster::new(2, HistoryLimits::default());
     let (_, from) = cluster.enter(2, 0, "ada");
-    let silent = Member { state: State::Silent, ..cluster.plan.members[&2].clone() };
+    let silent = Member { state: State::Silent, ..cluster.plan.members[&2] };
     cluster.plan.apply(2, &Change { members: vec![silent], ..Change::default() });
     cluster.nodes.iter_mut().for_each(|node| node.adopt(&cluster.plan, cluster.now));
     cluster.shout(18, &[0, 1]);
