@@ -7,7 +7,7 @@ use crate::raft::{Group, Lead, VoterChange};
 use crate::repairs::Repairs;
 use crate::sightings::{Sighting, Sightings, TICK};
 use crate::state::{Admission, DiskId, Ending, Holder, State, Step};
-use crate::{lock, voters};
+use crate::{lock, stand_down, voters};
 use moorline_log::{Micros, Planner, State::Up};
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -18,7 +18,7 @@ const SHRINK_AFTER: Micros = 200_000;
 const REMOVE_ATTEMPTS: usize = 20;
 
 pub async fn govern(node: &Node, group: &Group) {
-    tokio::join!(publish(node, group), plan(node, group), choose_voters(node, group));
+    tokio::join!(publish(node, group), plan(node, group), choose_voters(node, group), stand_down::watch(node, group));
 }
 
 /// A follower's state may be far behind after a restart, so only the leader's is made known.
@@ -98,7 +98,10 @@ fn end(state: &State, sightings: &Sightings, lead: &Lead, me: DiskId) -> Option<
         .filter_map(|(&number, it)| Some((number, seen(it).filter(|it| it.beat.has_ended)?)));
     let wanted = LazyCell::new(|| voters::wanted(state, sightings, lead, me));
     let is_free = |it: &Sighting| {
-        let Some((wanted, heirs)) = &*wanted else { return true };
+        let Some((wanted, heirs)) = &*wanted else {
+            let is_voter = lead.voters.iter().any(|voters| voters.contains(&it.process.disk));
+            return !is_voter || !voters::may_heir_return(state, sightings);
+        };
         // A voter that died just before still looks heard.
         let has_beaten_since =
             |other: &&Sighting| other.direct_silence < it.ended_for && heirs.contains(&other.process.disk);
@@ -151,21 +154,22 @@ async fn choose_voters(node: &Node, group: &Group) {
         let (wanted, now) = {
             let sightings = lock(&node.sightings);
             let wanted = || voters::wanted(&group.applied.borrow(), &sightings, &lead, me);
+            let wanted = || wanted().filter(|(_, heirs)| sightings.have_beaten_since_leaves(heirs, &lead.voters));
             (sightings.can_judge().then(wanted).flatten(), sightings.now)
         };
         let Some((wanted, heirs)) = wanted else { continue };
+        if let [voters] = &lead.voters[..]
+            && voters.len() > 1
+        {
+            lock(&node.sightings).last_group.clone_from(voters);
+        }
         if wanted != aim.0 {
             aim = (wanted, now);
         }
         match voters::next_change(&lead, &aim.0, &heirs, me) {
             Some(VoterChange::SetVoters(new))
                 if lead.voters.iter().all(|old| new.len() < old.len()) && now < aim.1 + SHRINK_AFTER => {}
-            Some(change) => {
-                if matches!(change, VoterChange::PassLead(_)) {
-                    node.store.note_lead_passed();
-                }
-                group.change_voters(change).await;
-            }
+            Some(change) => group.change_voters(change).await,
             None => {}
         }
     }

@@ -9,7 +9,7 @@
 //! | `thread`, `mailbox` | The thread, and what passes between it and the workers |
 //! | `node` | One gateway's life in one cluster, and what it answers |
 //! | `watcher`, `search` | Beating and following the plan. Finding the cluster |
-//! | `leader`, `admission`, `voters`, `repairs`, `sightings` | What the leader decides, and what a voter has heard |
+//! | `leader`, `admission`, `voters`, `repairs`, `stand_down`, `sightings` | What the leader decides, and what a voter has heard |
 //! | `state`, `raft`, `disk` | The replicated state, openraft's traits and the file |
 //! | `peers`, `book`, `message`, `transport` | Who may speak, where each disk is, and how messages travel |
 //! | [`operator`], `orders` | The two ends of `init`, `status`, `remove` and `recover` |
@@ -34,6 +34,7 @@ mod raft;
 mod repairs;
 mod search;
 mod sightings;
+mod stand_down;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -3,7 +3,7 @@
 use crate::message::Beat;
 use crate::state::{DiskId, Process};
 use moorline_log::{Micros, SILENT_AFTER};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub struct Sighting {
     pub waited: Micros,
     /// For how long it has said that it has ended.
     pub ended_for: Micros,
+    /// The same, or that it is leaving.
+    pub leaving_for: Micros,
     pub is_getting_news: bool,
     /// News has failed to reach it since its last beat.
     pub has_missed_news: bool,
@@ -37,6 +39,10 @@ pub struct Sighting {
 impl Sighting {
     pub fn is_heard(&self) -> bool {
         self.silence < SILENT_AFTER
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.beat.has_ended || self.beat.report.is_leaving
     }
 }
 
@@ -49,6 +55,8 @@ pub struct Sightings {
     listened_since: Micros,
     /// Since when most voters have been heard without a break.
     in_touch_since: Micros,
+    /// The last voters that this one has led, but for a sole voter.
+    pub last_group: BTreeSet<DiskId>,
 }
 
 impl Sightings {
@@ -62,6 +70,7 @@ impl Sightings {
             is_settled: false,
             waited: 0,
             ended_for: 0,
+            leaving_for: 0,
             is_getting_news: false,
             has_missed_news: false,
         };
@@ -81,18 +90,31 @@ impl Sightings {
         if !leads && !voters.contains(&me) {
             self.listened_since = self.now;
         }
-        let is_near = |&&disk: &&DiskId| {
-            disk == me || self.of.values().any(|it| it.process.disk == disk && it.direct_silence < HEARING)
-        };
-        if voters.iter().filter(is_near).count() <= voters.len() / 2 {
+        if !self.hears_most(voters, me) {
             self.in_touch_since = self.now;
         }
         self.of.retain(|_, it| {
             (it.age, it.silence, it.direct_silence) = (it.age + step, it.silence + step, it.direct_silence + step);
             it.waited = if leads && it.is_heard() { it.waited + step } else { 0 };
             it.ended_for += if it.beat.has_ended { step } else { 0 };
+            it.leaving_for += if it.is_leaving() { step } else { 0 };
             it.silence < FORGOTTEN_AFTER
         });
+    }
+
+    fn has_beaten_within(&self, disk: DiskId, time: Micros) -> bool {
+        self.of.values().any(|it| it.process.disk == disk && it.direct_silence < time)
+    }
+
+    pub fn hears_most(&self, voters: &[DiskId], me: DiskId) -> bool {
+        voters.iter().filter(|&&it| it == me || self.has_beaten_within(it, HEARING)).count() > voters.len() / 2
+    }
+
+    /// An heir that died just before a voter began to leave still looks heard.
+    pub fn have_beaten_since_leaves(&self, heirs: &[DiskId], voters: &[BTreeSet<DiskId>]) -> bool {
+        let is_voter = |it: &&Sighting| voters.iter().any(|voters| voters.contains(&it.process.disk));
+        let latest = self.heard().filter(|it| it.is_leaving()).filter(is_voter).map(|it| it.leaving_for).min();
+        latest.is_none_or(|time| heirs.iter().all(|&it| self.has_beaten_within(it, time)))
     }
 
     /// A voter that has just been cut off, or has just got its vote, would take sound gateways for silent.

@@ -1,7 +1,7 @@
 //! Which gateways should vote: one, three or five, spread over the zones.
 
 use crate::raft::{Lead, VoterChange};
-use crate::sightings::Sightings;
+use crate::sightings::{Sighting, Sightings};
 use crate::state::{DiskId, Ending, State};
 use moorline_log::{Micros, SILENT_AFTER};
 use std::collections::BTreeSet;
@@ -34,7 +34,7 @@ fn candidates(state: &State, sightings: &Sightings, voters: &BTreeSet<DiskId>) -
             false => is_heard && beat.is_some_and(|it| it.has_raft),
         };
         let has_ended = beat.is_some_and(|it| it.has_ended);
-        let is_leaving = has_ended || beat.is_some_and(|it| it.report.is_leaving);
+        let is_leaving = sighting.is_some_and(Sighting::is_leaving);
         let zone = state.plan.members[number].zone;
         (is_fit && beat.is_none_or(|it| it.can_vote)).then_some(Candidate {
             disk,
@@ -58,7 +58,11 @@ pub fn wanted(
 ) -> Option<(BTreeSet<DiskId>, Vec<DiskId>)> {
     let voters = BTreeSet::from_iter(lead.voters.iter().flatten().copied());
     let mut fit = candidates(state, sightings, &voters);
-    if fit.iter().any(|it| it.is_leaving && it.is_voter && it.is_heard) {
+    // A leaver keeps its vote for as long as it runs, if a voter that may only have paused would go with it.
+    let may_wait = fit.iter().any(|it| it.is_voter && !it.is_heard && !it.is_leaving)
+        && fit.iter().all(|it| !(it.is_voter && it.has_ended));
+    let has_leaver = fit.iter().any(|it| it.is_leaving && it.is_voter && it.is_heard);
+    if has_leaver {
         // Those that remain must be a majority without it.
         fit.retain(|it| it.is_heard);
     }
@@ -75,7 +79,10 @@ pub fn wanted(
         // Of three gateways, any two must be able to come back from a power cut.
         fit.iter().all(|it| it.disk != **disk) && ((is_member || has_left) && is_recent || is_member && fit.len() == 2)
     };
-    let awaited = voters.iter().find(is_awaited).filter(|_| [2, 4].contains(&fit.len())).copied();
+    // Three that a pause has brought down to one are three again once two are heard.
+    let was_group = voters.len() == 1 && fit.iter().all(|it| sightings.last_group.contains(&it.disk));
+    let places = if was_group { &sightings.last_group } else { &voters };
+    let awaited = places.iter().find(is_awaited).filter(|_| [2, 4].contains(&fit.len())).copied();
     let count = if awaited.is_some() { fit.len() } else { [5, 3, 1].into_iter().find(|&it| it <= fit.len())? };
 
     let mut chosen: Vec<Candidate> = Vec::new();
@@ -86,10 +93,19 @@ pub fn wanted(
         chosen.push(fit.remove(best));
     }
     let wanted = BTreeSet::from_iter(chosen.iter().map(|it| it.disk).chain(awaited));
+    if has_leaver && may_wait && wanted.len() < voters.len() {
+        return None;
+    }
     chosen.retain(|it| it.is_heard);
     chosen.sort_by_key(|it| it.disk != me);
     // A joint configuration whose new half has no living majority could never be left.
     (chosen.len() > wanted.len() / 2).then(|| (wanted, chosen.iter().map(|it| it.disk).collect()))
+}
+
+/// Whether a gateway that has not said that it leaves may only have paused, and would then need the votes.
+pub fn may_heir_return(state: &State, sightings: &Sightings) -> bool {
+    let mut seen = state.roster.holders.values().filter_map(|it| sightings.get(it.process.run));
+    seen.any(|it| !it.is_leaving() && !it.is_heard() && it.silence < DROPPED_AFTER)
 }
 
 /// Whether no change is under way or wanted.
@@ -97,7 +113,7 @@ pub fn are_at_rest(state: &State, sightings: &Sightings, lead: &Lead, me: DiskId
     lead.are_voters_committed && wanted(state, sightings, lead, me).is_none_or(|it| lead.voters == [it.0])
 }
 
-/// The next step toward the wanted voters. A learner catches up before it votes.
+/// The next step toward the wanted voters. A learner catches up before it votes, unless it is only awaited.
 pub fn next_change(lead: &Lead, wanted: &BTreeSet<DiskId>, heirs: &[DiskId], me: DiskId) -> Option<VoterChange> {
     let voters = BTreeSet::from_iter(lead.voters.iter().flatten().copied());
     let missing = &(wanted - &voters) - &lead.learners;
@@ -109,7 +125,8 @@ pub fn next_change(lead: &Lead, wanted: &BTreeSet<DiskId>, heirs: &[DiskId], me:
     } else if lead.voters != std::slice::from_ref(wanted) {
         // This also finishes a change that an earlier leader began. A leader that is to go stays until it has an heir.
         let next = if wanted.contains(&me) { wanted.clone() } else { wanted | &BTreeSet::from([me]) };
-        (&next - &voters).is_subset(&lead.caught_up).then_some(VoterChange::SetVoters(next))
+        let is_ready = |it: &DiskId| voters.contains(it) || lead.caught_up.contains(it);
+        heirs.iter().all(is_ready).then_some(VoterChange::SetVoters(next))
     } else {
         Some(lead.learners.clone()).filter(|it| !it.is_empty()).map(VoterChange::DropLearners)
     }

@@ -21,9 +21,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-/// How long a leave may hold up an exit while most voters answer. To pass a vote on takes about twenty syncs. A leave that is not
-/// recorded looks like a crash, which loses no message but may leave the others without a majority.
+/// How long a leave may hold up an exit while most voters answer, and Raft writes nothing here. A leave that is not recorded
+/// looks like a crash, which loses no message but may leave the others without a majority.
 const LEAVE_MAX: Duration = Duration::from_secs(20);
+/// To pass a vote on takes about twenty writes, so it gets up to so many times as long while they go on.
+const LEAVE_ROUNDS_MAX: usize = 6;
 
 /// What a disk knows of itself.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -98,7 +100,13 @@ impl Host {
     async fn run(self: Arc<Self>, store: raft::Store) -> io::Result<()> {
         let leaving = async {
             self.mailbox.on_leave.notified().await;
-            tokio::time::sleep(LEAVE_MAX).await;
+            for _ in 0..LEAVE_ROUNDS_MAX {
+                let promises = self.disk.promises();
+                tokio::time::sleep(LEAVE_MAX).await;
+                if self.disk.promises() == promises {
+                    break;
+                }
+            }
             tracing::warn!("the cluster has not recorded this gateway's exit, and will take it for a crash");
         };
         let running = async {

@@ -30,6 +30,7 @@ impl Machine {
 
     fn step(&mut self, EntryOf::<Types> { log_id, payload }: EntryOf<Types>) -> bool {
         self.meta.last_log_id = Some(log_id);
+        self.store.pace().on_committed(log_id.leader_id.term);
         self.state.send_if_modified(|state| match payload {
             EntryPayload::Blank => false,
             EntryPayload::Normal(command) => state.apply(log_id.index, command),

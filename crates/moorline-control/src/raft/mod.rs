@@ -2,6 +2,7 @@
 
 mod machine;
 mod network;
+mod pace;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -58,6 +59,7 @@ fn config() -> Config {
 /// This gateway's part in the group. It is idle unless the leader has made it a learner or a voter.
 pub struct Group {
     raft: Raft<Types, Machine>,
+    store: Store,
     pub applied: watch::Receiver<State>,
 }
 
@@ -71,6 +73,7 @@ pub struct Lead {
     pub are_voters_committed: bool,
     /// The state has every entry, those of earlier terms too.
     pub has_applied_all: bool,
+    pub applied: Option<u64>,
 }
 
 pub enum VoterChange {
@@ -84,8 +87,8 @@ impl Group {
     pub async fn start(peers: Arc<Peers>, store: Store) -> io::Result<Self> {
         let (config, machine) = (Arc::new(config().validate().map_err(io::Error::other)?), Machine::new(store.clone()));
         let (applied, me, network) = (machine.watch(), peers.me.disk, network::Factory(peers, store.clone()));
-        let raft = Raft::new(me, config, network, store, machine).await.map_err(io::Error::other)?;
-        Ok(Self { raft, applied })
+        let raft = Raft::new(me, config, network, store.clone(), machine).await.map_err(io::Error::other)?;
+        Ok(Self { raft, store, applied })
     }
 
     pub async fn shut_down(&self) {
@@ -129,6 +132,7 @@ impl Group {
             caught_up: metrics.replication.iter().flatten().filter_map(has_caught_up).collect(),
             are_voters_committed: metrics.membership_config == metrics.committed_membership_config,
             has_applied_all: metrics.last_applied.is_some_and(|it| it.index == last),
+            applied: metrics.last_applied.map(|it| it.index),
         })
     }
 
@@ -146,7 +150,10 @@ impl Group {
     /// The caller looks at the outcome, and asks again.
     pub async fn change_voters(&self, change: VoterChange) {
         let change = match change {
-            VoterChange::PassLead(to) => return self.raft.trigger().transfer_leader(to).await.unwrap_or_default(),
+            VoterChange::PassLead(to) => {
+                self.store.pace().on_lead_passed();
+                return self.raft.trigger().transfer_leader(to).await.unwrap_or_default();
+            }
             VoterChange::AddLearners(new) => {
                 ChangeMembers::AddNodes(new.into_iter().map(|it| (it, EmptyNode {})).collect())
             }

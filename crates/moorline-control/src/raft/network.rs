@@ -45,6 +45,7 @@ impl Group {
         Some(match call {
             Call::Append(request) => Reply::Append(raft.append_entries(request).await.ok()?.map_err(Into::into)),
             Call::Vote(request) => Reply::Vote(raft.vote(request).await.ok()?),
+            Call::PreVote(_) if !self.store.pace().may_grant_pre_vote() => return None,
             Call::PreVote(request) => Reply::Vote(raft.pre_vote(request).await.ok()?),
             Call::Transfer(request) => Reply::Transfer(raft.handle_transfer_leader(request).await.ok()?),
             Call::Snapshot(vote, meta, snapshot) => {
@@ -98,6 +99,9 @@ impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = State;
 
     async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Rpc<AppendResult<Types>> {
+        if self.store.pace().is_standing_down() {
+            return unanswered();
+        }
         let Some(Reply::Append(result)) = self.call(Call::Append(request)).await else { return unanswered() };
         Ok(result.map_err(Into::into))
     }
@@ -109,7 +113,7 @@ impl RaftNetworkV2<Types> for Peer {
 
     /// The trait's own always grants.
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        if self.store.is_quiet() {
+        if !self.store.pace().may_campaign() {
             return unanswered();
         }
         let Some(Reply::Vote(response)) = self.call(Call::PreVote(request)).await else { return unanswered() };

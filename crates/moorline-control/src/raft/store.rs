@@ -1,6 +1,7 @@
 //! Raft's log, vote and snapshot on the [`Disk`]. Reads come from memory.
 
 use super::Types;
+use super::pace::Pace;
 use crate::disk::{self, Disk, Write, fact};
 use crate::lock;
 use crate::state::{DiskId, State};
@@ -10,21 +11,13 @@ use openraft::{EntryPayload, LogId, LogState, Membership, RaftLogReader, Vote};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeBounds;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
-
-/// An election takes several syncs and openraft never backs off, so with 100 ms syncs nobody led for 25 s.
-const QUIET_SYNCS: u32 = 4;
-const QUIET_MAX: Duration = Duration::from_secs(3);
-/// A sync that outlasts the leader's lease lets a follower unseat it. One that has passed the lead on would then pass it again.
-const DEFERENCE: u32 = 4;
 
 pub type Saved = (SnapshotMetaOf<Types>, State);
 
 #[derive(Clone)]
-pub struct Store(Arc<Mutex<Contents>>);
+pub struct Store(Arc<Mutex<Contents>>, Arc<Mutex<Pace>>);
 
 struct Contents {
     /// `None` once closed. openraft's tasks may outlive its shutdown, and must not write over what replaces them.
@@ -33,8 +26,6 @@ struct Contents {
     vote: Option<VoteOf<Types>>,
     purged: Option<LogIdOf<Types>>,
     snapshot: Option<Saved>,
-    quiet_until: Instant,
-    has_passed_lead: bool,
 }
 
 /// What leaves a disk with no part in Raft.
@@ -58,29 +49,16 @@ impl Store {
     pub fn new(disk: &Disk, saved: &disk::Contents) -> io::Result<Self> {
         let entries = saved.entries::<EntryOf<Types>>()?.into_iter().map(|it| (it.log_id.index, it)).collect();
         let (vote, purged, snapshot) = (saved.fact("vote")?, saved.fact("purged")?, saved.fact("snapshot")?);
-        let (disk, quiet_until) = (Some(disk.clone()), Instant::now());
-        Ok(Self(Arc::new(Mutex::new(Contents {
-            disk,
-            entries,
-            vote,
-            purged,
-            snapshot,
-            quiet_until,
-            has_passed_lead: false,
-        }))))
+        let contents = Contents { disk: Some(disk.clone()), entries, vote, purged, snapshot };
+        Ok(Self(Arc::new(Mutex::new(contents)), Arc::default()))
     }
 
     pub fn close(&self) {
         lock(&self.0).disk = None;
     }
 
-    pub fn note_lead_passed(&self) {
-        lock(&self.0).has_passed_lead = true;
-    }
-
-    /// Whether an election may still be under way, so that none should begin here.
-    pub fn is_quiet(&self) -> bool {
-        Instant::now() < lock(&self.0).quiet_until
+    pub fn pace(&self) -> MutexGuard<'_, Pace> {
+        lock(&self.1)
     }
 
     /// The newest voters that this disk has heard of, committed or not, and the index that named them.
@@ -108,7 +86,11 @@ impl Store {
     }
 
     fn write_behind(&self, writes: Vec<Write>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
-        let disk = lock(&self.0).disk.clone();
+        let (disk, pace, began) = (lock(&self.0).disk.clone(), self.1.clone(), self.pace().begin_write());
+        let done = move |outcome| {
+            lock(&pace).end_write(began);
+            done(outcome);
+        };
         match disk {
             Some(disk) => disk.write_behind(writes, done),
             None => done(Err(io::Error::other("the store is closed"))),
@@ -146,12 +128,10 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
-        let began = Instant::now();
+        let began = tokio::time::Instant::now();
         self.write(vec![fact("vote", vote), Write::Promise]).await?;
-        let mut contents = lock(&self.0);
-        contents.vote = Some(*vote);
-        let quiet = QUIET_MAX.min(began.elapsed() * QUIET_SYNCS);
-        contents.quiet_until = Instant::now() + if contents.has_passed_lead { quiet * DEFERENCE } else { quiet };
+        lock(&self.0).vote = Some(*vote);
+        self.pace().on_vote_saved(vote.leader_id.term, began);
         Ok(())
     }
 

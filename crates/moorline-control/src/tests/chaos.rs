@@ -112,7 +112,5 @@ fn mend(world: &mut World) {
 /// `CONTROL_SEEDS=100..200` plays others.
 #[test]
 fn plans_agree_through_any_faults_and_the_cluster_mends_itself() {
-    let seeds = std::env::var("CONTROL_SEEDS").unwrap_or("0..2".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(play);
+    super::seeds(0..2).for_each(play);
 }

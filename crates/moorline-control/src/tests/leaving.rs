@@ -145,3 +145,63 @@ fn a_vote_is_not_passed_to_a_gateway_that_reaches_only_the_leader() {
     world.until(5000, "it is admitted", |world| world.process(newcomer).id().is_some());
     stop(&mut world, &[leaver]);
 }
+
+/// Of three, the leader stays, one is deployed, and one stands still for a moment. The leader dies before the deploy is over.
+#[test]
+fn a_hiccup_in_a_deploy_does_not_leave_one_voter() {
+    for does_leaver_end_meanwhile in [false, true] {
+        let mut world = World::cluster(3);
+        let [leader, leaver, paused] = world.voters().try_into().unwrap();
+        world.begin_leaving(leaver);
+        world.run(1000);
+        world.pause(paused);
+        if does_leaver_end_meanwhile {
+            world.leave(leaver);
+        }
+        world.run(1000);
+        assert!(does_leaver_end_meanwhile || world.standing(leader).voters == 3);
+        world.resume(paused);
+        world.run(500);
+        world.leave(leaver);
+        world.run(1500);
+        assert!(world.process(leaver).has_ended());
+        world.kill(leader);
+        world.start(leaver);
+        world.settle(10_000);
+    }
+}
+
+#[test]
+fn no_vote_passes_to_a_gateway_that_died_just_before_the_others_were_stopped() {
+    for (place, gap_ms) in [(1, 0), (1, 50), (2, 20), (2, 100)] {
+        let mut world = World::cluster(3);
+        let dead = world.voters()[place];
+        let id = world.id(dead);
+        world.kill(dead);
+        world.run(gap_ms);
+        world.running().into_iter().for_each(|it| world.begin_leaving(it));
+        let leader = world.leader();
+        for _ in 0..100 {
+            world.run(20);
+            assert!(world.standing(leader).is_leader);
+        }
+        assert_eq!(world.state_of(id), Some(moorline_log::State::Silent));
+    }
+}
+
+#[test]
+fn the_votes_reach_the_gateway_that_stays_although_it_was_paused_as_the_others_were_stopped() {
+    for gateways in [2, 3] {
+        let mut world = World::cluster(gateways);
+        let stays = world.others(&[world.leader()])[0];
+        let leavers = world.others(&[stays]);
+        world.pause(stays);
+        leavers.iter().for_each(|&it| world.begin_leaving(it));
+        world.run(1000);
+        leavers.iter().for_each(|&it| world.leave(it));
+        world.run(1500);
+        world.resume(stays);
+        world.until(3000, "they have left", |world| world.running() == [stays]);
+        world.settle(3000);
+    }
+}

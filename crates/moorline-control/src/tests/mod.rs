@@ -5,6 +5,7 @@ mod chaos;
 mod copies;
 mod damage;
 mod disks;
+mod elections;
 mod faults;
 mod founding;
 mod leaving;
@@ -15,3 +16,10 @@ mod readiness;
 mod sockets;
 mod stored;
 pub mod world;
+
+/// Those that `CONTROL_SEEDS` names, as `100..200`, or else the usual ones.
+fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("CONTROL_SEEDS") else { return usual };
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}

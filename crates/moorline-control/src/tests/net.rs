@@ -12,6 +12,7 @@ use std::task::{Context, Poll, Waker};
 use tokio::io::ReadBuf;
 
 const INBOX_MAX: usize = 300;
+const NARROW_MAX: usize = 1000;
 
 #[derive(Clone)]
 pub struct Datagram {
@@ -27,6 +28,10 @@ pub struct Wires {
     pub loss: f64,
     /// From the first to the second.
     pub cuts: HashSet<(SocketAddr, SocketAddr)>,
+    /// Long datagrams to or from these are lost.
+    pub narrow: HashSet<SocketAddr>,
+    /// The address that a socket was bound to, and the one that its machine has now.
+    pub renumbered: HashMap<SocketAddr, SocketAddr>,
     pub names: HashMap<String, Vec<SocketAddr>>,
     /// While it is set, it gets a copy of all that is sent.
     pub recording: Option<Vec<Datagram>>,
@@ -40,7 +45,7 @@ pub struct Net(Arc<Mutex<Wires>>);
 
 impl Net {
     pub fn new(seed: u64) -> Self {
-        let (cuts, names, in_flight, inboxes) = Default::default();
+        let (cuts, narrow, renumbered, names, in_flight, inboxes) = Default::default();
         let random = StdRng::seed_from_u64(seed);
         let wires = Wires {
             now_ms: 0,
@@ -48,6 +53,8 @@ impl Net {
             look_up_ms: 0,
             loss: 0.0,
             cuts,
+            narrow,
+            renumbered,
             names,
             recording: None,
             in_flight,
@@ -67,13 +74,20 @@ impl Net {
     }
 
     pub fn bind(&self, address: SocketAddr) -> Socket {
+        self.wires().renumbered.retain(|_, new| *new != address);
         self.wires().inboxes.insert(address, Default::default());
         Socket(self.clone(), address)
     }
 
-    pub fn send(&self, datagram: Datagram) {
+    pub fn send(&self, mut datagram: Datagram) {
         let wires = &mut *self.wires();
         wires.recording.iter_mut().for_each(|it| it.push(datagram.clone()));
+        let is_narrow = [datagram.from, datagram.to].iter().any(|it| wires.narrow.contains(it));
+        if is_narrow && datagram.bytes.len() > NARROW_MAX || wires.renumbered.contains_key(&datagram.to) {
+            return;
+        }
+        datagram.from = *wires.renumbered.get(&datagram.from).unwrap_or(&datagram.from);
+        datagram.to = wires.renumbered.iter().find(|it| *it.1 == datagram.to).map_or(datagram.to, |it| *it.0);
         if !wires.cuts.contains(&(datagram.from, datagram.to)) && !wires.random.random_bool(wires.loss) {
             wires.in_flight.push_back((wires.now_ms + wires.delay_ms, datagram));
         }

@@ -200,6 +200,19 @@ impl World {
         self.net.wires().names.values_mut().flatten().filter(|it| **it == old).for_each(|it| *it = new);
     }
 
+    /// Under the process that runs there.
+    pub fn renumber(&mut self, machine: usize) {
+        let old = self.address(machine);
+        self.move_to_new_address(machine);
+        self.net.wires().renumbered.insert(old, self.address(machine));
+    }
+
+    /// Of the entries on its disk.
+    pub fn last_index(&self, machine: usize) -> Option<u64> {
+        let log = self.machines[machine].disk.begin_read().unwrap().open_table(LOG).unwrap();
+        log.last().unwrap().map(|it| it.0.value())
+    }
+
     pub fn start(&mut self, machine: usize) {
         self.kill(machine);
         let Machine { settings, advertised, keyring, disk, sync_ms, process } = &mut self.machines[machine];
