@@ -90,7 +90,7 @@ export class Session {
     if (machine.refusal) throw new EndedError(machine.refusal);
     const { requestsMax } = machine.config;
     if (machine.requests.size >= requestsMax) throw new FullError(`${requestsMax} requests are open already`);
-    const request: Pending = { bytes: opening({ kind: "request", number: machine.nextNumber(), data: body }) };
+    const request: Pending = { bytes: opening({ kind: "request", number: ++machine.lastRequest, data: body }) };
     machine.requests.add(request);
     machine.wake();
     try {

@@ -57,12 +57,26 @@ pub enum Cause {
 pub struct Join {
     /// The room's number.
     pub room: u64,
-    /// Higher than in any earlier join of this instance, in any room.
+    /// Higher than in any earlier join of this instance in this room. Its bits above [`TRY_BITS`] name the membership.
     pub attempt: u64,
-    /// This member has never been welcomed, and so has published nothing. It gets a new seat.
+    /// This member has never been welcomed, and so has published nothing.
     pub is_first: bool,
     /// Where to hear from.
     pub from: Start,
+}
+
+/// The low bits of an attempt, which count one membership's JOINs from 0.
+pub const TRY_BITS: u32 = 32;
+
+impl Join {
+    /// The attempt with which this membership began. A seat whose attempt is not lower belongs to the same call of `join`.
+    /// A phone that names no membership begins one with each attempt.
+    pub fn first_attempt(&self) -> u64 {
+        match self.attempt >> TRY_BITS {
+            0 => self.attempt,
+            membership => membership << TRY_BITS,
+        }
+    }
 }
 
 /// Where a member begins to hear.

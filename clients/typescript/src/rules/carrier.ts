@@ -214,7 +214,7 @@ export class Carrier {
       onSendChanged: () => this.machine.wake(),
     });
     [slot.stream, slot.backoff.nextTry] = [stream, now];
-    stream.write(member.attach(this.machine.nextNumber()));
+    stream.write(member.attach(++this.machine.lastJoin));
     member.setSilent(this.pulse.isSilent);
     this.pulse.onSent(now);
   }

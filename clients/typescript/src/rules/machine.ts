@@ -46,14 +46,15 @@ export class Machine {
   end: End | undefined;
   unknown = 0;
   unsent = 0;
+  /** The numbers of the last JOIN and the last request. */
+  lastJoin = 0;
+  lastRequest = 0;
 
   /** None is given up while the session lasts, since Chromium counts that as a failure, and may be holding it back. */
   readonly #dials = new Map<string, Link>();
   /** The gateways, from the one that was dialled longest ago. */
   readonly #urls: Set<string>;
   readonly #redial: Redial;
-  /** Numbers both joins and requests. */
-  #counter = 0;
   #closeDeadline: number | undefined;
   #isAwake = false;
   #timer: { due: number; cancel: () => void } | undefined;
@@ -85,10 +86,6 @@ export class Machine {
 
   get #needsGateway(): boolean {
     return this.carrier?.pulse.isSilent ?? true;
-  }
-
-  nextNumber(): number {
-    return ++this.#counter;
   }
 
   add(member: Member): void {

@@ -2,7 +2,7 @@
 
 import type { Bytes, End, Fate, GapCause, Position, RoomEvent, Start } from "./events.js";
 import { type Held, Inbox, Outbox } from "./queues.js";
-import { Broken, type Down, gatewayFrames, INDEX_LIMIT, opening, type Welcome, Writer } from "./wire.js";
+import { Broken, type Down, gatewayFrames, INDEX_LIMIT, opening, TRY_BITS, type Welcome, Writer } from "./wire.js";
 
 /** Messages are framed only as the stream takes them, so that a brief one can still expire while it waits. */
 const BATCH = 16 << 10;
@@ -40,6 +40,8 @@ export class Member {
   #stage: "detached" | "awaitsWelcome" | "welcomed" | "awaitsEnd" = "detached";
   /** Where the next stream is to hear from. */
   #start: Start;
+  /** That of its last JOIN. */
+  #attempt: bigint | undefined;
   /** The seat whose messages it counts. A "new seat" flag would not do, since the WELCOME that had it may be lost. */
   #seat: { epoch: bigint; number: bigint; decided: number } | undefined;
   readonly #outbox = new Outbox();
@@ -139,9 +141,13 @@ export class Member {
     return unsent;
   }
 
-  /** Returns a new stream's first bytes. `attempt` must be higher than any that the session has used. */
-  attach(attempt: number): Bytes {
+  /**
+   * Returns a new stream's first bytes. `number` must be higher than any that the session has given a member.
+   * The first names the membership, so that a gateway can tell a repeated JOIN from a new one.
+   */
+  attach(number: number): Bytes {
     this.detach();
+    const attempt = (this.#attempt = this.#attempt === undefined ? BigInt(number) << TRY_BITS : this.#attempt + 1n);
     this.#stage = "awaitsWelcome";
     return opening({ kind: "join", room: this.room, attempt, isFirst: !this.#seat, from: this.#start });
   }

@@ -9,6 +9,8 @@ export const MARK: Bytes = Uint8Array.of(0xf7, 0x72, 0x6f, 0x6d);
 /** The longest message, request or token, in bytes. */
 export const MESSAGE_MAX = 65_536;
 export const INDEX_LIMIT = 1n << 62n;
+/** The low bits of an attempt, which count one membership's JOINs from 0. */
+export const TRY_BITS = 32n;
 export const CODE_AGAIN = 0;
 export const CODE_BROKEN = 2;
 const PLAYER_MAX = 255;
@@ -18,7 +20,7 @@ const CAUSES = ["left", "denied", "replaced", "kicked", "full", "version"] as co
 export type Up =
   | { kind: "hello"; instance: bigint; token: Bytes }
   | { kind: "otherVersion"; version: number }
-  | { kind: "join"; room: bigint; attempt: number; isFirst: boolean; from: Start }
+  | { kind: "join"; room: bigint; attempt: bigint; isFirst: boolean; from: Start }
   | { kind: "publish"; data: Bytes }
   | { kind: "brief"; lifetime: number; data: Bytes }
   | { kind: "ask" | "leave" }

@@ -17,7 +17,7 @@ test("after a lost connection it logs in at the next gateway with a new token, r
   const next = await world.link.accept();
   assert.equal(next.url, "https://b/");
   assert.equal(next.last("hello").first, `hello instance=${session.instance} token=token 2`);
-  assert.equal(next.last("join").first, "join room=7 attempt=3 first=0 from=5:1");
+  assert.equal(next.last("join").first, "join room=7 attempt=4294967297 first=0 from=5:1");
   assert.equal(next.last("request").first, link.last("request").first);
   next.last("join").send(welcome(1n, 1n), { kind: "own" });
   next.last("request").send({ kind: "answer", data: bytes("calm") });

@@ -14,7 +14,7 @@ function parseUp(kind: number, body: Fields): Up {
       : { kind: "otherVersion", version };
   }
   if (kind === 1) {
-    const [room, attempt, first, start] = [body.u64(), Number(body.varint()), body.u8(), body.u8()];
+    const [room, attempt, first, start] = [body.u64(), body.varint(), body.u8(), body.u8()];
     const from = start === 2 ? body.position() : (["now", "oldest"] as const)[start];
     if (from && first <= 1) return { kind: "join", room, attempt, isFirst: first === 1, from };
   }

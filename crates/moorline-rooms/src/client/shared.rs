@@ -38,8 +38,9 @@ pub(super) struct State {
     /// In the order of their joins.
     pub rooms: Vec<Arc<Slot>>,
     pub requests: BTreeMap<u64, Pending>,
-    /// Numbers both joins and requests.
-    counter: u64,
+    /// The numbers of the last JOIN and the last request.
+    last_join: u64,
+    last_request: u64,
     /// How many gateways in a row were left for answering nothing.
     pub stalls: u32,
     pub rng: SmallRng,
@@ -60,9 +61,9 @@ pub(super) struct Pending {
 }
 
 impl State {
-    pub fn next_number(&mut self) -> u64 {
-        self.counter += 1;
-        self.counter
+    pub fn next_join(&mut self) -> u64 {
+        self.last_join += 1;
+        self.last_join
     }
 
     pub fn outcome(&self) -> Option<Result<(), Undelivered>> {
@@ -98,7 +99,8 @@ impl Shared {
             last_failure: None,
             rooms: Vec::new(),
             requests: BTreeMap::new(),
-            counter: 0,
+            last_join: 0,
+            last_request: 0,
             stalls: 0,
             rng: SmallRng::from_rng(&mut rng),
             close_deadline: None,
@@ -180,7 +182,8 @@ impl Shared {
         if state.requests.len() >= self.config.requests_max {
             return Err(RequestError::Full);
         }
-        let (number, mut bytes) = (state.next_number(), MARK.to_vec());
+        state.last_request += 1;
+        let (number, mut bytes) = (state.last_request, MARK.to_vec());
         Up::Request { number, body }.put(&mut bytes);
         state.requests.insert(number, Pending { bytes: bytes.into(), outcome: None, waiters: Waiters::default() });
         drop(state);

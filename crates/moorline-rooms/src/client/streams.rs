@@ -191,10 +191,10 @@ impl Streams {
                 deadline = deadline.min(room.backoff.next_try);
             } else if wants_stream && let Some(stream) = open(turn, &mut self.sending) {
                 turn.set_lasting(stream, true);
-                let attempt = self.shared.update(|state| state.next_number());
+                let join = self.shared.update(|state| state.next_join());
                 (room.stream, room.backoff.next_try) = (Some(stream), now);
                 room.slot.drive(|member| {
-                    member.attach(attempt);
+                    member.attach(join);
                     member.set_silent(self.is_silent);
                 });
             }

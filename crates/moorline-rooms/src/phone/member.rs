@@ -3,7 +3,7 @@
 use super::inbox::Inbox;
 use super::outbox::{Held, Outbox};
 use super::{Assembler, End, Event, Fate, GapCause, PublishError, Ticket};
-use crate::wire::{Broken, Down, Join, MARK, MESSAGE_MAX, Position, Start, Up, Welcome};
+use crate::wire::{Broken, Down, Join, MARK, MESSAGE_MAX, Position, Start, TRY_BITS, Up, Welcome};
 use bytes::Bytes;
 use moorline_core::Instant;
 use std::cmp::Ordering;
@@ -75,6 +75,8 @@ pub struct Member {
     stage: Stage,
     /// Where the next stream is to hear from.
     start: Start,
+    /// That of its last JOIN.
+    attempt: Option<u64>,
     seat: Option<Seat>,
     outbox: Outbox,
     inbox: Inbox,
@@ -102,6 +104,7 @@ impl Member {
             config,
             stage: Stage::Detached,
             start,
+            attempt: None,
             seat: None,
             outbox: Outbox::default(),
             inbox: Inbox::default(),
@@ -216,11 +219,13 @@ impl Member {
         self.stage == Stage::Detached && self.is_reading()
     }
 
-    /// Begins on a new stream. `attempt` must be higher than any that the session has used.
-    pub fn attach(&mut self, attempt: u64) {
+    /// Begins on a new stream. `number` must be higher than any that the session has given a member, from 1 and below 2^30.
+    /// The first names the membership, so that a gateway can tell a repeated JOIN from a new one.
+    pub fn attach(&mut self, number: u64) {
         self.detach();
         if self.stage == Stage::Detached {
-            self.stage = Stage::AwaitsWelcome;
+            let attempt = self.attempt.map_or(number << TRY_BITS, |last| last + 1);
+            (self.stage, self.attempt) = (Stage::AwaitsWelcome, Some(attempt));
             self.output.extend_from_slice(&MARK);
             Up::Join(Join { room: self.room, attempt, is_first: self.seat.is_none(), from: self.start })
                 .put(&mut self.output);

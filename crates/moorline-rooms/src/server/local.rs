@@ -136,7 +136,7 @@ impl Driver {
             turn: 0,
             member: &frames::server_member(self.instance),
             instance: self.instance,
-            attempt,
+            attempt: asked.attempt,
             is_first: asked.is_first,
             replaces: 0,
             start: frames::start_of(&asked),
