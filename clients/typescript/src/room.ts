@@ -83,7 +83,7 @@ export class Room implements AsyncIterable<RoomEvent> {
 
   /** Leaves after all that was published. The `ended` event follows their fates. */
   leave(): void {
-    this.#member.isLeaving = true;
+    this.#member.leave();
     this.#machine.wake();
   }
 

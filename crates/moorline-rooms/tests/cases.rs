@@ -128,6 +128,7 @@ fn play(exchange: &Value, piece_len: usize) {
         } else {
             let events = Value::from_iter(std::iter::from_fn(|| member.next_event()).map(describe_event));
             assert_eq!(events, step["events"], "{place}");
+            assert!(step.get("unsent").is_none_or(|unsent| unsent == member.unsent()), "{place}");
         }
     }
 }
@@ -148,4 +149,16 @@ fn a_members_position_passes_a_gap_only_with_that_event() {
     let positions =
         Vec::from_iter(std::iter::from_fn(|| Some((describe_event(member.next_event()?), member.position()?))));
     assert_eq!(positions, [("entered ".into(), asked), ("gap history_gone ".into(), Position { index: 9, ..asked })]);
+}
+
+#[test]
+fn a_position_that_no_room_can_have_gives_a_gap() {
+    for asked in [Position { epoch: 0, index: 0 }, Position { epoch: 5, index: u64::MAX }] {
+        let mut member = Member::new(7, Start::At(asked), RoomConfig::default());
+        member.attach(1);
+        assert!(matches!(Up::take(&mut &member.output(Instant(1))[4..]), Ok(Some(Up::Join(_)))));
+        member.receive(&bytes(&"40cb 0000000000000005 09 01 00 00".into()));
+        let events = Vec::from_iter(std::iter::from_fn(|| member.next_event()).map(describe_event));
+        assert_eq!(events, ["entered ", "gap log_lost "]);
+    }
 }

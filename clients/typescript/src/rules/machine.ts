@@ -105,14 +105,14 @@ export class Machine {
 
   beginClose(): void {
     this.#closeDeadline ??= this.host.now() + this.config.closeTimeout;
-    for (const member of this.members) member.isLeaving = true;
+    for (const member of this.members) member.leave();
     this.wake();
   }
 
   finish(end = CLOSED): void {
     if (this.end) return;
     this.end = end;
-    for (const member of this.members) this.unsent += member.end(end);
+    for (const member of this.members) member.end(end);
     this.#forgetEnded();
     for (const request of this.requests) request.outcome = end;
     this.requests.clear();
@@ -154,12 +154,12 @@ export class Machine {
 
   #poll(now: number): void {
     let deadline = this.#closeDeadline ?? Infinity;
-    for (const member of this.members) member.skipIfUnread(now);
+    for (const member of this.members) member.poll(now);
     deadline = Math.min(deadline, this.carrier?.poll(now) ?? Infinity);
     this.#forgetEnded();
     for (const member of this.members) {
       // Reading may just have filled its inbox.
-      member.skipIfUnread(now);
+      member.poll(now);
       deadline = Math.min(deadline, member.skipsAt);
     }
     if (this.#closeDeadline !== undefined && (now >= this.#closeDeadline || this.#isSettled())) this.finish();
@@ -178,6 +178,7 @@ export class Machine {
     for (const member of this.members) {
       if (!member.ended) continue;
       this.unknown += member.unknown;
+      this.unsent += member.unsent;
       this.members.delete(member);
     }
   }

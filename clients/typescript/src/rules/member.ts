@@ -36,6 +36,8 @@ export class Member {
   isLeaving = false;
   /** How many messages have had that fate. */
   unknown = 0;
+  /** How many have expired because the room ended. */
+  unsent = 0;
 
   #stage: "detached" | "awaitsWelcome" | "welcomed" | "awaitsEnd" = "detached";
   /** Where the next stream is to hear from. */
@@ -130,15 +132,20 @@ export class Member {
     return this.#inbox.shift();
   }
 
-  /** Ends the room from this side. What was sent and is undecided is unknown. Returns how many were never sent. */
-  end(end: End): number {
-    if (this.ended) return 0;
+  /** Leaves after all that was published. */
+  leave(): void {
+    this.isLeaving = true;
+    this.#endIfCancelled();
+  }
+
+  /** Ends the room from this side. What was sent and is undecided is unknown. */
+  end(end: End): void {
+    if (this.ended) return;
     this.#forgetSent();
-    const unsent = this.#expire(Infinity);
+    this.unsent = this.#expire(Infinity);
     this.#tell({ type: "ended", ...end });
     this.ended = end;
     this.detach();
-    return unsent;
   }
 
   /**
@@ -158,6 +165,7 @@ export class Member {
     this.#isSilent = false;
     this.#input = gatewayFrames();
     if (!this.ended) this.#setAway(true);
+    this.#endIfCancelled();
   }
 
   /** While the connection is silent, messages wait here. There they can expire, and their fates stay certain. */
@@ -166,8 +174,10 @@ export class Member {
     if (this.#isWelcomed) this.#setAway(isSilent);
   }
 
-  /** Call it at {@link skipsAt}, and after any change. */
-  skipIfUnread(now: number): void {
+  /** Gives up what a leaving member need not wait for. Call it at {@link skipsAt}, and after any change. */
+  poll(now: number): void {
+    if (this.isLeaving && !this.#seat) this.#expire(now);
+    this.#endIfCancelled();
     if (!this.isLeaving || this.isReading || this.ended) return;
     this.skipsAt = Math.min(this.skipsAt, now + UNREAD_PATIENCE);
     if (this.skipsAt <= now) {
@@ -221,6 +231,13 @@ export class Member {
     return this.isReading;
   }
 
+  /** A JOIN that is sent only to leave again could throw the player's other device out. */
+  #endIfCancelled(): void {
+    if (this.isLeaving && this.#stage === "detached" && !this.#seat && this.#outbox.size === 0) {
+      this.end({ cause: "left", reason: "" });
+    }
+  }
+
   #shouldAsk(now: number, hasMessage: boolean): boolean {
     const oldest = this.#outbox.unasked;
     if (!oldest) return false;
@@ -262,7 +279,8 @@ export class Member {
     const isFirst = !this.#seat;
     if (this.#seat?.epoch !== position.epoch || this.#seat.number !== seat) {
       this.#forgetSent();
-      this.#seat = { epoch: position.epoch, number: seat, decided: 0 };
+      // A lone gateway that it returns to still counts the messages of its earlier stay.
+      this.#seat = { epoch: position.epoch, number: seat, decided: Number(count) };
     }
     // The fence makes `count` final: a later message is in no log, and never will be.
     const decided = BigInt(this.#seat.decided);

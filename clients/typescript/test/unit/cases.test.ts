@@ -15,6 +15,7 @@ interface Step {
   gateway_sends?: string;
   phone_sends?: string;
   events?: string[];
+  unsent?: number;
 }
 type Frames = { hex: string; is?: string }[];
 type Cases = Record<`${"" | "broken_"}${"phone" | "gateway"}_frames`, Frames> & {
@@ -67,7 +68,7 @@ function play(from: string, steps: Step[], pieceLength: number) {
     if (step.do === "open") opening = member.attach(++attempts);
     else if (step.do === "reset") member.detach();
     else if (step.do === "hurry") member.hurry();
-    else if (step.do === "leave") member.isLeaving = true;
+    else if (step.do === "leave") member.leave();
     else if (step.publish !== undefined)
       assert.notEqual(member.publish(now, bytes(step.publish), step.lifetime_ms), undefined);
     else if (step.wait_ms !== undefined) now += step.wait_ms;
@@ -87,6 +88,7 @@ function play(from: string, steps: Step[], pieceLength: number) {
         step.events,
         place,
       );
+      if (step.unsent !== undefined) assert.equal(member.unsent, step.unsent, place);
     }
   }
 }

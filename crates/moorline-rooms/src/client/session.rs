@@ -19,7 +19,7 @@ use thiserror::Error;
 pub struct Undelivered {
     /// How many had [`Fate::Unknown`](crate::Fate::Unknown), in the session's whole life.
     pub unknown: u64,
-    /// How many had [`Fate::Expired`](crate::Fate::Expired) because the session ended.
+    /// How many had [`Fate::Expired`](crate::Fate::Expired) because their room or the session ended.
     pub unsent: u64,
     /// Why the session ended.
     pub cause: End,

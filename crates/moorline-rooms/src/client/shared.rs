@@ -76,8 +76,10 @@ impl State {
     }
 
     fn forget_ended_rooms(&mut self) {
-        let ended = self.rooms.extract_if(.., |slot| slot.read(|member| member.ended().is_some()));
-        self.unknown += ended.map(|slot| slot.read(Member::unknown)).sum::<u64>();
+        for slot in self.rooms.extract_if(.., |slot| slot.read(|member| member.ended().is_some())) {
+            self.unknown += slot.read(Member::unknown);
+            self.unsent += slot.read(Member::unsent);
+        }
     }
 
     /// Whether a close has nothing more to wait for. A LEAVE alone is not worth a dial.
@@ -239,13 +241,11 @@ impl Shared {
     pub fn finish(&self, end: End, aborts: bool) {
         let mut state = lock(&self.state);
         state.is_aborted |= aborts;
-        let (rooms, failover) = (std::mem::take(&mut state.rooms), state.failover.take());
+        let (rooms, failover) = (state.rooms.clone(), state.failover.take());
         let end = state.end.get_or_insert(end).clone();
         // The counts must be whole before anybody can see the end.
-        for slot in &rooms {
-            let (unsent, unknown) = slot.change_quietly(|member| (member.end(end.clone()), member.unknown()));
-            (state.unsent, state.unknown) = (state.unsent + unsent as u64, state.unknown + unknown);
-        }
+        rooms.iter().for_each(|slot| _ = slot.change_quietly(|member| member.end(end.clone())));
+        state.forget_ended_rooms();
         let (requests, waiters) = (Vec::from_iter(state.requests.keys().copied()), std::mem::take(&mut state.waiters));
         drop(state);
         rooms.iter().for_each(|slot| slot.drive(|_| {}));

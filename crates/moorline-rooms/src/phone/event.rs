@@ -85,7 +85,7 @@ pub enum Event {
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 #[non_exhaustive]
 pub enum End {
-    /// The application asked to leave, and the room's log has taken that.
+    /// The application asked to leave, and the room's log has taken that, or the member had never entered.
     #[error("the player has left the room")]
     Left,
     /// The application closed the session first.

@@ -13,6 +13,9 @@ use std::time::Duration;
 const BATCH: usize = 4 << 10;
 /// A member that is leaving must reach its fates and its END well within a close's time, even if nobody reads its events.
 const UNREAD_PATIENCE: Duration = Duration::from_secs(3);
+const INDEX_LIMIT: u64 = 1 << 62;
+/// Stands in for a position that no room can have, such as an empty snapshot's. It gives a gap.
+const NOWHERE: Position = Position { epoch: u64::MAX, index: INDEX_LIMIT - 1 };
 
 /// A member's limits and waits. Start from `default()` and change fields.
 #[derive(Clone, Copy, Debug)]
@@ -94,11 +97,16 @@ pub struct Member {
     /// When it begins to, unless the application takes an event first.
     skips_at: Instant,
     unknown: u64,
+    unsent: u64,
 }
 
 impl Member {
     /// A member that has yet to join.
     pub fn new(room: u64, start: Start, config: RoomConfig) -> Self {
+        let start = match start {
+            Start::At(Position { epoch: 0, .. } | Position { index: INDEX_LIMIT.., .. }) => Start::At(NOWHERE),
+            start => start,
+        };
         Self {
             room,
             config,
@@ -118,6 +126,7 @@ impl Member {
             is_skipping: false,
             skips_at: Instant::NEVER,
             unknown: 0,
+            unsent: 0,
         }
     }
 
@@ -135,7 +144,7 @@ impl Member {
     /// Takes a message that is neither sent nor replayed once `lifetime` has passed.
     pub fn publish_brief(&mut self, now: Instant, message: Bytes, lifetime: Duration) -> Result<Ticket, PublishError> {
         if self.check_publish(message.len()) == Err(PublishError::Full) {
-            self.outbox.take_all_expired(now).into_iter().for_each(|held| self.tell_fate(held, Fate::Expired));
+            self.expire(now);
         }
         self.check_publish(message.len())?;
         self.last_lifetime = Some(lifetime);
@@ -169,9 +178,22 @@ impl Member {
         self.unknown
     }
 
+    /// How many messages have had [`Fate::Expired`] because the room ended.
+    pub fn unsent(&self) -> u64 {
+        self.unsent
+    }
+
     /// Leaves the room after all that was published. [`Event::Ended`] follows their fates.
     pub fn leave(&mut self) {
         self.is_leaving = true;
+        self.end_if_cancelled();
+    }
+
+    /// A JOIN that is sent only to leave again could throw the player's other device out.
+    fn end_if_cancelled(&mut self) {
+        if self.is_leaving && self.stage == Stage::Detached && self.seat.is_none() && self.outbox.size() == 0 {
+            self.end(End::Left);
+        }
     }
 
     /// Whether [`Self::leave`] has been called.
@@ -206,12 +228,10 @@ impl Member {
             return 0;
         }
         while self.decide(Fate::Unknown).is_ok() {}
-        let unsent = self.outbox.take_all_expired(Instant::NEVER);
-        let count = unsent.len();
-        unsent.into_iter().for_each(|held| self.tell_fate(held, Fate::Expired));
+        self.unsent = self.expire(Instant::NEVER) as u64;
         self.tell(Event::Ended(end.clone()));
         (self.stage, self.output, self.input) = (Stage::Ended(end), Vec::new(), Assembler::default());
-        count
+        self.unsent as usize
     }
 
     /// Whether it has no stream, and could use one.
@@ -238,6 +258,7 @@ impl Member {
             (self.stage, self.is_silent) = (Stage::Detached, false);
             (self.output, self.input) = Default::default();
             self.set_away(true);
+            self.end_if_cancelled();
         }
     }
 
@@ -261,6 +282,10 @@ impl Member {
 
     /// What is to be sent on the stream now. Say how much it took by [`Self::advance`], and ask again.
     pub fn output(&mut self, now: Instant) -> &[u8] {
+        if self.is_leaving && self.seat.is_none() {
+            self.expire(now);
+            self.end_if_cancelled();
+        }
         if self.is_leaving && !self.is_reading() && self.ended().is_none() {
             self.skips_at = self.skips_at.min(now + UNREAD_PATIENCE);
             if self.skips_at <= now {
@@ -322,6 +347,14 @@ impl Member {
         self.inbox.size() > self.config.inbox_max
     }
 
+    /// Gives up the unsent messages whose lifetimes have passed, and returns how many.
+    fn expire(&mut self, now: Instant) -> usize {
+        let expired = self.outbox.take_all_expired(now);
+        let count = expired.len();
+        expired.into_iter().for_each(|held| self.tell_fate(held, Fate::Expired));
+        count
+    }
+
     fn write_batch(&mut self, now: Instant) {
         while self.output.len() < BATCH {
             if let Some(held) = self.outbox.take_expired(now) {
@@ -365,7 +398,8 @@ impl Member {
             entry => entry,
         };
         if let Start::At(position) = &mut self.start {
-            position.index = position.index.checked_add(1).filter(|&index| index < 1 << 62).ok_or(INDEX_OVERFLOWS)?;
+            position.index =
+                position.index.checked_add(1).filter(|&index| index < INDEX_LIMIT).ok_or(INDEX_OVERFLOWS)?;
         }
         match entry {
             Down::Own => self.decide(Fate::Confirmed)?,
@@ -389,8 +423,9 @@ impl Member {
             Some(seat) => seat.decided,
             None => {
                 while self.decide(Fate::Unknown).is_ok() {}
-                self.seat = Some(Seat { id, decided: 0 });
-                0
+                // A lone gateway that it returns to still counts the messages of its earlier stay.
+                self.seat = Some(Seat { id, decided: count });
+                count
             }
         };
         // The fence makes `count` final: a later message is in no log, and never will be.

@@ -92,7 +92,7 @@ impl Driver {
                 return;
             }
             let pipe = Pipe::default();
-            let seat = self.slot.drive(|member| self.take_seat(member, attempt, &pipe));
+            let Some(seat) = self.slot.drive(|member| self.take_seat(member, attempt, &pipe)) else { return };
             let mut unread = Vec::new();
             let loss = self.until(|member, waker| exchange(member, &seat, &pipe, &mut unread, waker)).await;
             drop(seat);
@@ -126,10 +126,11 @@ impl Driver {
         .await
     }
 
-    fn take_seat(&self, member: &mut Member, attempt: u64, pipe: &Pipe) -> Seat {
+    /// `None` if the application has just cancelled its join.
+    fn take_seat(&self, member: &mut Member, attempt: u64, pipe: &Pipe) -> Option<Seat> {
         member.attach(attempt);
         let output = member.output(moorline::now());
-        let (len, first) = (output.len(), Up::take(&mut &output[MARK.len()..]));
+        let (len, first) = (output.len(), Up::take(&mut output.get(MARK.len()..)?));
         let Ok(Some(Up::Join(asked))) = first else { unreachable!("a member begins with its join") };
         member.advance(len);
         let join = Join {
@@ -144,7 +145,7 @@ impl Driver {
             is_announced: false,
             grace_ms: 0,
         };
-        self.room.take_seat(join, Box::new(pipe.clone()))
+        Some(self.room.take_seat(join, Box::new(pipe.clone())))
     }
 }
 

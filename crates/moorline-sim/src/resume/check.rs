@@ -164,7 +164,20 @@ impl Record {
             let events = self.stays.iter().filter(|stay| stay.phone == phone).flat_map(|stay| &stay.events);
             let unknown = events.filter(|it| matches!(it.1, Event::Fate { fate: Fate::Unknown, .. })).count() as u64;
             let told = outcome.as_ref().map_or_else(|error| (error.unknown, error.unsent), |()| (0, 0));
-            demand!(told == (unknown, 0), "rooms close", "phone {phone} had {unknown} unknown, and got {outcome:?}");
+            // Only a room that the server has ended gives messages up. A brief one may have expired before that.
+            let (mut lasting, mut expired) = (0, 0);
+            let is_ousted =
+                |stay: &&Stay| matches!(stay.events.last(), Some((_, Event::Ended(End::Kicked(_) | End::Replaced))));
+            for stay in self.stays.iter().filter(|stay| stay.phone == phone).filter(is_ousted) {
+                for (_, event) in &stay.events {
+                    if let &Event::Fate { ticket, fate: Fate::Expired, .. } = event {
+                        expired += 1;
+                        lasting += u64::from(stay.said[ticket as usize].lifetime.is_none());
+                    }
+                }
+            }
+            let is_true = told.0 == unknown && (lasting..=expired).contains(&told.1);
+            demand!(is_true, "rooms close", "phone {phone} had {unknown} unknown, {lasting} unsent, and {outcome:?}");
         }
         Ok(())
     }
