@@ -105,6 +105,8 @@ impl Format for Frames {
 #[derive(Default)]
 pub(super) struct News {
     pub is_welcomed: AtomicBool,
+    /// Its seat has had its last call. This is set before the phone can hear of that.
+    pub is_over: AtomicBool,
     pub is_cut_off: AtomicBool,
     /// The number of another session's seat that its join has met, or 0.
     pub contested: AtomicU64,
@@ -123,10 +125,12 @@ impl Listener for ForStream {
         if let End::Contested(seat) = end {
             self.0.contested.store(seat, Release);
         }
+        self.0.is_over.store(true, Release);
         put_end(end, out);
     }
 
     fn on_lost(&mut self, loss: Loss) {
+        self.0.is_over.store(true, Release);
         self.0.is_cut_off.store(loss == Loss::CutOff, Release);
     }
 }

@@ -3,7 +3,7 @@
 use crate::scene::*;
 use moorline::{ConnectionError, ReadError};
 use moorline_rooms::wire::{self, CODE_BROKEN, MARK, Up};
-use moorline_rooms::{Event, Limits};
+use moorline_rooms::{Event, Limits, RoomControl};
 use std::time::Duration;
 
 fn limited(change: impl FnOnce(&mut Limits)) -> (Scene, moorline::Server) {
@@ -177,7 +177,7 @@ async fn another_version_is_told_so_and_frames_may_come_a_byte_at_a_time() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_joiner_that_has_used_up_its_replays_is_told_of_the_gap() {
     let (scene, server) = Scene::started();
-    let control = moorline_rooms::RoomControl::new(server.endpoint(), 1);
+    let control = RoomControl::new(server.endpoint(), 1);
     let (_keeper, session) = (entered(control.join()).await, scene.session(server.local_addr(), "ada"));
     // On a slow machine the allowance returns as fast as it is used, and every join has the history.
     for _ in 0..5 {
@@ -191,5 +191,57 @@ async fn a_late_joiner_that_has_used_up_its_replays_is_told_of_the_gap() {
             has_history_or_gap |= matches!(event, Event::Message { .. } | Event::Gap { .. });
         }
         assert!(has_history_or_gap);
+    }
+}
+
+/// A phone that resumes opens its new streams before the gateway has read the resets of its old ones.
+#[tokio::test]
+async fn a_room_counts_once_however_many_streams_it_has() {
+    let (scene, server) = limited(|limits| (limits.rooms, limits.joins_per_second) = (2, 1_000_000));
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    let _old = [Frames::joined(&phone, SLOW, 1).await, Frames::joined(&phone, 2, 2).await];
+    let mut held = Frames::open(&phone, &[first_join(SLOW, 3)]).await;
+    until(|| scene.rules.count("join") == 3).await;
+    let _new = Frames::joined(&phone, 2, 4).await;
+    scene.rules.admissions.lock().unwrap().remove(0).send(Ok(Default::default()));
+    assert_eq!(held.next().await.unwrap(), "Welcome");
+}
+
+#[tokio::test]
+async fn a_join_that_may_yet_be_denied_makes_no_other_room_full() {
+    let (scene, server) = limited(|limits| (limits.rooms, limits.joins_per_second) = (1, 1_000_000));
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    drop(Frames::joined(&phone, SLOW, 1).await);
+    let mut held = Frames::open(&phone, &[first_join(SLOW, 2)]).await;
+    until(|| scene.rules.count("join") == 2).await;
+    let early = Frames::open(&phone, &[first_join(2, 3)]).await.next().await;
+    assert_eq!(early, Err(ReadError::Reset(wire::CODE_AGAIN)));
+    scene.rules.admissions.lock().unwrap().remove(0).send(Err(moorline_rooms::Refusal::denied("no")));
+    assert_eq!(held.next().await.unwrap(), "Denied no");
+    Frames::joined(&phone, 2, 4).await;
+}
+
+/// The phone has not read the old stream to its end, so the gateway still has that stream.
+#[tokio::test]
+async fn a_room_that_was_closed_counts_no_longer() {
+    let (scene, server) = limited(|limits| limits.rooms = 1);
+    let (phone, control) = (scene.stock_phone(server.local_addr(), "ada").await, RoomControl::new(server.endpoint(), 1));
+    let _unread = Frames::joined(&phone, 1, 1).await;
+    for _ in 0..10 {
+        soon(control.publish(&[0; 60_000])).await.unwrap();
+    }
+    soon(control.close()).await.unwrap();
+    Frames::joined(&phone, 2, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_app_that_starts_again_gets_all_of_its_rooms_back() {
+    let (scene, server) = Scene::started();
+    let mut runs = Vec::new();
+    for _ in 0..3 {
+        let session = scene.session(server.local_addr(), "ada");
+        for room in Vec::from_iter((1..=64).map(|room| session.join(room))) {
+            runs.push(entered(room).await);
+        }
     }
 }

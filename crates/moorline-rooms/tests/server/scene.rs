@@ -16,6 +16,8 @@ pub const FORBIDDEN: u64 = 403;
 pub const PLAIN: u64 = 1000;
 /// Its grace is 0.
 pub const STRICT: u64 = 1001;
+/// Each join but the first waits among the `admissions`.
+pub const SLOW: u64 = 1002;
 
 /// A token is a player's name.
 #[derive(Clone, Default)]
@@ -23,6 +25,7 @@ pub struct Rules {
     pub calls: Arc<Mutex<Vec<String>>>,
     /// Replies to the request "hold".
     pub held: Arc<Mutex<Vec<Reply<Bytes>>>>,
+    pub admissions: Arc<Mutex<Vec<Reply<Terms>>>>,
 }
 
 impl Rules {
@@ -49,8 +52,10 @@ impl RoomHandler for Rules {
     }
 
     fn on_join(&self, player: &Bytes, room: u64, reply: Reply<Terms>) {
-        self.note(format!("join {room} {}", player.escape_ascii()));
+        let mut admissions = self.admissions.lock().unwrap();
+        let is_first = self.note(format!("join {room} {}", player.escape_ascii()));
         let answer = match room {
+            SLOW if !is_first => return admissions.push(reply),
             FORBIDDEN => Err(Refusal::denied("members only")),
             PLAIN => Ok(Terms::default().presence(false).named(false).history(false)),
             STRICT => Ok(Terms::default().grace(Duration::ZERO)),

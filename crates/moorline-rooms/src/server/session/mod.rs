@@ -12,6 +12,7 @@ use rate::Rate;
 use seated::Seated;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 use tokio::sync::oneshot;
 
 const REASON_MAX: usize = 1024;
@@ -35,8 +36,12 @@ enum Role {
     Opening,
     /// In these three, its first frame stays unread until the application has replied.
     Login(Pending<Bytes>),
-    /// With the seat that it may replace.
-    Join(Pending<Terms>, u64),
+    Join {
+        pending: Pending<Terms>,
+        room: u64,
+        /// The seat that it may replace.
+        replaces: u64,
+    },
     Request(Pending<Bytes>),
     Seated(Seated),
     /// It has been finished or reset.
@@ -129,7 +134,7 @@ impl Session {
     }
 
     pub fn awaits_reply(&self) -> bool {
-        self.roles().any(|role| matches!(role, Role::Login(_) | Role::Join(..) | Role::Request(_)))
+        self.roles().any(|role| matches!(role, Role::Login(_) | Role::Join { .. } | Role::Request(_)))
     }
 
     pub fn prefetch(&self) {
@@ -218,7 +223,7 @@ impl Session {
                 Some(answer) => self.on_login_reply(turn, instance, answer),
                 None => Step::Wait,
             },
-            (Role::Join(pending, replaces), Up::Join(join)) => match pending.poll(turn, stream) {
+            (Role::Join { pending, replaces, .. }, Up::Join(join)) => match pending.poll(turn, stream) {
                 Some(Ok(terms)) => self.seat(turn, stream, (&join, *replaces), terms),
                 Some(Err(refusal)) => Step::refuse(refusal),
                 None => Step::Wait,
@@ -256,22 +261,16 @@ impl Session {
                 Step::Become(Role::Login(Pending::ask(&self.calls, |reply| hooks.on_login(token, reply))))
             }
             (Up::Join(join), Login::Passed { player, .. }) => {
-                let is_in_room = |role: &&Role| match role {
-                    Role::Seated(seated) => !seated.is_leaving() && seated.room() != join.room,
-                    other => matches!(other, Role::Join(..)),
-                };
-                if self.roles().filter(is_in_room).count() >= limits.rooms {
+                let (entered, asked_for) = self.rooms_beside(join.room);
+                let burst = (limits.rooms as u64).saturating_mul(2);
+                if entered >= limits.rooms {
                     Step::end(Cause::Full, &format!("a connection may be in {} rooms", limits.rooms))
-                } else if !self.joins.allows(
-                    turn.now(),
-                    limits.joins_per_second,
-                    (limits.rooms as u64).saturating_mul(2),
-                ) {
+                } else if asked_for >= limits.rooms || !self.joins.allows(turn.now(), limits.joins_per_second, burst) {
                     Step::TryAgain
                 } else {
                     self.joins.charge(turn.now(), limits.joins_per_second, 1);
                     let pending = Pending::ask(&self.calls, |reply| hooks.on_join(player, join.room, reply));
-                    Step::Become(Role::Join(pending, self.contested_seat(join.room)))
+                    Step::Become(Role::Join { pending, room: join.room, replaces: self.contested_seat(join.room) })
                 }
             }
             (Up::Request { number, body }, &Login::Passed { instance, ref player }) => {
@@ -279,6 +278,19 @@ impl Session {
                 Step::Become(Role::Request(Pending::ask(&self.calls, ask)))
             }
         })
+    }
+
+    /// How many other rooms it is in, and how many with those whose joins may yet be refused. `Full` is final, so only the
+    /// first number may cause it. A room counts once, since a phone's new stream can be read before its old one's reset.
+    fn rooms_beside(&self, room: u64) -> (usize, usize) {
+        let stays = self.roles().filter_map(|role| match role {
+            Role::Join { room, .. } => Some((*room, false)),
+            Role::Seated(seated) if !seated.is_over() => Some((seated.room(), seated.is_welcomed())),
+            _ => None,
+        });
+        let mut rooms = BTreeMap::<u64, bool>::new();
+        stays.filter(|stay| stay.0 != room).for_each(|(room, is_in)| *rooms.entry(room).or_default() |= is_in);
+        (rooms.values().filter(|&&is_in| is_in).count(), rooms.len())
     }
 
     /// A JOIN that is read after the log has named another session's seat shows that this phone was alive since that began.
@@ -366,7 +378,7 @@ impl Session {
 
     pub fn save(&self) -> Saved {
         let saved_role = |role: &Role| match role {
-            Role::Opening | Role::Login(_) | Role::Join(..) | Role::Request(_) => SavedRole::Opening,
+            Role::Opening | Role::Login(_) | Role::Join { .. } | Role::Request(_) => SavedRole::Opening,
             Role::Seated(_) => SavedRole::Seated,
             Role::Done => SavedRole::Done,
         };

@@ -62,6 +62,11 @@ impl Seated {
         self.is_leaving
     }
 
+    /// Whether it is leaving, or its stream only waits for the phone to hear of its end.
+    pub fn is_over(&self) -> bool {
+        self.is_leaving || self.news.is_over.load(Acquire)
+    }
+
     /// Its room, and the other session's seat there that has kept it out.
     pub fn contest(&self) -> Option<(u64, u64)> {
         Some((self.room, self.news.contested.load(Acquire))).filter(|contest| contest.1 != 0)
