@@ -17,7 +17,7 @@ pub trait Game: Send + Sync + 'static {
     fn admit(&self, player: Bytes, room: u64) -> impl Future<Output = Result<Terms, Refusal>> + Send;
 
     /// Checks or rewrites a message, before any other member hears it. By default all pass. It runs on the connection's
-    /// worker, so it must not block.
+    /// worker, so it must not block. A panic refuses the message.
     fn check(&self, player: &Bytes, room: u64, message: &[u8]) -> Verdict {
         let _ = (player, room, message);
         Verdict::Pass

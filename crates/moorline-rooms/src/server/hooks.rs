@@ -8,6 +8,7 @@ use std::time::Duration;
 /// from any thread. [`Game`](super::Game) has the same calls as async functions.
 ///
 /// Any call can come again for the same cause, on this gateway or another, since a phone repeats what had no answer.
+/// A panic refuses a message, and counts as [`Refusal::TryAgain`] in the other calls.
 pub trait RoomHandler: Send + Sync + 'static {
     /// Names the player whose token this is, in 1 to 255 bytes. A room has one seat for each name.
     fn on_login(&self, token: &[u8], reply: Reply<Bytes>);

@@ -8,6 +8,7 @@ mod alone;
 mod control;
 mod frames;
 mod game;
+mod guard;
 mod hooks;
 mod local;
 mod reply;
@@ -39,8 +40,8 @@ pub struct Limits {
     /// reset, and the phone repeats it. 8.
     pub joins_per_second: u32,
     /// How many bytes a second it may publish, after a first second's worth. Each message counts with its sender's name and
-    /// 64 more. Past it the phone is slowed, and loses nothing. 256 KiB, with which one player cannot push the last 10 s out
-    /// of a room's history.
+    /// 64 more, and a refused one as at least 2 KiB. Past it the phone is slowed, and loses nothing. 256 KiB, with which one
+    /// player cannot push the last 10 s out of a room's history.
     pub bytes_per_second: u32,
 }
 
@@ -73,7 +74,7 @@ impl Rooms {
 
     /// Calls `handler` on each connection's worker. This needs no runtime.
     pub fn with_handler(handler: impl RoomHandler) -> Self {
-        Self(Shared { hooks: Box::new(handler), limits: Limits::default(), ignores_openings: false })
+        Self(Shared { hooks: Box::new(guard::Guarded(handler)), limits: Limits::default(), ignores_openings: false })
     }
 
     /// Replaces the default limits.

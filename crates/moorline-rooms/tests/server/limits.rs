@@ -4,6 +4,7 @@ use crate::scene::*;
 use moorline::{ConnectionError, ReadError};
 use moorline_rooms::wire::{self, CODE_BROKEN, MARK, Up};
 use moorline_rooms::{Event, Limits, RoomControl};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 fn limited(change: impl FnOnce(&mut Limits)) -> (Scene, moorline::Server) {
@@ -22,6 +23,49 @@ async fn publishers_that_fill_every_queue_are_slowed_and_lose_nothing() {
             rooms.push(scene.member(server.local_addr(), player, room).await);
         }
         converse(&rooms, count, len, Duration::ZERO).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_waits_for_room_is_judged_once() {
+    let (scene, server) = Scene::started();
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    let mut stream = Frames::joined(&phone, PLAIN, 1).await;
+    // Each counts for 16 bytes and more of the 64 KiB that a seat may have unconfirmed.
+    stream.put(&[vec![publish(b""); 50_000], vec![Up::Ask]].concat()).await;
+    for _ in 0..50_000 {
+        assert_eq!(stream.next().await.unwrap(), "Own");
+    }
+    assert_eq!(scene.rules.checks.load(Relaxed), 50_000);
+}
+
+#[tokio::test]
+async fn a_panic_refuses_a_message_or_repeats_a_request_and_ends_no_connection() {
+    let (scene, server) = Scene::started();
+    let session = scene.steadfast(server.local_addr(), "ada");
+    let room = entered(session.join(1)).await;
+    _ = (room.publish("poison"), room.publish("hello"), room.hurry());
+    expect(&room, &["Refused poison", "Confirmed hello"]).await;
+    assert_eq!(soon(session.request("poison")).await.unwrap(), "adapoison");
+    assert_eq!(scene.rules.count("login"), 1);
+}
+
+/// How many of 100 rounds of `spam`, which has one message, pass in a few ticks, and how long those took.
+async fn passed_in_a_moment(spam: &[Up<'_>]) -> (usize, Duration) {
+    let (scene, server) = limited(|limits| limits.bytes_per_second = 20_000);
+    let (phone, began) = (scene.stock_phone(server.local_addr(), "ada").await, std::time::Instant::now());
+    let mut stream = Frames::joined(&phone, PLAIN, 1).await;
+    stream.put(&spam.repeat(100)).await;
+    until(|| scene.rules.checks.load(Relaxed) > 0).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    (scene.rules.checks.load(Relaxed), began.elapsed())
+}
+
+#[tokio::test]
+async fn refusals_and_needless_asks_count_against_the_rate() {
+    for spam in [vec![publish(b"rude")], [vec![publish(b"")], vec![Up::Ask; 32]].concat()] {
+        let (passed, time) = passed_in_a_moment(&spam).await;
+        assert!(passed as u64 <= 21 + 10 * time.as_secs(), "{passed} in {time:?}");
     }
 }
 

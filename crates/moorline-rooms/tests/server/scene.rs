@@ -7,6 +7,7 @@ use moorline_rooms::{
     Verdict,
 };
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub const SLOW: u64 = 1002;
 #[derive(Clone, Default)]
 pub struct Rules {
     pub calls: Arc<Mutex<Vec<String>>>,
+    /// How many messages it has judged.
+    pub checks: Arc<AtomicUsize>,
     /// Replies to the request "hold".
     pub held: Arc<Mutex<Vec<Reply<Bytes>>>>,
     pub admissions: Arc<Mutex<Vec<Reply<Terms>>>>,
@@ -66,7 +69,9 @@ impl RoomHandler for Rules {
     }
 
     fn on_publish(&self, _: &Bytes, _: u64, message: &[u8]) -> Verdict {
+        self.checks.fetch_add(1, Relaxed);
         match message {
+            b"poison" => panic!("the filter has a bug"),
             b"rude" => Verdict::Refuse,
             b"darn" => Verdict::Replace(b"d**n".into()),
             b"swell" => Verdict::Replace(vec![0; wire::MESSAGE_MAX + 1]),
@@ -78,6 +83,7 @@ impl RoomHandler for Rules {
         match (self.note(format!("request {} {id:?}", player.escape_ascii())), request) {
             (_, b"hold") => self.held.lock().unwrap().push(reply),
             (true, b"flaky") => reply.send(Err(Refusal::TryAgain)),
+            (true, b"poison") => panic!("the shop has a bug"),
             (_, b"deny") => reply.send(Err(Refusal::denied("é".repeat(1000)))),
             (_, b"most") => reply.send(Ok(vec![7; wire::DOWN_BODY_MAX].into())),
             (_, b"more") => reply.send(Ok(vec![7; wire::DOWN_BODY_MAX + 1].into())),

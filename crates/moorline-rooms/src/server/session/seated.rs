@@ -13,6 +13,9 @@ use std::sync::atomic::Ordering::Acquire;
 
 /// What a message counts for beside its bytes, so that short ones are limited too.
 const MESSAGE_COST: u64 = 64;
+/// The least that a refusal counts for. It takes a place in the history and a frame to each member, and at the default rate
+/// one player's refusals then stay within what a quiet room keeps.
+const REFUSAL_COST: u64 = 2 << 10;
 
 pub(super) struct Seated {
     seat: Seat,
@@ -22,6 +25,10 @@ pub(super) struct Seated {
     is_welcomed: bool,
     is_named: bool,
     is_leaving: bool,
+    /// A message has come since the last ASK, and has paid for the next.
+    may_ask: bool,
+    /// On the message that waits for room, so that the application judges it once.
+    verdict: Option<Box<Verdict>>,
 }
 
 impl Seated {
@@ -51,7 +58,8 @@ impl Seated {
         let news = Arc::<News>::default();
         let seat = turn.take_seat(stream, &turn.room(room, &Frames), join, Box::new(ForStream(news.clone())));
         turn.set_lasting(stream, true);
-        Some(Self { seat: seat.ok()?, room, news, is_welcomed: false, is_named, is_leaving: false })
+        let (is_welcomed, is_leaving, may_ask, verdict) = Default::default();
+        Some(Self { seat: seat.ok()?, room, news, is_welcomed, is_named, is_leaving, may_ask, verdict })
     }
 
     pub fn room(&self) -> u64 {
@@ -94,21 +102,24 @@ impl Seated {
         frame: Up<'_>,
     ) -> Result<Result<(), Full>, Broken> {
         self.is_welcomed = self.is_welcomed || self.news.is_welcomed.load(Acquire);
+        let (now, per_second) = (turn.now(), limits.bytes_per_second);
         match frame {
             _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
             _ if self.is_leaving => return Err(Broken("a frame came after LEAVE")),
-            Up::Publish { lifetime_ms, message } => {
-                let (now, per_second) = (turn.now(), limits.bytes_per_second);
-                // What has arrived when the connection ends is offered no more.
-                if !rate.allows(now, per_second, per_second.into()) && !turn.is_closing() {
-                    self.seat.postpone_reading();
-                    return Ok(Err(Full));
-                }
-                let cost = (message.len() + player.len()) as u64 + MESSAGE_COST;
-                let published = self.publish(&**hooks, player, message, lifetime_ms);
-                return Ok(published.inspect(|()| rate.charge(now, per_second, cost)));
+            Up::Ask if std::mem::take(&mut self.may_ask) => self.seat.ask(),
+            // Also when the connection ends, since the phone keeps what has had no verdict.
+            Up::Publish { .. } | Up::Ask if !rate.allows(now, per_second, per_second.into()) => {
+                self.seat.postpone_reading();
+                return Ok(Err(Full));
             }
-            Up::Ask => self.seat.ask(),
+            Up::Publish { lifetime_ms, message } => {
+                let cost = self.publish(&**hooks, player, message, lifetime_ms);
+                return Ok(cost.map(|cost| rate.charge(now, per_second, cost)));
+            }
+            Up::Ask => {
+                rate.charge(now, per_second, MESSAGE_COST);
+                self.seat.ask();
+            }
             Up::Leave => {
                 self.is_leaving = true;
                 self.seat.leave();
@@ -118,20 +129,27 @@ impl Seated {
         Ok(Ok(()))
     }
 
+    /// Returns what the message counts for.
     fn publish(
-        &self,
+        &mut self,
         hooks: &dyn RoomHandler,
         player: &Bytes,
         message: &[u8],
         lifetime_ms: Option<u32>,
-    ) -> Result<(), Full> {
-        let verdict = hooks.on_publish(player, self.room, message);
-        let message = match &verdict {
-            Verdict::Pass => message,
-            Verdict::Replace(other) if other.len() <= MESSAGE_MAX => other,
-            Verdict::Replace(_) | Verdict::Refuse => return self.seat.refuse(None),
-        };
+    ) -> Result<u64, Full> {
+        let verdict = self.verdict.take().map_or_else(|| hooks.on_publish(player, self.room, message), |it| *it);
+        let cost = (message.len() + player.len()) as u64 + MESSAGE_COST;
         let from = if self.is_named { &player[..] } else { &[] };
-        self.seat.say(&frames::signed(from, message), frames::lifetime(lifetime_ms), None)
+        let say = |message| self.seat.say(&frames::signed(from, message), frames::lifetime(lifetime_ms), None);
+        let outcome = match &verdict {
+            Verdict::Pass => say(message).map(|()| cost),
+            Verdict::Replace(other) if other.len() <= MESSAGE_MAX => say(other).map(|()| cost),
+            Verdict::Replace(_) | Verdict::Refuse => self.seat.refuse(None).map(|()| cost.max(REFUSAL_COST)),
+        };
+        match outcome {
+            Ok(_) => self.may_ask = true,
+            Err(Full) => self.verdict = Some(Box::new(verdict)),
+        }
+        outcome
     }
 }
