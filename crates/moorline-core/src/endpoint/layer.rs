@@ -6,7 +6,11 @@ use crate::source::Source;
 use crate::wire::Framing;
 use crate::{ConfigError, ConnectionError, Metric, StreamId, TransportConfig};
 use bytes::Bytes;
+use std::any::Any;
+use std::cell::LazyCell;
 use std::sync::Arc;
+
+pub(super) type Note = Arc<dyn Any + Send + Sync>;
 
 /// Serves the connections that agree on one more application protocol, and passes their streams and datagrams on to the
 /// server's [`Service`]. `moorline-web` has the one for WebTransport. Its methods may change in any release.
@@ -60,7 +64,20 @@ impl Turn<'_> {
 
     /// Adds the streams that `call` stops or discards to `given_up`, also those of which the transport has nothing left.
     pub fn noting_stops(&mut self, given_up: &mut Vec<StreamId>, call: impl FnOnce(&mut Turn<'_>)) {
-        call(&mut Turn { connection: self.connection, cx: self.cx, given_up: Some(given_up) });
+        call(&mut Turn { connection: self.connection, cx: self.cx, given_up: Some(given_up), note: None });
+    }
+
+    /// Lets the handler that `call` makes take a [note](Self::layers_note), and returns that too if it has. So a layer can
+    /// share something with a connection's handles that outlasts its own handler.
+    pub fn offering_note<R>(&mut self, make: fn() -> Note, call: impl FnOnce(&mut Turn<'_>) -> R) -> (R, Option<Note>) {
+        let note = LazyCell::new(make);
+        let result = call(&mut Turn { connection: self.connection, cx: self.cx, given_up: None, note: Some(&note) });
+        (result, LazyCell::get(&note).cloned())
+    }
+
+    /// See [`Self::offering_note`].
+    pub fn layers_note(&self) -> Option<Note> {
+        self.note.map(|note| Note::clone(note))
     }
 
     /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.

@@ -11,6 +11,7 @@ mod game;
 mod guard;
 mod hooks;
 mod local;
+mod login_note;
 mod reply;
 mod service;
 mod session;
@@ -19,8 +20,9 @@ mod sorter;
 pub use control::{RoomControl, ServerError};
 pub use game::Game;
 pub use hooks::{Refusal, RequestId, RoomHandler, Terms, Verdict};
+pub use login_note::player_of;
 pub use reply::Reply;
-pub use sorter::{LoggedIn, player_of};
+pub use sorter::LoggedIn;
 
 use moorline::{BindError, Server, ServerBuilder, Service};
 use std::fmt;

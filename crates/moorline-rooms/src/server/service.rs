@@ -14,7 +14,7 @@ pub(super) struct InFront {
 #[warn(clippy::missing_trait_methods, reason = "a default would keep a call from the application")]
 impl Service for InFront {
     fn accept(&self, turn: &mut Turn<'_>) -> Box<dyn Handler> {
-        Box::new(Sorter::new(self.shared.clone(), self.inner.accept(turn)))
+        Box::new(Sorter::new(self.shared.clone(), turn, &*self.inner))
     }
 
     fn restore(&self, turn: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {

@@ -1,16 +1,16 @@
 //! The handler of each connection. It gives marked streams to the [`Session`], and all else to the application's handler.
 
 use super::Shared;
+use super::login_note::LoginNote;
 use super::session::Session;
 use crate::wire::{MARK, Opening};
 use bytes::Bytes;
-use moorline::{ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, StreamId, Turn};
+use moorline::{ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, Service, StreamId, Turn};
 use moorline_core::take_over::Consent;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::any::Any;
 use std::sync::Arc;
-use tokio::sync::oneshot;
 
 /// Follows the mark in what is saved. The next release must read this form.
 const SAVED_VERSION: u8 = 1;
@@ -22,16 +22,6 @@ const SAVED_VERSION: u8 = 1;
 pub struct LoggedIn {
     /// As the login has named it.
     pub player: Bytes,
-}
-
-struct WhoIsIt(oneshot::Sender<Bytes>);
-
-/// Waits for the connection's login, and gives its player. `None` if the login is denied, the connection ends or moves
-/// first, or its server has no rooms.
-pub async fn player_of(connection: &moorline::Connection) -> Option<Bytes> {
-    let (sender, player) = oneshot::channel();
-    connection.layers_handle().message(Box::new(WhoIsIt(sender))).ok()?;
-    player.await.ok()
 }
 
 /// A peer's bidirectional stream whose first bytes have yet to show whose it is.
@@ -48,12 +38,14 @@ pub(super) struct Sorter {
     session: Option<Box<Session>>,
     /// In the order of their opening, which is that of their IDs.
     unsorted: SmallVec<[Unsorted; 1]>,
+    login_note: LoginNote,
     shared: Arc<Shared>,
 }
 
 impl Sorter {
-    pub fn new(shared: Arc<Shared>, inner: Box<dyn Handler>) -> Self {
-        Self { inner, session: None, unsorted: SmallVec::new(), shared }
+    pub fn new(shared: Arc<Shared>, turn: &mut Turn<'_>, service: &dyn Service) -> Self {
+        let (inner, login_note) = LoginNote::offer(turn, |turn| service.accept(turn));
+        Self { inner, session: None, unsorted: SmallVec::new(), login_note, shared }
     }
 
     /// What lacks the mark is the application's alone, as a process without rooms saves it.
@@ -67,9 +59,10 @@ impl Sorter {
             Some(own) => postcard::take_from_bytes::<(_, Option<_>)>(own.strip_prefix(&[SAVED_VERSION])?).ok()?,
             None => (Default::default(), saved),
         };
-        let inner = restore(turn, rest)?;
-        let session = session.map(|session| Box::new(Session::restore(turn, session)));
-        Some(Box::new(Self { inner, session, unsorted, shared: shared.clone() }))
+        let (inner, mut login_note) = LoginNote::offer(turn, |turn| restore(turn, rest));
+        let (inner, session) = (inner?, session.map(|session| Box::new(Session::restore(turn, session))));
+        session.iter().filter_map(|session| session.login_outcome()).for_each(|player| login_note.set(player));
+        Some(Box::new(Self { inner, session, unsorted, login_note, shared: shared.clone() }))
     }
 
     fn session_of(&mut self, stream: StreamId) -> Option<&mut Session> {
@@ -100,10 +93,11 @@ impl Sorter {
 
     fn read_marked(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
         let session = self.session.get_or_insert_default();
-        let had_player = session.player().is_some();
+        let was_awaited = session.login_outcome().is_none();
         let taken = session.on_data(&self.shared, turn, stream, data, fin);
-        if let Some(player) = session.player().filter(|_| !had_player).cloned() {
-            self.inner.on_message(turn, Box::new(LoggedIn { player }));
+        if let Some(player) = session.login_outcome().filter(|_| was_awaited) {
+            self.login_note.set(player);
+            player.cloned().into_iter().for_each(|player| self.inner.on_message(turn, Box::new(LoggedIn { player })));
         }
         taken
     }
@@ -199,14 +193,12 @@ impl Handler for Sorter {
     }
 
     fn on_message(&mut self, turn: &mut Turn<'_>, message: Box<dyn Any + Send>) {
-        match message.downcast::<WhoIsIt>() {
-            Ok(question) => self.session.get_or_insert_default().tell_player(question.0),
-            Err(message) => self.inner.on_message(turn, message),
-        }
+        self.inner.on_message(turn, message);
     }
 
     fn on_closed(&mut self, turn: &mut Turn<'_>, error: &ConnectionError) {
         self.session = None;
+        self.login_note.set(None);
         self.inner.on_closed(turn, error);
     }
 

@@ -122,3 +122,14 @@ async fn a_listener_gets_its_own_streams_and_can_ask_who_has_logged_in() {
     let _denied = scene.session(listener.local_addr(), "forged");
     assert_eq!(soon(player_of(&soon(listener.accept()).await.unwrap())).await, None);
 }
+
+#[tokio::test]
+async fn a_connection_that_has_ended_still_has_its_player() {
+    let scene = Scene::new();
+    let listener = scene.rooms().beside(scene.builder()).listen(ANY_PORT).unwrap();
+    let phone = scene.stock_phone(listener.local_addr(), "ada").await;
+    let accepted = soon(listener.accept()).await.unwrap();
+    drop(phone);
+    soon(accepted.closed()).await;
+    assert_eq!(soon(player_of(&accepted)).await.unwrap(), "ada");
+}

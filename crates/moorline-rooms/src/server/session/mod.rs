@@ -13,7 +13,6 @@ use seated::Seated;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use tokio::sync::oneshot;
 
 const REASON_MAX: usize = 1024;
 /// A contest that is forgotten costs its join another round trip.
@@ -100,7 +99,6 @@ pub(super) struct Session {
     published: Rate,
     /// Those of [`Seated::contest`] whose streams are gone, the oldest first.
     contests: Vec<(u64, u64)>,
-    askers: Vec<oneshot::Sender<Bytes>>,
 }
 
 impl Session {
@@ -120,16 +118,12 @@ impl Session {
         self.streams.iter().position(|entry| entry.0 == stream).expect("the sorter has asked")
     }
 
-    pub fn player(&self) -> Option<&Bytes> {
-        if let Login::Passed { player, .. } = &self.login { Some(player) } else { None }
-    }
-
-    pub fn tell_player(&mut self, asker: oneshot::Sender<Bytes>) {
-        self.askers.retain(|asker| !asker.is_closed());
+    /// Once the login has had its answer: the player, unless it was denied.
+    pub fn login_outcome(&self) -> Option<Option<&Bytes>> {
         match &self.login {
-            Login::Awaited => self.askers.push(asker),
-            Login::Denied => {}
-            Login::Passed { player, .. } => _ = asker.send(player.clone()),
+            Login::Awaited => None,
+            Login::Denied => Some(None),
+            Login::Passed { player, .. } => Some(Some(player)),
         }
     }
 
@@ -319,11 +313,10 @@ impl Session {
             }
             Err(Refusal::TryAgain) => return Step::TryAgain,
             Err(denial) => {
-                (self.login, self.askers) = (Login::Denied, Vec::new());
+                self.login = Login::Denied;
                 return Step::refuse(denial);
             }
         };
-        std::mem::take(&mut self.askers).into_iter().for_each(|asker| _ = asker.send(player.clone()));
         self.login = Login::Passed { instance, player };
         let waiting = self.streams.iter().filter(|entry| matches!(entry.1, Role::Opening));
         waiting.for_each(|entry| turn.offer_again(entry.0));
