@@ -5,7 +5,8 @@ use bytes::Bytes;
 use std::sync::Arc;
 use tokio::runtime::Handle;
 
-/// A game's rules. Each async call runs as a task, and may await a database. None is cancelled when its phone goes.
+/// A game's rules. Each async call runs as a task, and may await a database. None is cancelled when its phone goes,
+/// and a drain, an evacuation and a hand-over [wait for it](moorline::Owed::calls).
 /// One that panics counts as [`Refusal::TryAgain`].
 ///
 /// Any call can come again for the same cause, on this gateway or another, since a phone repeats what had no answer.

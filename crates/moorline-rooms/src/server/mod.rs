@@ -57,6 +57,7 @@ struct Shared {
     hooks: Box<dyn RoomHandler>,
     limits: Limits,
     ignores_openings: bool,
+    calls: reply::Calls,
 }
 
 /// Serves sessions and rooms by an application's rules. It works the same on one gateway and in a cluster.
@@ -76,7 +77,8 @@ impl Rooms {
 
     /// Calls `handler` on each connection's worker. This needs no runtime.
     pub fn with_handler(handler: impl RoomHandler) -> Self {
-        Self(Shared { hooks: Box::new(guard::Guarded(handler)), limits: Limits::default(), ignores_openings: false })
+        let hooks = Box::new(guard::Guarded(handler));
+        Self(Shared { hooks, limits: Limits::default(), ignores_openings: false, calls: Default::default() })
     }
 
     /// Replaces the default limits.

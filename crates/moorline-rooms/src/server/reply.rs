@@ -8,7 +8,7 @@ use moorline::{ConnectionRef, StreamId, Turn};
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 
-/// Counts a connection's unanswered replies, also those whose streams the phone has reset.
+/// Counts a connection's or a server's unanswered replies, also those whose streams the phone has reset.
 #[derive(Clone, Default)]
 pub(super) struct Calls(Arc<()>);
 
@@ -28,7 +28,7 @@ struct Slot<T> {
 pub struct Reply<T> {
     slot: Arc<Mutex<Slot<T>>>,
     answer: Result<T, Refusal>,
-    _counted: Calls,
+    _counted: [Calls; 2],
 }
 
 impl<T> Reply<T> {
@@ -60,9 +60,9 @@ impl<T> fmt::Debug for Reply<T> {
 pub(super) struct Pending<T>(Arc<Mutex<Slot<T>>>);
 
 impl<T> Pending<T> {
-    pub fn ask(calls: &Calls, ask: impl FnOnce(Reply<T>)) -> Self {
+    pub fn ask(calls: [&Calls; 2], ask: impl FnOnce(Reply<T>)) -> Self {
         let slot = Arc::new(Mutex::new(Slot { answer: None, waiter: None }));
-        ask(Reply { slot: slot.clone(), answer: Err(Refusal::TryAgain), _counted: calls.clone() });
+        ask(Reply { slot: slot.clone(), answer: Err(Refusal::TryAgain), _counted: calls.map(Calls::clone) });
         Self(slot)
     }
 

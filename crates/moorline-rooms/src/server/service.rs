@@ -54,6 +54,10 @@ impl Service for InFront {
         self.inner.unfinished_connections()
     }
 
+    fn unanswered_calls(&self) -> usize {
+        self.shared.calls.count() + self.inner.unanswered_calls()
+    }
+
     fn pause(&self) -> Vec<u8> {
         self.inner.pause()
     }

@@ -24,6 +24,31 @@ async fn a_drain_waits_for_a_request_and_not_for_a_room_and_the_phone_goes_on_el
     assert_eq!((scene.rules.count("request"), soon(session.close()).await), (1, Ok(())));
 }
 
+/// The request "hold" has begun, and its phone has gone.
+async fn abandon_a_request(scene: &Scene, at: std::net::SocketAddr) {
+    let session = scene.session(at, "ada");
+    let request = session.request("hold");
+    until(|| scene.rules.held.lock().unwrap().len() == 1).await;
+    drop(request);
+    soon(session.close()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exit_waits_until_the_deadline_for_a_request_whose_phone_has_gone() {
+    for is_answered in [true, false] {
+        let (scene, server) = Scene::started();
+        abandon_a_request(&scene, server.local_addr()).await;
+        server.endpoint().drain(1000, Duration::from_secs(1000), 0);
+        until(|| server.endpoint().is_idle()).await;
+        assert!(!server.endpoint().may_exit());
+        match is_answered {
+            true => scene.rules.held.lock().unwrap().clear(),
+            false => server.endpoint().drain(1000, Duration::from_millis(10), 0),
+        }
+        until(|| server.endpoint().may_exit()).await;
+    }
+}
+
 #[cfg(target_os = "linux")]
 mod take_overs {
     use super::*;
@@ -82,6 +107,17 @@ mod take_overs {
         replies.into_iter().zip(["old", "new"]).for_each(|(reply, answer)| reply.send(Ok(answer.into())));
         assert_eq!(soon(request).await.unwrap(), "new");
         assert_eq!(scene.rules.count("login"), 1);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_hand_over_waits_for_a_request_whose_phone_has_gone() {
+        let (scene, (tell, mut handed_over)) = (Scene::new(), tokio::sync::oneshot::channel());
+        let old = scene.rooms().serve(scene.builder().hand_over(|_| _ = tell.send(())), ANY_PORT).unwrap();
+        abandon_a_request(&scene, old.local_addr()).await;
+        let _new = start(&scene, old.local_addr());
+        assert!(tokio::time::timeout(Duration::from_millis(500), &mut handed_over).await.is_err());
+        scene.rules.held.lock().unwrap().clear();
+        soon(handed_over).await.unwrap();
     }
 
     #[tokio::test(flavor = "multi_thread")]

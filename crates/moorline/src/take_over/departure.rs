@@ -1,6 +1,6 @@
 //! The old process from its commit until it may exit.
 //!
-//! No wait here has a deadline, since each is for bytes that were confirmed to somebody. None holds up a peer or a
+//! No wait for bytes has a deadline, since those were confirmed to somebody. None holds up a peer or a
 //! successor either: this process has let go of the address.
 
 use super::dials::Dials;
@@ -21,6 +21,8 @@ use std::{io, thread};
 
 /// A look at the tasks visits every connection, and the successor needs the CPU.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// A request may wait for something that never comes here, such as an opponent.
+const CALLS_PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Departure {
     endpoint: Endpoint,
@@ -74,6 +76,9 @@ impl Departure {
 
     fn await_application(&self) {
         self.wait_for("its handlers' last calls", |this| this.last_calls.try_recv() == Err(TryRecvError::Disconnected));
+        let deadline = Instant::now() + CALLS_PATIENCE;
+        self.wait_for("the game's answers", |this| this.endpoint.owed().calls == 0 || Instant::now() >= deadline);
+        self.endpoint.give_up_calls();
         if let Some(annex) = self.succession.annex() {
             self.wait_for("its tasks to accept and let go of the streams that stayed here", |_| {
                 annex.left_behind() == 0

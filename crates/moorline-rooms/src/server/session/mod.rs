@@ -235,12 +235,12 @@ impl Session {
     /// Puts a stream's first frame to the application.
     fn ask(
         &mut self,
-        Shared { hooks, limits, .. }: &Shared,
+        Shared { hooks, limits, calls, .. }: &Shared,
         turn: &mut Turn<'_>,
         frame: Up<'_>,
     ) -> Result<Step, Broken> {
         let is_logging_in = self.roles().any(|role| matches!(role, Role::Login(_)));
-        let is_busy = self.calls.count() >= limits.calls;
+        let (is_busy, calls) = (self.calls.count() >= limits.calls, [&self.calls, calls]);
         Ok(match (frame, &self.login) {
             (Up::Publish { .. } | Up::Ask | Up::Leave, _) => return Err(Broken("a stream has no first frame")),
             // A browser does not show its page a drain's notice.
@@ -252,7 +252,7 @@ impl Session {
             (Up::Join(_) | Up::Request { .. }, Login::Awaited | Login::Denied) => Step::Wait,
             _ if is_busy => Step::TryAgain,
             (Up::Hello { token, .. }, _) => {
-                Step::Become(Role::Login(Pending::ask(&self.calls, |reply| hooks.on_login(token, reply))))
+                Step::Become(Role::Login(Pending::ask(calls, |reply| hooks.on_login(token, reply))))
             }
             (Up::Join(join), Login::Passed { player, .. }) => {
                 let (entered, asked_for) = self.rooms_beside(join.room);
@@ -263,13 +263,13 @@ impl Session {
                     Step::TryAgain
                 } else {
                     self.joins.charge(turn.now(), limits.joins_per_second, 1);
-                    let pending = Pending::ask(&self.calls, |reply| hooks.on_join(player, join.room, reply));
+                    let pending = Pending::ask(calls, |reply| hooks.on_join(player, join.room, reply));
                     Step::Become(Role::Join { pending, room: join.room, replaces: self.contested_seat(join.room) })
                 }
             }
             (Up::Request { number, body }, &Login::Passed { instance, ref player }) => {
                 let ask = |reply| hooks.on_request(player, RequestId { instance, number }, body, reply);
-                Step::Become(Role::Request(Pending::ask(&self.calls, ask)))
+                Step::Become(Role::Request(Pending::ask(calls, ask)))
             }
         })
     }
