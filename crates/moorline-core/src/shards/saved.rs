@@ -50,7 +50,9 @@ impl Shards {
         match Node::restore_with(part, saved, stripe.limits, stripe.now.0, complete) {
             Ok(node) => {
                 stripe.node = node;
-                stripe.rooms.lose_all();
+                if stripe.has_flushed {
+                    stripe.rooms.lose_all();
+                }
             }
             Err(error) => {
                 tracing::error!(%error, "rooms have not passed the take-over, so their players hear of a gap")

@@ -105,6 +105,8 @@ pub(super) struct Stripe {
     held: moorline_log::Memory,
     /// It may lead a shard that has a recruit or is sealed, so the planner awaits its report.
     pub is_awaited: bool,
+    /// Until its first flush a predecessor's node may replace this one, so commands wait outside it.
+    pub has_flushed: bool,
 }
 
 /// All but the node, which lends itself to the callback of its events.
@@ -287,6 +289,7 @@ impl Stripe {
             next_tick: Instant::NEVER,
             held: Default::default(),
             is_awaited: false,
+            has_flushed: false,
         }
     }
 
@@ -372,9 +375,13 @@ impl Stripe {
             rooms.seat_and_room(index).1.backlog.push((id, token, command), cost);
             rooms.backlog_cost += cost;
             rooms.crowded.insert(id);
-        } else {
+        } else if self.has_flushed {
             self.submit_queued();
             self.node.submit(id, token, write);
+        } else {
+            let mut command = Vec::new();
+            write(&mut command);
+            rooms.to_submit.push((id, token, command));
         }
     }
 

@@ -121,6 +121,29 @@ mod take_overs {
     }
 
     #[tokio::test(flavor = "multi_thread")]
+    async fn a_successors_first_orders_reach_the_rooms_that_it_has_taken_over() {
+        let scene = Scene::new();
+        let mut servers = vec![start(&scene, ANY_PORT)];
+        let session = scene.steadfast(servers[0].local_addr(), "ada");
+        for round in 0..10 {
+            let mut rooms = Vec::new();
+            for number in 20 * round..20 * round + 20 {
+                rooms.push(entered(session.join(number)).await);
+            }
+            let server = start(&scene, servers[0].local_addr());
+            let controls = Vec::from_iter(rooms.iter().map(|room| RoomControl::new(server.endpoint(), room.number())));
+            let mut kicks = Vec::from_iter(controls.iter().map(|control| Box::pin(control.kick(b"ada"))));
+            let context = &mut std::task::Context::from_waker(std::task::Waker::noop());
+            let early = Vec::from_iter(kicks.iter_mut().map(|kick| kick.as_mut().poll(context)));
+            for ((kick, early), room) in kicks.into_iter().zip(early).zip(&rooms) {
+                assert_eq!(if let std::task::Poll::Ready(it) = early { it } else { soon(kick).await }, Ok(()));
+                assert!(next(room).await.starts_with("Kicked"));
+            }
+            servers.push(server);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
     async fn each_rooms_history_passes_whole_through_one_take_over_after_another() {
         let scene = Scene::new();
         let mut servers = vec![start(&scene, ANY_PORT)];

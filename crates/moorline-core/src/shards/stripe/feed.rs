@@ -15,6 +15,7 @@ use moorline_log::{Event as LogEvent, RoomId};
 impl Stripe {
     /// Has the node do what is due, and applies what comes of it.
     pub fn flush(&mut self, now: Instant) {
+        self.has_flushed = true;
         loop {
             self.submit_queued();
             self.detach_lost_turns();
