@@ -144,6 +144,26 @@ mod take_overs {
     }
 
     #[tokio::test(flavor = "multi_thread")]
+    async fn a_replay_that_is_under_way_passes_a_take_over() {
+        let scene = Scene::new();
+        let old = start(&scene, ANY_PORT);
+        let control = RoomControl::new(old.endpoint(), 1);
+        let _keeper = entered(control.join()).await;
+        for _ in 0..30 {
+            soon(control.publish(&[b'x'; 60_000])).await.unwrap();
+        }
+        let phone = scene.stock_phone(old.local_addr(), "ada").await;
+        let join = moorline_rooms::wire::Join { room: 1, attempt: 1, is_first: true, from: Start::Oldest };
+        let mut stream = Frames::open(&phone, &[moorline_rooms::wire::Up::Join(join)]).await;
+        assert_eq!(stream.next().await.unwrap(), "Welcome");
+        let _new = start(&scene, old.local_addr());
+        for _ in 0..30 {
+            assert_eq!(stream.next().await.unwrap().len(), 60_002);
+        }
+        assert_eq!([stream.next().await.unwrap(), stream.next().await.unwrap()], ["+ada", "FIN"]);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
     async fn each_rooms_history_passes_whole_through_one_take_over_after_another() {
         let scene = Scene::new();
         let mut servers = vec![start(&scene, ANY_PORT)];

@@ -1,6 +1,7 @@
 //! One connection's login, requests and seats.
 
 mod rate;
+mod saved;
 mod seated;
 
 use super::reply::{Calls, Pending};
@@ -10,7 +11,6 @@ use bytes::Bytes;
 use moorline::{SendError, StreamId, Turn};
 use rate::Rate;
 use seated::Seated;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
@@ -72,21 +72,6 @@ impl Step {
             Refusal::TryAgain => Self::TryAgain,
         }
     }
-}
-
-/// What passes a move or a take-over. A change needs a new version of the sorter's saved form.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Saved {
-    login: Option<(u64, Vec<u8>)>,
-    is_denied: bool,
-    streams: Vec<(u64, SavedRole)>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum SavedRole {
-    Opening,
-    Seated,
-    Done,
 }
 
 #[derive(Default)]
@@ -367,38 +352,5 @@ impl Session {
         if matches!(role, Role::Seated(seated) if seated.is_cut_off()) && !self.streams.iter().any(works) {
             turn.abort(CODE_AGAIN, "this gateway is cut off from its cluster");
         }
-    }
-
-    pub fn save(&self) -> Saved {
-        let saved_role = |role: &Role| match role {
-            Role::Opening | Role::Login(_) | Role::Join { .. } | Role::Request(_) => SavedRole::Opening,
-            Role::Seated(_) => SavedRole::Seated,
-            Role::Done => SavedRole::Done,
-        };
-        let login = match &self.login {
-            Login::Passed { instance, player } => Some((*instance, player.to_vec())),
-            _ => None,
-        };
-        let streams = self.streams.iter().map(|(stream, role)| (stream.0, saved_role(role))).collect();
-        Saved { login, is_denied: matches!(self.login, Login::Denied), streams }
-    }
-
-    /// No seat passes. Its stream is reset, and the phone resumes in a round trip.
-    pub fn restore(turn: &mut Turn<'_>, Saved { login, is_denied, streams }: Saved) -> Self {
-        let login = match login {
-            Some((instance, player)) => Login::Passed { instance, player: player.into() },
-            None if is_denied => Login::Denied,
-            None => Login::Awaited,
-        };
-        let mut session = Self { login, ..Self::default() };
-        for (stream, role) in streams {
-            session
-                .streams
-                .push((StreamId(stream), if matches!(role, SavedRole::Done) { Role::Done } else { Role::Opening }));
-            if matches!(role, SavedRole::Seated) {
-                session.try_again(turn, StreamId(stream));
-            }
-        }
-        session
     }
 }
