@@ -150,7 +150,7 @@ impl Connection {
 }
 
 /// How long the packet at hand can have waited for this end. No socket measures that for one from a tunnel.
-fn longest_wait(cx: &Context) -> Micros {
+pub(crate) fn longest_wait(cx: &Context) -> Micros {
     let follows_stall = cx.has_just_resumed() && cx.was_late.end == cx.resumed_at;
     cx.own_delay.max(if follows_stall { cx.now - cx.was_late.start } else { 0 })
 }

@@ -80,6 +80,11 @@ impl Turn<'_> {
         self.note.map(|note| Note::clone(note))
     }
 
+    /// The earliest that the packet at hand can have reached this machine.
+    pub fn earliest_arrival(&self) -> crate::Instant {
+        crate::Instant(self.now().0.saturating_sub(crate::connection::longest_wait(self.cx)))
+    }
+
     /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.
     /// Returns the copy that is kept, which connections with the same request share.
     pub fn set_request(&mut self, request: Bytes) -> Bytes {

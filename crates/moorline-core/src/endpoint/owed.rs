@@ -69,7 +69,10 @@ impl Endpoint {
     pub fn give_up_calls(&self) {
         let calls = self.owed().calls;
         if !self.0.has_given_up_calls.swap(true, Relaxed) && calls > 0 {
-            tracing::warn!(calls, "an exit no longer waits for logins, joins and requests that the game has not answered");
+            tracing::warn!(
+                calls,
+                "an exit no longer waits for logins, joins and requests that the game has not answered"
+            );
         }
     }
 

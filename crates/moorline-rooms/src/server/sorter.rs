@@ -5,7 +5,9 @@ use super::login_note::LoginNote;
 use super::session::Session;
 use crate::wire::{MARK, Opening};
 use bytes::Bytes;
-use moorline::{ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, Service, StreamId, Turn};
+use moorline::{
+    ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, Service, StreamId, Turn,
+};
 use moorline_core::take_over::Consent;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

@@ -269,7 +269,8 @@ async fn a_join_that_may_yet_be_denied_makes_no_other_room_full() {
 #[tokio::test]
 async fn a_room_that_was_closed_counts_no_longer() {
     let (scene, server) = limited(|limits| limits.rooms = 1);
-    let (phone, control) = (scene.stock_phone(server.local_addr(), "ada").await, RoomControl::new(server.endpoint(), 1));
+    let (phone, control) =
+        (scene.stock_phone(server.local_addr(), "ada").await, RoomControl::new(server.endpoint(), 1));
     let _unread = Frames::joined(&phone, 1, 1).await;
     for _ in 0..10 {
         soon(control.publish(&[0; 60_000])).await.unwrap();

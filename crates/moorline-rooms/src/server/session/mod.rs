@@ -1,5 +1,6 @@
 //! One connection's login, requests and seats.
 
+mod arrivals;
 mod rate;
 mod saved;
 mod seated;
@@ -10,7 +11,7 @@ use crate::wire::{self, Broken, CODE_AGAIN, CODE_BROKEN, Cause, DOWN_BODY_MAX, D
 use bytes::Bytes;
 use moorline::{SendError, StreamId, Turn};
 use rate::Rate;
-use seated::Seated;
+use seated::{Outcome, Seated};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
@@ -160,10 +161,14 @@ impl Session {
                 return Ok(());
             };
             if let (Role::Seated(seated), Login::Passed { player, .. }) = (&mut self.streams[at].1, &self.login) {
-                if seated.on_frame(shared, turn, player, &mut self.published, frame)?.is_err() {
-                    return Ok(());
+                match seated.on_frame(shared, turn, player, &mut self.published, frame)? {
+                    Outcome::Taken => seated.on_taken(std::mem::replace(unread, rest).len() - rest.len()),
+                    Outcome::Waits => {
+                        seated.on_left_unread(turn, unread.len());
+                        return Ok(());
+                    }
+                    Outcome::Expired => self.try_again(turn, stream),
                 }
-                *unread = rest;
                 continue;
             }
             match self.on_first_frame(shared, turn, at, frame)? {

@@ -1,5 +1,6 @@
 //! A room's stream, once the application has admitted it.
 
+use super::arrivals::Arrivals;
 use super::rate::Rate;
 use crate::server::frames::{self, ForStream, Frames, News};
 use crate::server::{RoomHandler, Shared, Terms, Verdict};
@@ -16,6 +17,18 @@ const MESSAGE_COST: u64 = 64;
 /// The least that a refusal counts for. It takes a place in the history and a frame to each member, and at the default rate
 /// one player's refusals then stay within what a quiet room keeps.
 const REFUSAL_COST: u64 = 2 << 10;
+/// A brief message still passes if it has outwaited its lifetime here by less than this. Otherwise a worker that is a little
+/// behind would reset every match's stream, and fall further behind.
+const LATENESS_MAX_MS: u64 = 500;
+
+/// What has become of a frame.
+pub(super) enum Outcome {
+    Taken,
+    /// It must stay unread, and is offered again.
+    Waits,
+    /// Its lifetime has passed. The stream must be reset, since only a resume lets the phone take a message back.
+    Expired,
+}
 
 pub(super) struct Seated {
     seat: Seat,
@@ -29,6 +42,8 @@ pub(super) struct Seated {
     may_ask: bool,
     /// On the message that waits for room, so that the application judges it once.
     verdict: Option<Box<Verdict>>,
+    /// Only while frames wait.
+    arrivals: Option<Box<Arrivals>>,
 }
 
 impl Seated {
@@ -58,8 +73,8 @@ impl Seated {
         let news = Arc::<News>::default();
         let seat = turn.take_seat(stream, &turn.room(room, &Frames), join, Box::new(ForStream(news.clone())));
         turn.set_lasting(stream, true);
-        let (is_welcomed, is_leaving, may_ask, verdict) = Default::default();
-        Some(Self { seat: seat.ok()?, room, news, is_welcomed, is_named, is_leaving, may_ask, verdict })
+        let (is_welcomed, is_leaving, may_ask, verdict, arrivals) = Default::default();
+        Some(Self { seat: seat.ok()?, room, news, is_welcomed, is_named, is_leaving, may_ask, verdict, arrivals })
     }
 
     pub fn room(&self) -> u64 {
@@ -92,7 +107,21 @@ impl Seated {
         self.seat.reset(CODE_AGAIN);
     }
 
-    /// After [`Full`] the frame must stay unread, and is offered again.
+    pub fn on_taken(&mut self, len: usize) {
+        self.arrivals.iter_mut().for_each(|arrivals| arrivals.take(len));
+        self.arrivals.take_if(|arrivals| arrivals.oldest().is_none());
+    }
+
+    pub fn on_left_unread(&mut self, turn: &Turn<'_>, len: usize) {
+        self.arrivals.get_or_insert_default().note(len, turn.earliest_arrival());
+    }
+
+    /// For how long the first unread frame has been on this machine.
+    fn waited_ms(&self, turn: &Turn<'_>) -> u64 {
+        let arrival = self.arrivals.as_ref().and_then(|it| it.oldest()).unwrap_or_else(|| turn.earliest_arrival());
+        (turn.now() - arrival) / 1000
+    }
+
     pub fn on_frame(
         &mut self,
         Shared { hooks, limits, .. }: &Shared,
@@ -100,21 +129,25 @@ impl Seated {
         player: &Bytes,
         rate: &mut Rate,
         frame: Up<'_>,
-    ) -> Result<Result<(), Full>, Broken> {
+    ) -> Result<Outcome, Broken> {
         self.is_welcomed = self.is_welcomed || self.news.is_welcomed.load(Acquire);
         let (now, per_second) = (turn.now(), limits.bytes_per_second);
         match frame {
             _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
             _ if self.is_leaving => return Err(Broken("a frame came after LEAVE")),
             Up::Ask if std::mem::take(&mut self.may_ask) => self.seat.ask(),
+            Up::Publish { lifetime_ms: Some(ms), .. } if self.waited_ms(turn) > u64::from(ms) + LATENESS_MAX_MS => {
+                return Ok(Outcome::Expired);
+            }
             // Also when the connection ends, since the phone keeps what has had no verdict.
             Up::Publish { .. } | Up::Ask if !rate.allows(now, per_second, per_second.into()) => {
                 self.seat.postpone_reading();
-                return Ok(Err(Full));
+                return Ok(Outcome::Waits);
             }
             Up::Publish { lifetime_ms, message } => {
-                let cost = self.publish(&**hooks, player, message, lifetime_ms);
-                return Ok(cost.map(|cost| rate.charge(now, per_second, cost)));
+                let left_ms = lifetime_ms.map(|ms| u64::from(ms).saturating_sub(self.waited_ms(turn)) as u32);
+                let Ok(cost) = self.publish(&**hooks, player, message, left_ms) else { return Ok(Outcome::Waits) };
+                rate.charge(now, per_second, cost);
             }
             Up::Ask => {
                 rate.charge(now, per_second, MESSAGE_COST);
@@ -126,7 +159,7 @@ impl Seated {
             }
             _ => return Err(Broken("a room's stream has a frame that is not a room's")),
         }
-        Ok(Ok(()))
+        Ok(Outcome::Taken)
     }
 
     /// Returns what the message counts for.
