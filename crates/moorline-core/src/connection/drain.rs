@@ -116,11 +116,21 @@ impl Connection {
         }
     }
 
-    pub(super) fn advance_wind_down(&mut self, cx: &Context) {
+    pub fn hold_drain(&mut self, now: Instant, holds: bool) {
+        self.cold.lifecycle.winding_down_mut().into_iter().for_each(|winding| winding.hold(now, holds));
+    }
+
+    pub(super) fn advance_wind_down(&mut self, cx: &mut Context) {
         self.hold_drain_for_page();
         let Some(winding) = self.cold.lifecycle.winding_down_mut() else { return };
         winding.awaited = self.streams.find_awaited();
+        winding.held_until = winding.held_until.filter(|&until| cx.now < until && !winding.is_due(cx.now));
         let limit = match winding.awaited {
+            _ if winding.held_until.is_some() => return,
+            None if self.established && !winding.is_due(cx.now) && !std::mem::replace(&mut winding.is_ending, true) => {
+                self.notify(cx, Event::DrainEnding);
+                return self.advance_wind_down(cx);
+            }
             Some(_) if !winding.is_due(cx.now) => return,
             // The peer is not served meanwhile, so a stream that is stuck must not hold the close up.
             Some(_) => self.closing_period(),

@@ -85,6 +85,11 @@ impl Turn<'_> {
         crate::Instant(self.now().0.saturating_sub(crate::connection::longest_wait(self.cx)))
     }
 
+    /// Puts this endpoint's drain's close off by up to a second, within its deadline, or lets it come again.
+    pub fn hold_drain(&mut self, holds: bool) {
+        self.connection.hold_drain(self.cx.now, holds);
+    }
+
     /// Keeps the peer's request where handlers and handles can read it. A take-over does not carry it.
     /// Returns the copy that is kept, which connections with the same request share.
     pub fn set_request(&mut self, request: Bytes) -> Bytes {

@@ -107,6 +107,11 @@ impl Turn<'_> {
         self.cx.endpoint().room(name, format)
     }
 
+    /// Whether the rooms' logs end with this endpoint.
+    pub fn has_lone_logs(&self) -> bool {
+        self.cx.endpoint().cluster().is_none()
+    }
+
     /// Hands the stream's sending half to a new seat, and submits `join` with that seat's turn.
     pub fn take_seat(
         &mut self,
@@ -234,6 +239,12 @@ impl Seat {
     /// Gives the seat up, behind its messages. [`Listener::on_ended`] follows, unless it is dropped first.
     pub fn leave(&self) {
         self.with(|stripe| stripe.end_turn(self.index, Command::Leave, true));
+    }
+
+    /// Ends the stay behind its messages, and keeps the member's seat. The stream's FIN follows their fates, or else the
+    /// welcome and its replay.
+    pub fn finish(&self) {
+        self.with(|stripe| stripe.end_turn(self.index, Command::Detach, true));
     }
 
     /// Drops it, and resets its stream with `code`, unless it has ended.

@@ -211,6 +211,8 @@ impl Seat {
         let Feed::Awaited(owed) = &mut self.feed else { return };
         owed.extend_from_slice(first);
         self.feed = match self.stream {
+            // Its FIN must come with the welcome, or the phone would send its messages again in between.
+            Some(_) if matches!((&self.role, self.turn), (Role::Player(_), Turn::Ending { fin: true })) => return,
             Some((connection, stream)) => {
                 let ends_later = matches!((&self.role, self.turn), (Role::Raw(_), Turn::Ending { .. }));
                 Feed::Shared(group.seat(connection, stream, std::mem::take(owed), ends_later))

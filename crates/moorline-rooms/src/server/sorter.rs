@@ -282,6 +282,11 @@ impl Handler for Sorter {
         self.inner.on_drain_hastened(turn);
     }
 
+    fn on_drain_ending(&mut self, turn: &mut Turn<'_>) {
+        self.session.iter_mut().for_each(|session| session.settle_fates(turn));
+        self.inner.on_drain_ending(turn);
+    }
+
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         self.inner.on_timer(turn);
     }

@@ -5,6 +5,8 @@
 mod check;
 mod faults;
 mod game;
+#[cfg(test)]
+mod gateway_tests;
 mod radio;
 mod record;
 mod scene;

@@ -172,6 +172,12 @@ impl Handler for Session {
         }
     }
 
+    fn on_drain_ending(&mut self, turn: &mut Turn<'_>) {
+        if let Stage::Open(application) = &mut self.stage {
+            application.on_drain_ending(turn);
+        }
+    }
+
     fn on_timer(&mut self, turn: &mut Turn<'_>) {
         match &mut self.stage {
             Stage::Open(application) => application.on_timer(turn),

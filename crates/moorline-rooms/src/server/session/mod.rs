@@ -4,6 +4,7 @@ mod arrivals;
 mod rate;
 mod saved;
 mod seated;
+mod settling;
 
 use super::reply::{Calls, Pending};
 use super::{Refusal, RequestId, Shared, Terms};
@@ -85,6 +86,8 @@ pub(super) struct Session {
     published: Rate,
     /// Those of [`Seated::contest`] whose streams are gone, the oldest first.
     contests: Vec<(u64, u64)>,
+    /// From the end of a lone gateway's drain on.
+    unsettled: Option<Box<settling::Unsettled>>,
 }
 
 impl Session {
@@ -149,6 +152,7 @@ impl Session {
             let mut rest = *unread;
             let frame = match &self.streams[at].1 {
                 Role::Done => break,
+                Role::Seated(seated) if seated.is_finished() => break,
                 Role::Seated(seated) if seated.is_leaving() && unread.is_empty() => break,
                 _ => Up::take(&mut rest)?,
             };
@@ -315,7 +319,8 @@ impl Session {
 
     fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: (&Join, u64), terms: Terms) -> Step {
         let Login::Passed { instance, player } = &self.login else { unreachable!("a join waits for the login") };
-        let seated = Seated::take(turn, stream, player, *instance, join, terms);
+        let mut seated = Seated::take(turn, stream, player, *instance, join, terms);
+        seated.iter_mut().filter(|_| self.unsettled.is_some()).for_each(Seated::finish_at_welcome);
         seated.map_or(Step::TryAgain, |seated| Step::Become(Role::Seated(seated)))
     }
 
@@ -340,6 +345,7 @@ impl Session {
         let (_, role) = self.streams.remove(at);
         if let Role::Seated(seated) = &role {
             self.note_contest(seated);
+            outcome.iter().for_each(|()| self.note_delivered(turn, seated));
         }
         if self.streams.len() <= self.streams.inline_size() {
             self.streams.shrink_to_fit();

@@ -30,6 +30,17 @@ pub(super) enum Outcome {
     Expired,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Open,
+    /// The phone has sent LEAVE.
+    Leaving,
+    /// In these two the gateway ends the stream, and takes no more of its frames.
+    Finished,
+    OnlyWelcomed,
+}
+
 pub(super) struct Seated {
     seat: Seat,
     room: u64,
@@ -37,7 +48,7 @@ pub(super) struct Seated {
     /// Saves each message a look at the news.
     is_welcomed: bool,
     is_named: bool,
-    is_leaving: bool,
+    stage: Stage,
     /// A message has come since the last ASK, and has paid for the next.
     may_ask: bool,
     /// On the message that waits for room, so that the application judges it once.
@@ -73,8 +84,8 @@ impl Seated {
         let news = Arc::<News>::default();
         let seat = turn.take_seat(stream, &turn.room(room, &Frames), join, Box::new(ForStream(news.clone())));
         turn.set_lasting(stream, true);
-        let (is_welcomed, is_leaving, may_ask, verdict, arrivals) = Default::default();
-        Some(Self { seat: seat.ok()?, room, news, is_welcomed, is_named, is_leaving, may_ask, verdict, arrivals })
+        let (is_welcomed, stage, may_ask, verdict, arrivals) = Default::default();
+        Some(Self { seat: seat.ok()?, room, news, is_welcomed, is_named, stage, may_ask, verdict, arrivals })
     }
 
     pub fn room(&self) -> u64 {
@@ -82,12 +93,32 @@ impl Seated {
     }
 
     pub fn is_leaving(&self) -> bool {
-        self.is_leaving
+        self.stage == Stage::Leaving
     }
 
-    /// Whether it is leaving, or its stream only waits for the phone to hear of its end.
+    pub fn is_finished(&self) -> bool {
+        matches!(self.stage, Stage::Finished | Stage::OnlyWelcomed)
+    }
+
+    pub fn is_only_welcomed(&self) -> bool {
+        self.stage == Stage::OnlyWelcomed
+    }
+
+    /// The stream's FIN follows the fates of its messages so far.
+    pub fn finish(&mut self) {
+        self.seat.finish();
+        self.stage = Stage::Finished;
+    }
+
+    /// Call it as the seat is taken.
+    pub fn finish_at_welcome(&mut self) {
+        self.seat.finish();
+        self.stage = Stage::OnlyWelcomed;
+    }
+
+    /// Whether it is ending, or its stream only waits for the phone to hear of its end.
     pub fn is_over(&self) -> bool {
-        self.is_leaving || self.news.is_over.load(Acquire)
+        self.stage != Stage::Open || self.news.is_over.load(Acquire)
     }
 
     /// Its room, and the other session's seat there that has kept it out.
@@ -134,7 +165,7 @@ impl Seated {
         let (now, per_second) = (turn.now(), limits.bytes_per_second);
         match frame {
             _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
-            _ if self.is_leaving => return Err(Broken("a frame came after LEAVE")),
+            _ if self.is_leaving() => return Err(Broken("a frame came after LEAVE")),
             Up::Ask if std::mem::take(&mut self.may_ask) => self.seat.ask(),
             Up::Publish { lifetime_ms: Some(ms), .. } if self.waited_ms(turn) > u64::from(ms) + LATENESS_MAX_MS => {
                 return Ok(Outcome::Expired);
@@ -154,7 +185,7 @@ impl Seated {
                 self.seat.ask();
             }
             Up::Leave => {
-                self.is_leaving = true;
+                self.stage = Stage::Leaving;
                 self.seat.leave();
             }
             _ => return Err(Broken("a room's stream has a frame that is not a room's")),
