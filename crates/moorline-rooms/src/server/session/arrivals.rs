@@ -1,9 +1,9 @@
-//! When the bytes that wait on a room's stream arrived, so that a brief message's lifetime runs meanwhile.
+//! How long the bytes that wait on a room's stream have surely been there, so that a brief message's lifetime runs meanwhile.
 
 use moorline::{Instant, Micros};
 use std::collections::VecDeque;
 
-/// Bytes that follow others by less than this, or so many runs, count as being as old as those.
+/// Bytes that come within one such span, or after so many runs, count as being as young as the last of them.
 const RUN_TIME: Micros = 50_000;
 const RUNS_MAX: usize = 64;
 
@@ -12,12 +12,13 @@ const RUNS_MAX: usize = 64;
 pub(super) struct Arrivals(VecDeque<(Instant, usize)>);
 
 impl Arrivals {
-    /// The stream has `unread` bytes, of which the new ones came `at` that time.
-    pub fn note(&mut self, unread: usize, at: Instant) {
+    /// The stream has `unread` bytes `now`.
+    pub fn note(&mut self, unread: usize, now: Instant) {
         let (new, runs) = (unread.saturating_sub(self.0.iter().map(|run| run.1).sum()), self.0.len());
         match self.0.back_mut() {
-            Some(last) if new == 0 || runs == RUNS_MAX || at < last.0 + RUN_TIME => last.1 += new,
-            _ => self.0.push_back((at, new)),
+            _ if new == 0 => {}
+            Some(last) if runs == RUNS_MAX || now.0 / RUN_TIME == last.0.0 / RUN_TIME => *last = (now, last.1 + new),
+            _ => self.0.push_back((now, new)),
         }
     }
 

@@ -144,13 +144,18 @@ impl Seated {
     }
 
     pub fn on_left_unread(&mut self, turn: &Turn<'_>, len: usize) {
-        self.arrivals.get_or_insert_default().note(len, turn.earliest_arrival());
+        self.arrivals.get_or_insert_default().note(len, turn.now());
     }
 
-    /// For how long the first unread frame has been on this machine.
+    /// For how long the first unread frame has surely waited. Only that may shorten its lifetime.
     fn waited_ms(&self, turn: &Turn<'_>) -> u64 {
-        let arrival = self.arrivals.as_ref().and_then(|it| it.oldest()).unwrap_or_else(|| turn.earliest_arrival());
-        (turn.now() - arrival) / 1000
+        self.arrivals.as_ref().and_then(|it| it.oldest()).map_or(0, |arrival| (turn.now() - arrival) / 1000)
+    }
+
+    /// The wait in the socket is only a bound, but a needless reset loses nothing.
+    fn may_be_expired(&self, turn: &Turn<'_>, lifetime_ms: u32) -> bool {
+        let waited_ms = self.waited_ms(turn).max((turn.now() - turn.earliest_arrival()) / 1000);
+        waited_ms > u64::from(lifetime_ms) + LATENESS_MAX_MS
     }
 
     pub fn on_frame(
@@ -167,7 +172,7 @@ impl Seated {
             _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
             _ if self.is_leaving() => return Err(Broken("a frame came after LEAVE")),
             Up::Ask if std::mem::take(&mut self.may_ask) => self.seat.ask(),
-            Up::Publish { lifetime_ms: Some(ms), .. } if self.waited_ms(turn) > u64::from(ms) + LATENESS_MAX_MS => {
+            Up::Publish { lifetime_ms: Some(ms), .. } if self.may_be_expired(turn, ms) => {
                 return Ok(Outcome::Expired);
             }
             // Also when the connection ends, since the phone keeps what has had no verdict.
