@@ -98,8 +98,15 @@ pub(crate) trait Part: Send {
     fn receive_for_link(&mut self, cx: &Context, wait: Micros, wrapped: &mut Incoming<'_>);
 
     /// Does a bounded share of the links' work, ahead of the players', and all of the membership's. `probes` is for datagrams
-    /// to machines that may be off. The links have turns only if they `may_send`.
-    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, probes: &mut Outbox);
+    /// to machines that may be off. The links have turns only if they `may_send`. Returns whether they could send more at once.
+    fn step(
+        &mut self,
+        cx: &Context,
+        clock: &mut dyn Clock,
+        may_send: bool,
+        out: &mut Outbox,
+        probes: &mut Outbox,
+    ) -> bool;
 
     fn move_steps(&self) -> &'static MoveSteps;
 
@@ -262,7 +269,14 @@ impl Part for Share {
         self.links.receive(cx.now, &mut [datagram], &mut self.unwrapped);
     }
 
-    fn step(&mut self, cx: &Context, clock: &mut dyn Clock, may_send: bool, out: &mut Outbox, probes: &mut Outbox) {
+    fn step(
+        &mut self,
+        cx: &Context,
+        clock: &mut dyn Clock,
+        may_send: bool,
+        out: &mut Outbox,
+        probes: &mut Outbox,
+    ) -> bool {
         if cx.endpoint().is_shut_down() && !std::mem::replace(&mut self.has_retired, true) {
             self.membership.iter_mut().for_each(|it| it.retire(cx));
             self.links.endpoint().shut_down();
@@ -276,6 +290,7 @@ impl Part for Share {
         } else {
             self.links.gather(cx.now);
         }
+        let has_more = may_send && (self.unwrapped.is_full() || self.links.has_turns_to_give());
         self.wrap(cx, out);
         if let Some(membership) = &mut self.membership {
             membership.step(cx, clock, probes);
@@ -284,6 +299,7 @@ impl Part for Share {
             let count = self.links.metrics().get(theirs);
             cx.metrics.add(ours, count - std::mem::replace(passed_on, count));
         }
+        has_more
     }
 
     fn deadline(&self) -> Instant {

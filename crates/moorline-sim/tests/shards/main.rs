@@ -8,6 +8,7 @@ mod held_rooms;
 mod kept_messages;
 mod leaders;
 mod long_messages;
+mod long_rounds;
 mod moved_members;
 mod one_queue;
 mod room;
