@@ -37,8 +37,8 @@ spec:
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       automountServiceAccountToken: false
-      # Above --drain-timeout and --overtime together.
-      terminationGracePeriodSeconds: 90
+      # A gateway exits within 85 s, unless that would lose rooms' messages or logs. Then it waits for the cluster to be mended.
+      terminationGracePeriodSeconds: 3600
       securityContext: { fsGroup: 65534 }
       initContainers:
         - name: address

@@ -1,10 +1,11 @@
 //! Harbor's rooms under `moorline gateway --cluster`.
 
-use crate::cluster_site::{Cluster, assert_heard, pause, until};
+use crate::cluster_site::{Cluster, assert_heard, await_ready, pause, until};
 use crate::protocol::{join, read_error};
-use crate::site::{Gateway, assert_echoes, block_on};
+use crate::site::{Gateway, PATIENCE, assert_echoes, block_on};
 use moorline::ReadError;
 use rustix::process::Signal;
+use std::os::unix::net::UnixDatagram;
 use tokio::io::AsyncReadExt;
 
 #[test]
@@ -79,6 +80,29 @@ fn a_stopping_gateway_outlasts_its_overtime_for_an_acknowledged_message() {
     // It says so every 5 s.
     leaver.await_log("an exit would lose messages");
     others.iter().for_each(|other| other.signal(Signal::CONT));
+    assert_eq!(leaver.await_exit().code(), Some(0));
+}
+
+#[test]
+fn so_it_does_for_logs_that_a_silent_sibling_may_need_and_asks_systemd_to_wait() {
+    let (cluster, [leaver, _stayer, silent]) = Cluster::founded::<3>();
+    let systemd = UnixDatagram::bind(cluster.site.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    drop(leaver);
+    let mut command = cluster.command(0, "--id 0 --drain-timeout 100ms --overtime 100ms");
+    command.env("NOTIFY_SOCKET", cluster.site.path("notify"));
+    let mut leaver = Gateway::start(command);
+    await_ready(&leaver);
+    pause(&silent);
+    leaver.signal(Signal::TERM);
+    // The third comes 5 s after the overtime.
+    let notifications = std::iter::repeat_with(|| {
+        let mut text = [0; 100];
+        systemd.recv(&mut text).expect("it has stopped asking");
+        text
+    });
+    notifications.filter(|it| it.starts_with(b"EXTEND_TIMEOUT_USEC=")).nth(2);
+    silent.signal(Signal::CONT);
     assert_eq!(leaver.await_exit().code(), Some(0));
 }
 

@@ -35,13 +35,15 @@ impl Cluster {
     }
 
     pub fn spawn(&self, place: usize, flags: &str) -> Gateway {
+        Gateway::spawn(self.command(place, flags))
+    }
+
+    pub fn command(&self, place: usize, flags: &str) -> std::process::Command {
         let (listen, seed) = (self.addresses[place], self.addresses[0]);
         let metrics = if flags.contains("--metrics") { "" } else { "--metrics 127.0.0.1:0" };
         let cluster =
             format!("--cluster --join {seed} --zone z{place} --state-dir state-{place} --secret-file keyring");
-        Gateway::spawn(
-            self.site.command(&format!("gateway --listen {listen} --workers 2 --no-pin {cluster} {metrics} {flags}")),
-        )
+        self.site.command(&format!("gateway --listen {listen} --workers 2 --no-pin {cluster} {metrics} {flags}"))
     }
 
     pub fn order(&self, verb: &str, place: usize) -> String {
