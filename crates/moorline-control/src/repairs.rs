@@ -1,7 +1,8 @@
 //! When a process that has started may call itself ready.
 //!
 //! An operator takes that as leave to stop the next gateway. So whatever had ended before the process began must first
-//! have been noticed, and its vote and its copies replaced, as far as the running gateways allow.
+//! have been noticed, and its vote and its copies replaced, as far as the running gateways allow. And no log may be
+//! left within one zone, if this process is in another.
 
 use crate::sightings::Sightings;
 use crate::state::State;
@@ -29,7 +30,12 @@ impl Repairs {
             self.shards.extend((0..plan.rows.len()).take_while(|_| !self.waiting.is_empty()));
         }
         let is_up = |id: &&Id| plan.member(**id).is_some_and(|it| it.state == Up);
-        let is_refilling = |row: &Row| row.recruit.is_some() && row.copies.iter().filter(is_up).count() < COPIES;
+        let is_short = |row: &Row| row.copies.iter().filter(is_up).count() < COPIES;
+        let zone = |id: &Id| plan.member(*id).map(|it| it.zone);
+        let leaves_one_zone = |row: &Row, recruit| {
+            row.copies.iter().all(|id| zone(id) == zone(&row.copies[0])) && zone(&recruit) != zone(&row.copies[0])
+        };
+        let is_refilling = |row: &Row| row.recruit.is_some_and(|id| is_short(row) || leaves_one_zone(row, id));
         // A lost log's next one begins as soon as its leases are over.
         self.shards.retain(|&shard| is_refilling(&plan.rows[shard]) || plan.has_lost(&plan.rows[shard]));
         if self.shards.is_empty() {

@@ -41,7 +41,7 @@ first_failure() {
 
 # The few seeds that `cargo test` plays come first, since most bugs need no more.
 catcher() {
-    local modes=(one two late zone split rolling overload stalls pair power chaos) found
+    local modes=(one two hiccup late zone split rolling overload stalls pair power abandoned chaos) found
     found=$(first_failure 0..10 "${modes[@]}")
     [[ $found ]] || found=$( (tests --no-fail-fast --test nodes --test planner 2>&1 || true) | sed -nE 's/^---- (.*) stdout ----/\1/p' | sed -n 1p)
     [[ $found ]] || found=$(first_failure "${SEEDS:-0..80}" "${modes[@]}")

@@ -81,6 +81,10 @@ pub const NODES: u16 = 16;
 /// How long a gateway may go unheard before its copies are replaced. A wrong guess costs only their work.
 pub const SILENT_AFTER: Micros = 400_000;
 
+/// How long the others keep what a silent gateway may need, even if they are stopping. Its members are promised that a pause
+/// of 30 s costs them nothing.
+pub const GONE_AFTER: Micros = 31_000_000;
+
 /// Its order does not depend on its hashes, so seeds repeat. Its hashes are keyed, since phones choose rooms' names.
 type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 

@@ -94,13 +94,22 @@ impl Links {
         false
     }
 
+    /// Whether the peer has a link, which has taken bytes. If not, the shard gets another turn once it has.
+    pub fn is_open(&mut self, to: Id) -> bool {
+        let link = self.all.entry(to).or_default();
+        let is_open = to == self.me || link.unsent.start() > 0;
+        link.has_refused |= !is_open;
+        self.has_refused |= !is_open;
+        is_open
+    }
+
     /// Offers each peer's bytes, and says whether that made room for a shard that waits.
     pub fn drain(&mut self, mut take: impl FnMut(Id, &[u8]) -> usize) -> bool {
         let mut has_made_room = false;
         for (&peer, link) in self.all.iter_mut().filter(|(peer, link)| **peer != self.me && !link.unsent.is_empty()) {
             let taken = take(peer, link.unsent.all());
             link.unsent.forget(taken);
-            has_made_room |= link.unsent.len() < FULL && std::mem::take(&mut link.has_refused);
+            has_made_room |= taken > 0 && link.unsent.len() < FULL && std::mem::take(&mut link.has_refused);
         }
         has_made_room
     }

@@ -48,7 +48,7 @@ pub struct Member {
 pub struct Row {
     /// The version that last changed it, or 0 before the shard's first log. [`Plan::apply`] sets this.
     pub epoch: u64,
-    /// The log's random ID. It changes only when every copy's process has ended, or the log is closed. 0 is no log.
+    /// The log's random ID. It changes only when every listed copy's process has ended, or the log is closed. 0 is no log.
     pub log: u64,
     /// Each of these has every committed entry. The first leads.
     pub copies: SmallVec<[Id; 3]>,

@@ -1,12 +1,17 @@
-//! What the Raft group's leader proposes. A wrong suspicion costs a copy's work, and never a message.
+//! What the Raft group's leader proposes. A wrong suspicion costs a wait and a copy's work, and never a message.
 
-use crate::{Change, End, Id, Member, Micros, Plan, Report, SILENT_AFTER, State, lease};
+use crate::{Change, End, Id, Member, Micros, Plan, Report, Row, State, lease};
 use benches::Benches;
-use placement::{Fitness, Placement, Stop};
+use placement::{Fitness, Placement};
+use presence::{Census, Presence};
 use std::collections::{BTreeMap, BTreeSet};
 
 mod benches;
 mod placement;
+mod presence;
+
+/// A log with a copy that has ended can confirm nothing more. It is given up once its other copies have been silent for so long.
+const ABANDONED_AFTER: Micros = 40_000_000;
 
 /// The last that has been heard of one process.
 #[derive(Clone, Copy, Debug)]
@@ -22,13 +27,14 @@ pub struct Sighting<'a> {
 /// Decides members' states and shards' rows. What it remembers is not durable: make a new one for each term as leader.
 pub struct Planner {
     random: u64,
-    /// Each member's committed state, and when this planner first saw it so.
-    states: BTreeMap<Id, (State, Micros)>,
+    presence: Presence,
     benches: Benches,
     /// The version and the time at which it first saw that all of a log's copies had ended, by the log's ID.
     lost_at: BTreeMap<u64, (u64, Micros)>,
+    /// When it first saw a log stranded with a copy that has ended, by the log's ID.
+    broken_at: BTreeMap<u64, Micros>,
     /// The last inputs that called for no new rows.
-    settled: Option<(u64, BTreeMap<Id, Fitness>, bool, Stop)>,
+    settled: Option<(u64, BTreeMap<Id, Fitness>, bool, Census)>,
 }
 
 impl Planner {
@@ -36,9 +42,10 @@ impl Planner {
     pub fn new(seed: u64) -> Self {
         Self {
             random: seed,
-            states: BTreeMap::new(),
+            presence: Presence::default(),
             benches: Benches::default(),
             lost_at: BTreeMap::new(),
+            broken_at: BTreeMap::new(),
             settled: None,
         }
     }
@@ -51,10 +58,10 @@ impl Planner {
         let sightings: BTreeMap<Id, &Sighting> = sightings.iter().map(|sighting| (sighting.id, sighting)).collect();
         let nothing = Report::default();
         let mut heard = BTreeMap::new();
-        self.states.retain(|&id, _| plan.member(id).is_some());
+        self.presence.update(plan, &sightings, now);
         for member in plan.members.values() {
             let sighting = sightings.get(&member.id);
-            let state = self.state_of(member, sighting.map(|it| it.silence_us), now);
+            let state = self.presence.state_of(member);
             change.members.extend((state != member.state).then_some(Member { state, ..*member }));
             heard.extend((state == State::Up).then(|| (member.id, sighting.map_or(&nothing, |it| it.report))));
         }
@@ -66,12 +73,8 @@ impl Planner {
             (true, false) => (id, Fitness::Leaving),
             (false, false) => (id, Fitness::Sound),
         };
-        let stop = match heard.len() {
-            _ if heard.is_empty() || heard.values().any(|report| !report.is_finished) => Stop::No,
-            count if count == plan.members.len() => Stop::Whole,
-            _ => Stop::BesideSilent,
-        };
-        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded, stop);
+        let census = self.presence.census(plan);
+        let inputs = (plan.version, heard.iter().map(fitness).collect(), self.benches.is_overloaded, census);
 
         // A leader's word holds even if it has since fallen silent, as it awaits the recruit for the rest of the epoch.
         let claims =
@@ -87,13 +90,22 @@ impl Planner {
         let oldest =
             plan.members.values().map(|member| sightings.get(&member.id).map_or(0, |it| it.report.version)).min();
         let leased = self.leased(plan, oldest.unwrap_or(0), now);
+        let abandoned = self.abandoned(plan, now);
 
-        if !ready.is_empty() || !ends.is_empty() || self.settled.as_ref() != Some(&inputs) {
-            let placement = Placement::new(plan, &inputs.1, inputs.2, stop, &leased);
+        if !ready.is_empty() || !ends.is_empty() || !abandoned.is_empty() || self.settled.as_ref() != Some(&inputs) {
+            let placement = Placement::new(plan, &inputs.1, inputs.2, &inputs.3, &leased, &abandoned);
             change.rows = placement.rows(&ready, &ends, &mut self.random);
             self.settled = (change.rows.is_empty() && leased.is_empty()).then_some(inputs);
         }
         (!change.is_empty()).then_some(change)
+    }
+
+    /// The logs whose silent copies are no longer waited for.
+    fn abandoned(&mut self, plan: &Plan, now: Micros) -> BTreeSet<u64> {
+        let has_ended_copy = |row: &Row| row.copies.iter().any(|&id| plan.member(id).is_none());
+        let broken = plan.rows.iter().filter(|row| row.is_stranded && has_ended_copy(row) && !plan.has_lost(row));
+        self.broken_at = broken.map(|row| (row.log, *self.broken_at.get(&row.log).unwrap_or(&now))).collect();
+        self.broken_at.iter().filter(|&(_, at)| at + ABANDONED_AFTER <= now).map(|(&log, _)| log).collect()
     }
 
     /// The lost logs that a gateway may still be sending to, if none follows a plan before `oldest`.
@@ -102,20 +114,5 @@ impl Planner {
         self.lost_at = lost.map(|row| (row.log, *self.lost_at.get(&row.log).unwrap_or(&(plan.version, now)))).collect();
         let leased = self.lost_at.iter().filter(|&(_, &(version, at))| oldest < version && now < at + lease::OUTWAITED);
         leased.map(|(&log, _)| log).collect()
-    }
-
-    fn state_of(&mut self, member: &Member, silence: Option<Micros>, now: Micros) -> State {
-        let known = self.states.entry(member.id).or_insert((member.state, now));
-        if known.0 != member.state {
-            *known = (member.state, now);
-        }
-        let lasted = now - known.1;
-        match member.state {
-            _ if silence.is_some_and(|silence| silence < SILENT_AFTER) => State::Up,
-            State::Up if silence.is_none() && lasted < SILENT_AFTER => State::Up,
-            State::Up => State::Silent,
-            State::Silent if lasted < Micros::from(member.lease_s) * 1_000_000 => State::Silent,
-            State::Silent | State::Lapsed => State::Lapsed,
-        }
     }
 }

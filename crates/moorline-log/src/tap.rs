@@ -85,6 +85,8 @@ impl Tap {
             cx.send(leader, &Frame::Renew { source });
         }
         let offset = self.sent.unwrap_or(0).max(self.queue.start());
+        // What waits for a link that never comes must not be in doubt if the log is lost.
+        let end = if cx.links.is_open(leader) { end } else { offset };
         let piece = self.queue.piece(offset);
         let bytes = Bytes::new(&piece[..piece.len().min(end.saturating_sub(offset) as usize)]);
         if !bytes.is_empty() {

@@ -251,7 +251,7 @@ fn a_gateway_that_is_long_behind_is_told_of_the_gap_and_of_what_was_logged() {
 fn what_a_lost_log_left_unanswered_goes_to_no_other() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);
-    cluster.take(1, 0);
+    while !cluster.take(1, 0).is_empty() {}
     let stranded = Row { is_stranded: true, ..cluster.plan.rows[0].clone() };
     cluster.plan.apply(5, &Change { rows: vec![(0, stranded)], ..Change::default() });
     cluster.nodes[1].adopt(&cluster.plan, 0);
@@ -274,11 +274,22 @@ fn what_a_lost_log_was_never_sent_is_not_in_doubt() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     submit(&mut cluster.nodes[1], ROOM, 1, Act::Join, 100_000);
     cluster.submit(1, 2, Act::Say);
-    // The link takes nothing, so it fills.
+    // The link takes nothing more, so it fills.
+    cluster.take(1, 0);
     cluster.run(&[1], SECOND);
     cluster.place(2, &[1], None, &[1]);
     cluster.settle(&[1]);
     assert_eq!(cluster.heard[1], [Heard::Lost, Heard::Unanswered(1, None), Heard::Unanswered(2, Some(false))]);
+}
+
+#[test]
+fn nor_is_what_waited_for_a_link_that_never_came() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    cluster.submit(1, 1, Act::Join);
+    cluster.run(&[1], SECOND);
+    cluster.place(2, &[1], None, &[1]);
+    cluster.settle(&[1]);
+    assert_eq!(cluster.heard[1], [Heard::Lost, Heard::Unanswered(1, Some(false))]);
 }
 
 /// The leader answers it, and cannot commit, since the log has gone on without both.
@@ -329,6 +340,10 @@ fn a_busy_gateway_never_waits_for_a_lease_although_its_plan_grows_old() {
     for number in 1..20 {
         cluster.now += SECOND / 2;
         cluster.submit(1, number, Act::Join);
+        if number == 1 {
+            // The link opens.
+            cluster.pass(1, 0);
+        }
         cluster.pass(1, 0);
         cluster.pass(0, 1);
         cluster.take(1, 1);
@@ -341,6 +356,7 @@ fn a_closed_log_tells_a_gateway_that_was_away_which_of_its_commands_it_took() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);
     submit(&mut cluster.nodes[1], ROOM, 2, Act::Say, 20_000);
+    cluster.pass(1, 0);
     let sent = cluster.take(1, 0);
     // The second command is cut short, and the rest of it comes too late.
     let (early, late) = sent.split_at(17_000);

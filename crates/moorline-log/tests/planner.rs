@@ -1,6 +1,8 @@
 //! The planner's rules that the simulation's faults do not pin down.
 
-use moorline_log::{Change, End, Id, Member, Micros, Plan, Planner, Report, SILENT_AFTER, Sighting, State};
+use moorline_log::{
+    Change, End, GONE_AFTER, Id, Member, Micros, Plan, Planner, Report, Row, SILENT_AFTER, Sighting, State,
+};
 
 const SECOND: Micros = 1_000_000;
 const TICK: Micros = 20_000;
@@ -9,13 +11,16 @@ fn id(number: u16) -> Id {
     Id { number, process: 1 }
 }
 
-/// Every recruit is ready at the next tick.
+/// Every recruit is ready at the next tick, unless they `lag`.
 struct Cluster {
     plan: Plan,
     planner: Planner,
     reports: Vec<Report>,
     /// Those that are not heard at all.
     silent: Vec<u16>,
+    /// One that has stopped beating, and when.
+    dying: Option<(u16, Micros)>,
+    lag: bool,
     now: Micros,
     rows_changed: usize,
 }
@@ -27,7 +32,8 @@ impl Cluster {
         let mut plan = Plan::new(60);
         plan.apply(1, &Change { members: (0..count).map(member).collect(), ..Change::default() });
         let reports = vec![Report::default(); count.into()];
-        let mut cluster = Self { plan, planner: Planner::new(1), reports, silent: Vec::new(), now: 0, rows_changed: 0 };
+        let (silent, dying, lag, now, rows_changed) = Default::default();
+        let mut cluster = Self { plan, planner: Planner::new(1), reports, silent, dying, lag, now, rows_changed };
         cluster.run(SECOND);
         cluster
     }
@@ -39,16 +45,21 @@ impl Cluster {
             self.now += TICK;
             for (number, report) in (0..).zip(&mut self.reports) {
                 let rows = (0..).zip(&self.plan.rows).filter(|(_, row)| row.leader() == Some(id(number)));
-                report.ready =
-                    rows.filter(|(_, row)| row.recruit.is_some()).map(|(shard, row)| (shard, row.epoch)).collect();
+                report.ready = rows
+                    .filter(|(_, row)| row.recruit.is_some() && !self.lag)
+                    .map(|(shard, row)| (shard, row.epoch))
+                    .collect();
             }
             let heard = (0..).zip(&self.reports).filter(|(number, _)| !self.silent.contains(number));
-            let sightings: Vec<_> =
-                heard.map(|(number, report)| Sighting { id: id(number), silence_us: 0, report }).collect();
+            let silence = |number| self.dying.filter(|it| it.0 == number).map_or(0, |it| self.now - it.1);
+            let sightings: Vec<_> = heard
+                .map(|(number, report)| Sighting { id: id(number), silence_us: silence(number), report })
+                .collect();
             if let Some(change) = self.planner.plan(&self.plan, self.now, &sightings) {
                 self.plan.apply(self.plan.version + 1, &change);
                 self.rows_changed += change.rows.len();
-                assert_eq!(self.plan.rows.iter().find(|row| row.copies.len() < 2 && row.closed.is_empty()), None);
+                let confirms_alone = |row: &&Row| row.copies.len() < 2 && row.closed.is_empty() && !row.is_stranded;
+                assert_eq!(self.plan.rows.iter().find(confirms_alone), None);
             }
         }
         self.rows_changed
@@ -56,6 +67,14 @@ impl Cluster {
 
     fn load(&self, number: u16) -> usize {
         self.plan.rows.iter().filter(|row| row.names(id(number))).count()
+    }
+
+    fn fewest_copies(&self) -> usize {
+        self.plan.rows.iter().map(|row| row.copies.len()).min().unwrap()
+    }
+
+    fn finish(&mut self, numbers: std::ops::Range<usize>) {
+        self.reports[numbers].fill(Report { is_leaving: true, is_finished: true, ..Report::default() });
     }
 
     fn state(&self, number: u16) -> State {
@@ -80,18 +99,19 @@ fn a_member_lapses_a_whole_lease_after_the_last_new_planner_saw_it_silent() {
 }
 
 #[test]
-fn a_log_is_replaced_only_once_every_copy_has_ended() {
+fn a_log_is_replaced_only_once_a_copy_has_ended_and_the_rest_have_long_been_silent() {
     let mut cluster = Cluster::new(6);
     let old = cluster.plan.rows[0].clone();
     cluster.silent = old.copies.iter().map(|id| id.number).collect();
-    for &id in &old.copies {
-        cluster.run(100 * SECOND);
+    for (ended, wait) in [(&[][..], 300 * SECOND), (&old.copies[..1], 39 * SECOND)] {
+        cluster.plan.apply(cluster.plan.version + 1, &Change { ended: ended.to_vec(), ..Change::default() });
+        cluster.run(wait);
         let row = &cluster.plan.rows[0];
         assert_eq!((row.log, &row.copies, row.is_stranded), (old.log, &old.copies, true));
-        cluster.plan.apply(cluster.plan.version + 1, &Change { ended: vec![id], ..Change::default() });
     }
-    cluster.reports.iter_mut().for_each(|report| report.version = cluster.plan.version);
-    cluster.run(TICK);
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.plan.rows[0].log, old.log, "a gateway may still be sending to it");
+    cluster.run(2 * SECOND);
     let row = &cluster.plan.rows[0];
     assert!(row.log != old.log && row.copies.len() == 3 && !row.is_stranded, "{row:?}");
 }
@@ -173,12 +193,17 @@ fn those_that_find_most_others_late_are_not_believed() {
 fn leavers_and_a_benched_gateway_come_to_rest_on_two_copies() {
     let mut cluster = Cluster::new(6);
     for report in &mut cluster.reports[..4] {
-        (report.is_leaving, report.late) = (true, vec![id(5)]);
+        (report.is_leaving, report.is_finished, report.late) = (true, true, vec![id(5)]);
     }
     cluster.run(SECOND);
     assert_eq!([0, 1, 2, 3, 4, 5].map(|number| cluster.load(number)), [0, 0, 0, 0, 60, 60]);
     assert!(cluster.plan.rows.iter().all(|row| row.leader() == Some(id(4))));
+    cluster.reports.iter_mut().for_each(|report| report.late.clear());
     assert_eq!(cluster.run(SECOND), 0);
+
+    // One whose links are dead would stop every room, so leavers stand in for it.
+    accuse(&mut cluster, 5..6, 2 * SECOND, 0);
+    assert_eq!((cluster.load(4), cluster.load(5), cluster.fewest_copies()), (60, 0, 2));
 }
 
 #[test]
@@ -188,8 +213,10 @@ fn logs_are_closed_only_while_all_that_are_heard_have_finished_beside_a_silent_g
     cluster.reports.fill(Report { is_leaving: true, is_finished: true, ..Report::default() });
     cluster.run(SECOND);
     assert_eq!(sealed(&cluster), 0);
-    cluster.silent = vec![3];
-    cluster.run(SECOND);
+    (cluster.silent, cluster.reports[3]) = (vec![3], Report::default());
+    cluster.run(30 * SECOND);
+    assert_eq!(sealed(&cluster), 0, "it may be only paused");
+    cluster.run(2 * SECOND);
     assert_eq!(sealed(&cluster), 60);
 
     let report_ends = |cluster: &mut Cluster| {
@@ -230,4 +257,67 @@ fn two_that_a_snapshot_makes_late_for_each_other_keep_their_copies_until_it_stop
     cluster.reports[1].copying_from.clear();
     cluster.run(2 * SECOND);
     assert_eq!(cluster.load(0).min(cluster.load(1)), 0);
+}
+
+#[test]
+fn a_silent_or_slow_copy_stays_listed_until_its_replacement_is() {
+    for (silent, slow) in [(vec![4], 5..5), (vec![3, 4], 5..5), (vec![], 4..5)] {
+        let mut cluster = Cluster::new(5);
+        let before = cluster.plan.rows.clone();
+        (cluster.silent, cluster.lag) = (silent, true);
+        accuse(&mut cluster, slow, 2 * SECOND, 0);
+        for (old, row) in before.iter().zip(&cluster.plan.rows).filter(|(old, _)| old.names(id(4))) {
+            assert!(row.recruit.is_some() && old.copies.iter().all(|id| row.copies.contains(id)), "{row:?}");
+            assert_ne!(row.leader(), Some(id(4)));
+        }
+        cluster.lag = false;
+        for _ in 0..10 {
+            cluster.run(TICK);
+            assert_eq!(cluster.fewest_copies(), 3);
+        }
+        assert_eq!(cluster.load(4), 0);
+    }
+}
+
+#[test]
+fn of_three_gateways_two_go_on_at_once() {
+    let mut cluster = Cluster::new(3);
+    (cluster.silent, cluster.lag) = (vec![2], true);
+    cluster.run(TICK);
+    assert_eq!([0, 1, 2].map(|number| cluster.load(number)), [60, 60, 0]);
+}
+
+#[test]
+fn a_leaver_stands_in_for_a_silent_gateway_until_that_is_back() {
+    let mut cluster = Cluster::new(3);
+    cluster.finish(1..2);
+    cluster.run(SECOND);
+    assert_eq!(cluster.load(1), 0);
+    cluster.silent = vec![2];
+    cluster.run(GONE_AFTER - SECOND);
+    assert_eq!([0, 1, 2].map(|number| cluster.load(number)), [60, 60, 0]);
+    cluster.silent.clear();
+    cluster.run(SECOND);
+    assert_eq!([0, 1, 2].map(|number| cluster.load(number)), [60, 0, 60]);
+}
+
+#[test]
+fn leavers_give_nothing_to_a_gateway_that_has_died_and_still_looks_heard() {
+    let mut cluster = Cluster::new(3);
+    cluster.dying = Some((2, cluster.now));
+    cluster.finish(0..2);
+    cluster.run(SECOND);
+    assert_eq!([0, 1, 2].map(|number| cluster.load(number)), [60, 60, 0]);
+}
+
+#[test]
+fn an_overload_keeps_no_log_within_one_zone() {
+    let mut cluster = Cluster::new(3);
+    cluster.reports.iter_mut().for_each(|report| report.is_slow = true);
+    let members =
+        Vec::from_iter((3..7).map(|it| Member { id: id(it), zone: it as u8 % 2 + 1, ..cluster.plan.members[&0] }));
+    cluster.plan.apply(cluster.plan.version + 1, &Change { members, ..Change::default() });
+    cluster.reports.resize(7, Report { is_slow: true, ..Report::default() });
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| row.copies.iter().any(|id| id.number >= 3)));
 }

@@ -1,16 +1,16 @@
 //! What a gateway that leaves still owes. Its own messages hold it until they are confirmed, however long that takes.
 //!
-//! The planner moves its copies to gateways that stay. If that cannot be done, the copies hold it only until its deadline, so
-//! no dead sibling can. If all leave, those with copies stay for as long as a sibling that is heard may yet publish. Beside one
-//! that is silent they stay until the planner has closed the logs. If that cannot be done, and all of a log's copies are leaving,
-//! they outstay their deadline, since the log would take a cut-off gateway's messages with it.
+//! **The invariant: a leaver gives up only what nobody who may be alive needs.** The planner moves its copies to gateways that
+//! stay, and no deadline cuts that short. If all leave, those with copies stay for as long as a sibling may yet publish, and beside
+//! one that is silent, until the planner has closed the logs. Without a majority nothing can move. Then the deadline releases the
+//! copies only if every member that may be staying has its own.
 
 use super::links::tell_status;
 use super::{STRIPES, Shards};
 use crate::cluster::Cluster;
 use crate::endpoint::lock;
 use crate::{Endpoint, Instant};
-use moorline_log::{Id, State};
+use moorline_log::{Id, Row, State};
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -107,11 +107,11 @@ impl Shards {
         progress.finished.extend(said.iter().filter(|it| it.1 == Status::Finished).map(|it| it.0));
         progress.deadline = progress.deadline.or(endpoint.evacuation().map(|it| now + it.period));
         progress.leavers.extend(said.iter().filter(|it| it.1 != Status::Staying).map(|it| it.0).chain([cluster.id()]));
-        let leaves = |id: &Id| progress.leavers.contains(id);
-        let ends_a_log =
-            || plan.rows.iter().any(|it| it.copies.contains(&cluster.id()) && it.copies.iter().all(leaves));
-        let may_give_up = || plan.members.values().all(|it| leaves(&it.id)) || !ends_a_log();
-        let is_overdue = progress.deadline.is_some_and(|deadline| deadline <= now) && may_give_up();
+        let stayers = || plan.members.values().map(|it| it.id).filter(|id| !progress.leavers.contains(id));
+        let is_needed = |row: &Row| row.copies.contains(&cluster.id()) && stayers().any(|id| !row.copies.contains(&id));
+        let is_overdue = progress.deadline.is_some_and(|deadline| deadline <= now)
+            && !cluster.hears_most_voters()
+            && !plan.rows.iter().any(is_needed);
         let mut is_released = true;
         for sibling in plan.members.values().filter(|it| it.id != cluster.id()) {
             if sibling.state != State::Lapsed

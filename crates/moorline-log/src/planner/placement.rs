@@ -1,5 +1,9 @@
 //! Where each shard's copies should be: on sound gateways, in different zones, and evenly spread.
+//!
+//! **The invariant: while a recruit can be had, a copy that has not ended leaves its row only in the change that lists its
+//! replacement.** A shard waits for a silent copy until then, so a suspicion never leaves a confirmed entry on fewer machines.
 
+use super::presence::{Census, Stop};
 use crate::{End, Id, Plan, Row, Source, mix};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,15 +34,6 @@ impl Fitness {
     }
 }
 
-/// Whether every gateway that is heard has finished.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Stop {
-    No,
-    Whole,
-    /// One that is silent may have commands in doubt, so the logs are closed.
-    BesideSilent,
-}
-
 #[derive(Clone, Copy)]
 struct Gateway {
     fitness: Fitness,
@@ -66,9 +61,11 @@ pub(super) struct Placement<'a> {
     worst: Fitness,
     wanted: usize,
     is_overloaded: bool,
-    stop: Stop,
+    census: &'a Census,
     /// Lost logs that a gateway may still be sending to.
     leased: &'a BTreeSet<u64>,
+    /// Stranded logs whose silent copies are no longer waited for.
+    abandoned: &'a BTreeSet<u64>,
 }
 
 impl<'a> Placement<'a> {
@@ -76,22 +73,34 @@ impl<'a> Placement<'a> {
         plan: &'a Plan,
         heard: &BTreeMap<Id, Fitness>,
         is_overloaded: bool,
-        stop: Stop,
+        census: &'a Census,
         leased: &'a BTreeSet<u64>,
+        abandoned: &'a BTreeSet<u64>,
     ) -> Self {
         let count = |worst| heard.values().filter(|&&fitness| fitness <= worst).count();
-        let unreachable = heard.len() - count(Fitness::LeavingAndBenched);
-        let (worst, wanted) = match (count(Fitness::Sound), count(Fitness::Benched)) {
-            (sound @ 2.., _) => (Fitness::Sound, sound.min(COPIES)),
-            // Slowness alone never takes a shard below two copies.
-            (_, staying @ 1..) => (Fitness::Benched, (staying + unreachable).min(2)),
-            // If all are leaving, their last messages still need a log.
-            _ => (Fitness::LeavingAndBenched, heard.len().min(2)),
+        // Neither slowness nor a leave takes a shard below what outlasts the deaths that its cluster does. If all have finished,
+        // two still close the log.
+        let least = match census.size {
+            5.. => COPIES,
+            1 if count(Fitness::Benched) > 0 => 1,
+            _ => 2,
         };
+        let least = least.min(count(Fitness::LeavingAndBenched));
+        let worst = [Fitness::Sound, Fitness::Benched, Fitness::Leaving].into_iter().find(|&it| count(it) >= least);
+        let (worst, wanted) = (worst.unwrap_or(Fitness::LeavingAndBenched), count(Fitness::Sound).clamp(least, COPIES));
         let gateway = |(&id, &fitness): (&Id, _)| {
             (id, Gateway { fitness, zone: plan.members[&id.number].zone, load: 0, leads: 0, recruits: 0 })
         };
-        Self { plan, heard: heard.iter().map(gateway).collect(), worst, wanted, is_overloaded, stop, leased }
+        Self {
+            plan,
+            heard: heard.iter().map(gateway).collect(),
+            worst,
+            wanted,
+            is_overloaded,
+            census,
+            leased,
+            abandoned,
+        }
     }
 
     pub fn rows(mut self, ready: &BTreeSet<u16>, ends: &BTreeMap<u16, &End>, random: &mut u64) -> Vec<(u16, Row)> {
@@ -110,7 +119,7 @@ impl<'a> Placement<'a> {
             old.leader().into_iter().for_each(|id| self.alter(id, |it| it.leads -= 1));
             old.recruit.into_iter().for_each(|id| self.alter(id, |it| it.recruits -= 1));
 
-            let mut new = match ends.get(&shard).filter(|_| self.stop == Stop::BesideSilent) {
+            let mut new = match ends.get(&shard).filter(|_| self.census.stop == Stop::BesideSilent) {
                 Some(&end) => Row { closed: old.closed.iter().chain([end]).cloned().collect(), ..Row::default() },
                 None => Row { closed: old.closed.clone(), ..self.row(shard, old, ready.contains(&shard), random) },
             };
@@ -160,13 +169,12 @@ impl<'a> Placement<'a> {
         copies.iter().filter(|&&id| self.is_fit(id)).count()
     }
 
-    /// A copy to drop. A slow one goes before it is replaced, and a leaver only after.
+    /// A copy to drop, since enough others are fit.
     fn spare(&self, copies: &[Id]) -> Option<usize> {
-        let (fit, last) = (self.fit(copies), self.least_wanted(copies));
-        let is_hindrance =
-            |id| copies.len() > 2 && self.fitness(id).is_slow() && (!self.is_fit(id) || fit > self.wanted);
-        let slow = (0..copies.len()).filter(|&it| is_hindrance(copies[it])).max_by_key(|&it| self.fitness(copies[it]));
-        slow.or((copies.len() > COPIES || (fit >= self.wanted && !self.is_fit(copies[last]))).then_some(last))
+        let last = self.least_wanted(copies);
+        let others = self.fit(copies) - usize::from(self.is_fit(copies[last]));
+        let is_unwanted = !self.is_fit(copies[last]) || self.fitness(copies[last]).is_slow();
+        (copies.len() > COPIES || copies.len() > 1 && is_unwanted && others >= self.wanted).then_some(last)
     }
 
     /// What it costs to have `id` beside `others`.
@@ -200,44 +208,47 @@ impl<'a> Placement<'a> {
         copies.extend(old.recruit.filter(|_| is_ready));
         // A silent copy may be alive, and may still be confirming with the other two.
         if copies.iter().all(|&id| self.plan.member(id).is_none()) {
-            return (self.stop == Stop::No && !self.leased.contains(&old.log))
+            return (self.census.stop == Stop::No && !self.leased.contains(&old.log))
                 .then(|| self.new_log(shard, random))
                 .flatten()
                 .unwrap_or_else(|| Row { is_stranded: old.log != 0, ..old.clone() });
         }
-        let (mut heard, unheard): (Copies, Copies) = copies.iter().copied().partition(|id| self.heard.contains_key(id));
-        if heard.is_empty() {
+        if !copies.iter().any(|id| self.heard.contains_key(id)) {
+            // The log is then lost, and the next begins once no gateway may send to this one.
+            copies.retain(|id| !self.abandoned.contains(&old.log) || self.plan.member(*id).is_none());
             return Row { copies, recruit: None, is_stranded: true, ..old.clone() };
         }
 
-        while let Some(place) = self.spare(&heard) {
-            heard.remove(place);
+        let (mut copies, ended): (Copies, Copies) = copies.into_iter().partition(|&id| self.plan.member(id).is_some());
+        while let Some(place) = self.spare(&copies) {
+            copies.remove(place);
         }
         let recruit =
-            old.recruit.filter(|&id| self.is_fit(id) && !is_ready).or_else(|| match self.fit(&heard) < self.wanted {
-                true => self.best(shard, &copies, &heard, self.recruits_max(heard.len())),
-                false => self.better(shard, &heard),
+            old.recruit.filter(|&id| self.is_fit(id) && !is_ready).or_else(|| match self.fit(&copies) < self.wanted {
+                true => self.best(shard, &copies, &copies, self.recruits_max(&copies)),
+                false => self.better(shard, &copies),
             });
         // A new leader begins a recruit's snapshot again, so the lead moves for balance only when that costs nothing.
         let may_balance = !self.is_overloaded && (recruit.is_none() || recruit != old.recruit);
         let claim = |id: Id| {
-            let Gateway { fitness, leads, .. } = self.heard[&id];
-            let is_new = Some(id) != old.leader();
-            (fitness.is_slow(), fitness, is_new && !may_balance, leads, is_new)
+            let (&Gateway { fitness, leads, .. }, is_new) = (self.heard.get(&id)?, Some(id) != old.leader());
+            Some((fitness.is_slow(), fitness, is_new && !may_balance, leads, is_new))
         };
-        let leader = (0..heard.len()).min_by_key(|&place| claim(heard[place])).unwrap_or(0);
-        heard[..=leader].rotate_right(1);
-        // The last copy that is heard commits nothing until it has a second, since those that are not stay listed.
-        if heard.len() == 1 && recruit.is_some() {
-            heard.extend(unheard);
+        let leader = (0..copies.len()).filter_map(|place| Some((claim(copies[place])?, place))).min();
+        copies[..=leader.map_or(0, |(_, place)| place)].rotate_right(1);
+        // The last copy commits nothing until it has a second, since those that have ended stay listed.
+        if copies.len() == 1 && recruit.is_some() {
+            copies.extend(ended);
         }
-        Row { copies: heard, recruit, is_stranded: false, is_sealed: self.stop == Stop::BesideSilent, ..old.clone() }
+        Row { copies, recruit, is_stranded: false, is_sealed: self.census.stop == Stop::BesideSilent, ..old.clone() }
     }
 
-    /// How many recruits a gateway may have, and still take one for a shard with so many copies. Snapshots share the links
-    /// with rooms, so only a shard that waits for one never waits its turn.
-    fn recruits_max(&self, copies: usize) -> usize {
-        match copies {
+    /// How many recruits a gateway may have, and still take one to stand beside those copies. Snapshots share the links with
+    /// rooms, so only a shard whose rooms wait, or that has lost a copy, never waits its turn.
+    fn recruits_max(&self, copies: &[Id]) -> usize {
+        let is_held_up = copies.iter().any(|&id| self.fitness(id) == Fitness::Unheard || self.fitness(id).is_slow());
+        match copies.len() {
+            _ if is_held_up => usize::MAX,
             ..2 => usize::MAX,
             2 if !self.is_overloaded => usize::MAX,
             _ => RECRUITS_MAX,
@@ -246,8 +257,16 @@ impl<'a> Placement<'a> {
 
     /// A gateway that would do better than one of `copies`, by its zone or its load.
     fn better(&self, shard: u16, copies: &Copies) -> Option<Id> {
-        if self.is_overloaded || self.worst != Fitness::Sound || copies.len() < COPIES {
+        if self.worst != Fitness::Sound || copies.len() < COPIES {
             return None;
+        }
+        // One zone's loss would end such a log, so to move a copy out is a repair, which nothing puts off.
+        let zones = self.zones(copies.iter().copied());
+        if zones.iter().all(|&zone| zone == zones[0]) {
+            let best = self.best(shard, copies, copies, usize::MAX).filter(|id| self.heard[id].zone != zones[0]);
+            if best.is_some() {
+                return best;
+            }
         }
         let gain = |place: usize| {
             let mut others = copies.clone();
@@ -255,7 +274,7 @@ impl<'a> Placement<'a> {
             let new = self.best(shard, copies, &others, RECRUITS_MAX)?;
             (self.cost(new, &others) < self.cost(old, &others)).then_some(new)
         };
-        (0..copies.len()).find_map(gain)
+        (0..copies.len()).filter(|_| !self.is_overloaded).find_map(gain)
     }
 
     fn new_log(&self, shard: u16, random: &mut u64) -> Option<Row> {

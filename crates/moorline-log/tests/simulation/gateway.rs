@@ -147,6 +147,7 @@ impl Gateway {
         // Workers learn of a stall only when it has ended.
         let is_slow = self.round > 0 || self.stalled_until.is_some_and(|end| (end..end + 1000 * MS).contains(&now));
         let mut report = Report { version: u64::MAX, is_leaving: self.is_leaving, is_slow, ..Report::default() };
+        report.is_finished = self.is_leaving && self.nodes.iter().all(|node| node.unconfirmed() == 0);
         let as_of = if self.stalled_until > Some(now) { 0 } else { now + self.skew };
         self.nodes.iter().for_each(|node| report.merge(&node.report(as_of)));
         report

@@ -69,6 +69,7 @@ macro_rules! sweeps {
 sweeps! {
     one: 0..40,
     two: 0..20,
+    hiccup: 0..20,
     late: 0..10,
 zone: 0..10,
     split: 0..5,
@@ -77,6 +78,7 @@ zone: 0..10,
     stalls: 0..5,
 pair: 0..10,
     power: 0..10,
+    abandoned: 0..5,
     chaos: 0..20,
     large: 0..1,
 }
@@ -87,7 +89,7 @@ fn play(name: &str, seed: u64) -> Result<modes::Wait, checker::Failure> {
 
 #[test]
 fn seeds_that_once_failed() {
-    for (name, seed) in [("chaos", 23), ("late", 148), ("late", 1244)] {
+    for (name, seed) in [("chaos", 23), ("late", 148), ("late", 1244), ("stalls", 82), ("stalls", 5059)] {
         play(name, seed).unwrap();
     }
 }
@@ -98,18 +100,4 @@ fn seeds_that_once_failed() {
 #[should_panic(expected = "overload made others wait")]
 fn known_issue_saturated_links_make_long_waits() {
     play("overload", 1118).unwrap();
-}
-
-/// Stalls that follow each other along one command's way add up, as none of them lasts long enough for a bench.
-#[test]
-#[should_panic(expected = "stalls made others wait")]
-fn known_issue_stalls_in_turn_add_up() {
-    play("stalls", 5059).unwrap();
-}
-
-/// The first such seed. The planted bugs' sweeps end before it.
-#[test]
-#[should_panic(expected = "stalls made others wait")]
-fn known_issue_stalls_in_turn_add_up_in_an_early_seed() {
-    play("stalls", 82).unwrap();
 }

@@ -10,9 +10,10 @@ pub type Wait = (&'static str, Micros);
 
 pub type Mode = fn(u64) -> Result<Wait, Failure>;
 
-pub const MODES: [(&str, Mode); 12] = [
+pub const MODES: [(&str, Mode); 14] = [
     ("one", one),
     ("two", two),
+    ("hiccup", hiccup),
     ("late", late),
     ("zone", zone),
     ("split", split),
@@ -21,6 +22,7 @@ pub const MODES: [(&str, Mode); 12] = [
     ("stalls", stalls),
     ("pair", pair),
     ("power", power),
+    ("abandoned", abandoned),
     ("chaos", chaos),
     ("large", large),
 ];
@@ -130,6 +132,30 @@ fn two(seed: u64) -> Result<Wait, Failure> {
         world.run(pause)?;
     }
     unharmed(world, "two", &victims, 1500 * MS)
+}
+
+/// A copy is suspected and recovers, and just then as many others die as the cluster outlasts. Of three, one is leaving.
+fn hiccup(seed: u64) -> Result<Wait, Failure> {
+    let is_small = seed % 4 == 3;
+    let mut world = if is_small { settled(seed, 3, 3, 1)? } else { settled(seed, 5, 9, 1 + 2 * (seed % 2) as u16)? };
+    let mut victims = Vec::from_iter(world.control.plan.rows[0].copies.iter().map(|id| id.number));
+    victims.rotate_left(world.random.below(3) as usize);
+    let (fault, epoch) = (world.random.pick(&[Pause, Cut, Slow, Lossy]), world.control.plan.rows[0].epoch);
+    inflict(&mut world, fault, victims[0], 5000 * MS);
+    for _ in 0..5000 {
+        world.run(MS * u64::from(world.control.plan.rows[0].epoch == epoch))?;
+    }
+    if is_small {
+        inflict(&mut world, Leave, victims[1], 0);
+    }
+    let lag = world.random.pick(&[0, 10 * MS, 300 * MS]);
+    world.run(lag)?;
+    world.heal();
+    victims[1 + usize::from(is_small)..].iter().for_each(|&number| inflict(&mut world, Restart, number, 0));
+    world.run(3000 * MS)?;
+    world.finish()?;
+    demand!(world.checker.losses == 0, "no harm", "{victims:?} lost a log after {fault:?} of the first");
+    Ok(("hiccup", 0))
 }
 
 /// Two gateways whose beats are heard, and whose links are slow or dead.
@@ -253,6 +279,20 @@ fn power(seed: u64) -> Result<Wait, Failure> {
     }
     world.finish()?;
     Ok(("power", 0))
+}
+
+/// Two copies restart while the third is cut off for long. The shard begins again with no operator, and keeps one order.
+fn abandoned(seed: u64) -> Result<Wait, Failure> {
+    let mut world = settled(seed, 5, 7, 1)?;
+    let old = world.control.plan.rows[0].clone();
+    let away = world.random.pick(&old.copies);
+    old.copies.iter().for_each(|&id| inflict(&mut world, if id == away { Cut } else { Restart }, id.number, 0));
+    world.run(35_000 * MS)?;
+    demand!(world.control.plan.rows[0].log == old.log, "no harm", "{away:?} was not waited for");
+    world.run(10_000 * MS)?;
+    demand!(world.control.plan.rows.iter().all(|row| !row.is_stranded), "recovery", "shards still wait for {away:?}");
+    world.finish()?;
+    Ok(("abandoned", 0))
 }
 
 /// Many faults that overlap, with long messages, late plans and little memory. Logs may be lost, but never in silence.

@@ -1,6 +1,7 @@
 //! When gateways that are told to stop may exit.
 
 use crate::room::*;
+use moorline_log::GONE_AFTER;
 use moorline_sim::cluster::groups::{Layout, Plan, Scene};
 use moorline_sim::world::{HostId, MS, SECOND};
 use rayon::prelude::*;
@@ -117,7 +118,7 @@ fn a_copy_that_was_stopped_in_an_outage_waits_for_those_that_are_back_after_it()
 }
 
 #[test]
-fn a_rolling_restart_of_two_beside_a_third_that_is_cut_off_or_stopped_is_prompt_and_loses_nothing() {
+fn a_rolling_restart_of_two_beside_a_third_that_is_cut_off_or_stopped_ends_in_time_and_loses_nothing() {
     for is_cut_off in [true, false] {
         let (mut scene, room, gateways) = room_of(3);
         let _servers = Vec::from_iter(gateways.iter().map(|&it| attached(&mut scene, it, room)));
@@ -126,6 +127,8 @@ fn a_rolling_restart_of_two_beside_a_third_that_is_cut_off_or_stopped_is_prompt_
             scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
             join_on(&mut scene, away[0]);
             scene.site.wires.borrow_mut().cut(copies, away);
+            // Until then it may be only paused, and a leaver stands in for it.
+            scene.run_for(GONE_AFTER - 3 * SECOND).unwrap();
         } else {
             stop(&scene, away[0]);
             assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, away[0])).unwrap());
@@ -137,7 +140,9 @@ fn a_rolling_restart_of_two_beside_a_third_that_is_cut_off_or_stopped_is_prompt_
         scene.restart(copies[0]);
         scene.run_for(6 * SECOND).unwrap();
         stop(&scene, copies[1]);
-        assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, copies[1])).unwrap());
+        // The process that has just started cannot know for how long the third has been silent.
+        let limit = 3 * SECOND + if is_cut_off { GONE_AFTER } else { 0 };
+        assert!(scene.run_until(limit, |scene| may_exit(scene, copies[1])).unwrap());
         scene.restart(copies[1]);
         scene.site.wires.borrow_mut().faults.clear();
         scene.run_for(5 * SECOND).unwrap();
@@ -170,7 +175,8 @@ fn when_all_gateways_stop_the_empty_ones_stay_for_the_others_rooms() {
     while !running.is_empty() {
         let done = |scene: &Scene| running.iter().position(|&it| scene.site.world[it].endpoint.may_exit());
         assert!(scene.run_until(15 * SECOND, |scene| done(scene).is_some()).unwrap(), "{running:?} cannot exit");
-        scene.kill(running.remove(done(&scene).unwrap()));
+        let gateway = running.remove(done(&scene).unwrap());
+        stop_cleanly(&mut scene, gateway);
     }
     assert_eq!(members_lost(&scene), 0);
     scene.record().judge_senders().unwrap();

@@ -1,0 +1,92 @@
+//! Which members are heard, and which of them the others must still reckon with.
+//!
+//! **The invariant: silence is not consent.** A silent member may be only paused, so it counts until [`GONE_AFTER`]. And one that
+//! has just died still looks heard, so a leaver counts until every member has been heard since it finished, or is silent.
+
+use crate::{GONE_AFTER, Id, Member, Micros, Plan, SILENT_AFTER, Sighting, State};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Whether the whole cluster stops.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stop {
+    No,
+    /// All that are heard have finished, and their logs stay as they are.
+    Finished,
+    /// So they have, and no silent one counts any more. It may have commands in doubt, so the logs are closed.
+    BesideSilent,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) struct Census {
+    /// How many members have neither finished nor gone.
+    pub size: usize,
+    pub stop: Stop,
+}
+
+struct Seen {
+    /// Its committed state, and when this planner first saw it so.
+    state: State,
+    since: Micros,
+    /// `None` if it has never been heard.
+    silence: Option<Micros>,
+    /// When this planner first saw that it had finished.
+    finished_at: Option<Micros>,
+}
+
+#[derive(Default)]
+pub(super) struct Presence {
+    members: BTreeMap<Id, Seen>,
+    now: Micros,
+}
+
+impl Presence {
+    pub fn update(&mut self, plan: &Plan, sightings: &BTreeMap<Id, &Sighting>, now: Micros) {
+        self.now = now;
+        self.members.retain(|&id, _| plan.member(id).is_some());
+        for &Member { id, state, .. } in plan.members.values() {
+            let seen = self.members.entry(id).or_insert(Seen { state, since: now, silence: None, finished_at: None });
+            if seen.state != state {
+                (seen.state, seen.since) = (state, now);
+            }
+            let sighting = sightings.get(&id);
+            seen.silence = sighting.map(|it| it.silence_us);
+            seen.finished_at = sighting.filter(|it| it.report.is_finished).map(|_| seen.finished_at.unwrap_or(now));
+        }
+    }
+
+    /// The state that it should have.
+    pub fn state_of(&self, member: &Member) -> State {
+        let Seen { since, silence, .. } = self.members[&member.id];
+        let lasted = self.now - since;
+        match member.state {
+            _ if silence.is_some_and(|silence| silence < SILENT_AFTER) => State::Up,
+            State::Up if silence.is_none() && lasted < SILENT_AFTER => State::Up,
+            State::Up => State::Silent,
+            State::Silent if lasted < Micros::from(member.lease_s) * 1_000_000 => State::Silent,
+            State::Silent | State::Lapsed => State::Lapsed,
+        }
+    }
+
+    fn silence(&self, member: &Member) -> Micros {
+        let seen = &self.members[&member.id];
+        seen.silence.unwrap_or(if seen.state == State::Lapsed { Micros::MAX } else { self.now - seen.since })
+    }
+
+    pub fn census(&self, plan: &Plan) -> Census {
+        let (heard, silent): (Vec<_>, Vec<_>) = plan.members.values().partition(|it| self.state_of(it) == State::Up);
+        let gone = BTreeSet::from_iter(silent.iter().filter(|it| self.silence(it) >= GONE_AFTER).map(|it| it.id));
+        let finished_at = |member: &Member| self.members[&member.id].finished_at;
+        let all_heard_within = heard.iter().map(|it| self.silence(it)).max().unwrap_or(0);
+        let counts = |member: &Member| match finished_at(member) {
+            _ if gone.contains(&member.id) => false,
+            Some(at) => self.now - at < all_heard_within && plan.rows.iter().any(|row| row.copies.contains(&member.id)),
+            None => true,
+        };
+        let stop = match () {
+            () if heard.is_empty() || heard.iter().any(|it| finished_at(it).is_none()) => Stop::No,
+            () if silent.is_empty() || silent.iter().any(|it| counts(it)) => Stop::Finished,
+            () => Stop::BesideSilent,
+        };
+        Census { size: plan.members.values().filter(|it| counts(it)).count(), stop }
+    }
+}
