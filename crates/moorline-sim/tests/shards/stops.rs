@@ -132,7 +132,7 @@ fn a_rolling_restart_of_two_beside_a_third_that_is_cut_off_or_stopped_ends_in_ti
         } else {
             stop(&scene, away[0]);
             assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, away[0])).unwrap());
-            scene.kill(away[0]);
+            stop_cleanly(&mut scene, away[0]);
         }
         scene.run_for(3 * SECOND).unwrap();
         stop(&scene, copies[0]);
