@@ -38,6 +38,11 @@ impl Follower {
         matches!(self.stage, Stage::Awaited)
     }
 
+    /// Whether its snapshot has begun, and is not yet acknowledged.
+    pub fn awaits_snapshot(&self) -> bool {
+        matches!(self.stage, Stage::Copying(_) | Stage::Copied)
+    }
+
     pub fn on_ack(&mut self, offset: u64) {
         if matches!(self.stage, Stage::Copied) {
             self.stage = Stage::CatchingUp;
@@ -49,7 +54,7 @@ impl Follower {
 
     /// A snapshot begins again only if it was never acknowledged, so it never wipes a recruit that was called ready.
     pub fn on_link_reset(&mut self) {
-        if matches!(self.stage, Stage::Copying(_) | Stage::Copied) {
+        if self.awaits_snapshot() {
             self.stage = Stage::New;
         }
         (self.sent, self.commit_told) = (self.acked, 0);

@@ -145,6 +145,10 @@ impl Leader {
         recruit.is_some_and(|it| it.is_awaited() && it.acked >= copy.commit.max(self.inherited))
     }
 
+    pub fn sends_snapshot(&self) -> bool {
+        self.followers.iter().any(Follower::awaits_snapshot)
+    }
+
     /// Tells the followers what they may apply and forget, and gives up on feeds that have waited for too long.
     /// Says whether any of that is left for later.
     pub fn tidy<R: Room>(&mut self, copy: &mut Copy<R>, patience: Micros, cx: &mut Context<R>) -> bool {

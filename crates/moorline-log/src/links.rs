@@ -50,8 +50,10 @@ pub(crate) struct Link {
     /// It has carried something since the last ping. Idle links have none.
     is_used: bool,
     pinged_at: Option<Micros>,
-    /// When the first and the last pieces came, of the latest snapshots.
+    /// When the latest snapshots were first and last seen to move, in either direction.
     snapshots: Option<(Micros, Micros)>,
+    /// A piece of one has come since the last tick. The sender's pings wait behind the rest, so it is answered unasked.
+    owes_pong: bool,
 }
 
 impl Link {
@@ -63,6 +65,11 @@ impl Link {
             wire::put(&(MAGIC, VERSION), self.unsent.writer());
         }
         wire::put(&(shard, frame), self.unsent.writer());
+    }
+
+    fn note_snapshot(&mut self, now: Micros) {
+        let first = self.snapshots.filter(|&(_, last)| now < last + SNAPSHOT_LINGERS).map_or(now, |(first, _)| first);
+        self.snapshots = Some((first, now));
     }
 }
 
@@ -126,17 +133,23 @@ impl Links {
         self.all.iter().any(|(&peer, link)| peer != self.me && !link.unsent.is_empty())
     }
 
-    pub fn on_pong(&mut self, from: Id) {
-        self.all.entry(from).or_default().pinged_at = None;
+    pub fn on_pong(&mut self, from: Id, is_sent_snapshot: bool, now: Micros) {
+        let link = self.all.entry(from).or_default();
+        link.pinged_at = None;
+        if is_sent_snapshot {
+            // So it is asked again, although all of the snapshot may have been written.
+            link.is_used = true;
+            link.note_snapshot(now);
+        }
     }
 
     pub fn on_snapshot(&mut self, from: Id, now: Micros) {
-        let snapshots = &mut self.all.entry(from).or_default().snapshots;
-        let first = snapshots.filter(|&(_, last)| now < last + SNAPSHOT_LINGERS).map_or(now, |(first, _)| first);
-        *snapshots = Some((first, now));
+        let link = self.all.entry(from).or_default();
+        link.owes_pong = true;
+        link.note_snapshot(now);
     }
 
-    /// The peers whose snapshots are still coming, and have taken long enough to make answers late.
+    /// The peers with which snapshots are still moving, and have taken long enough to make answers late.
     pub fn copying_from(&self, now: Micros) -> impl Iterator<Item = Id> {
         let is_long = move |(first, last)| last - first >= LATE_AFTER / 2 && now < last + SNAPSHOT_LINGERS;
         self.all.iter().filter(move |(_, link)| link.snapshots.is_some_and(is_long)).map(|it| *it.0)
@@ -164,6 +177,9 @@ impl Links {
         let has_late_member = self.late(now).any(|peer| self.all[&peer].listed_at.is_some() && !is_in_doubt(peer));
         let mut to_compare = if has_late_member { COMPARED } else { 0 };
         for (&peer, link) in &mut self.all {
+            if std::mem::take(&mut link.owes_pong) {
+                link.write(0, &Frame::Pong);
+            }
             let may_ping = peer != self.me && link.pinged_at.is_none() && !link.has_ended;
             let is_compared = to_compare > 0 && link.listed_at.is_some();
             if may_ping && (std::mem::take(&mut link.is_used) || is_in_doubt(peer) || is_compared) {

@@ -324,7 +324,10 @@ impl<R: Room> Node<R> {
             };
             match frame {
                 Frame::Ping => self.common.links.send(peer, shard, &Frame::Pong),
-                Frame::Pong => self.common.links.on_pong(peer),
+                Frame::Pong => {
+                    let is_sent_snapshot = self.shards.iter().any(|shard| shard.sends_snapshot_to(peer));
+                    self.common.links.on_pong(peer, is_sent_snapshot, now);
+                }
                 frame => {
                     if matches!(frame, Frame::Snapshot { .. }) {
                         self.common.links.on_snapshot(peer, now);

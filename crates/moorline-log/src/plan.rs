@@ -154,7 +154,7 @@ pub struct Report {
     pub version: u64,
     /// Peers that are slow to answer it.
     pub late: Vec<Id>,
-    /// Peers whose snapshots fill their links to it. That makes each of the two late for the other, and is no fault.
+    /// Peers with which it sees a snapshot move, in either direction. That makes them late, and is no fault.
     pub copying_from: Vec<Id>,
     /// Shards that it leads and whose recruit has caught up, each with its row's epoch. Any may be left for later.
     pub ready: Vec<(u16, u64)>,

@@ -79,6 +79,11 @@ impl<R: Room> Shard<R> {
         matches!(self.held.as_deref(), Some((copy, Role::Leader(leader))) if leader.has_ready_recruit(copy, &self.row))
     }
 
+    pub fn sends_snapshot_to(&self, peer: Id) -> bool {
+        self.row.recruit == Some(peer)
+            && matches!(self.held.as_deref(), Some((_, Role::Leader(leader))) if leader.sends_snapshot())
+    }
+
     /// A leader's word on a sealed log, once it has applied all that any leader can have.
     pub fn end(&self) -> Option<End> {
         let Some((copy, Role::Leader(_))) = self.held.as_deref().filter(|_| self.row.is_sealed) else { return None };

@@ -653,3 +653,27 @@ fn commands_that_wait_for_the_first_plan_keep_their_order_if_that_has_fewer_shar
     assert_eq!(heard.len(), 100);
     assert!((0..100).all(|command| heard.contains(&Heard::Item(command, command / 20 + 1))));
 }
+
+#[test]
+fn a_leader_sees_for_itself_whether_its_snapshot_moves() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    for room in (0..500).map(RoomId::Players) {
+        submit(&mut cluster.nodes[0], room, 1, Act::Join, 0);
+        submit(&mut cluster.nodes[0], room, 2, Act::Say, 1000);
+    }
+    cluster.settle(&[0]);
+    cluster.place(1, &[0], Some(1), &[0, 1]);
+    let mut on_the_way = Vec::new();
+    for is_stuck in [false, true] {
+        for _ in 0..15 {
+            cluster.now += SECOND / 10;
+            on_the_way.extend(cluster.take(0, 1));
+            if !is_stuck {
+                cluster.nodes[1].receive(id(0), on_the_way.drain(..8000).as_slice());
+                cluster.pass(1, 0);
+            }
+        }
+        let report = cluster.nodes[0].report(cluster.now);
+        assert_eq!((report.copying_from.is_empty(), report.late.is_empty()), (is_stuck, !is_stuck));
+    }
+}

@@ -251,12 +251,13 @@ fn logs_are_closed_only_while_all_that_are_heard_have_finished_beside_a_silent_g
 #[test]
 fn two_that_a_snapshot_makes_late_for_each_other_keep_their_copies_until_it_stops_coming() {
     let mut cluster = Cluster::new(5);
-    cluster.reports[0].late = vec![id(1)];
+    (cluster.reports[0].late, cluster.reports[0].copying_from) = (vec![id(1)], vec![id(1)]);
     (cluster.reports[1].late, cluster.reports[1].copying_from) = (vec![id(0)], vec![id(0)]);
     assert_eq!(cluster.run(20 * SECOND), 0);
-    cluster.reports[1].copying_from.clear();
+    // The recruit's workers stick, so it repeats its last report.
+    cluster.reports[0].copying_from.clear();
     cluster.run(2 * SECOND);
-    assert_eq!(cluster.load(0).min(cluster.load(1)), 0);
+    assert_eq!(cluster.load(1), 0);
 }
 
 #[test]

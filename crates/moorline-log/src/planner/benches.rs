@@ -66,9 +66,9 @@ impl Benches {
         let is_witness = |&id: &Id| !heard[&id].is_slow && 2 * late(id).count() < heard.len();
         let (witnesses, others): (Vec<Id>, Vec<Id>) = heard.keys().copied().partition(is_witness);
         // A bench of either end would begin the snapshot again, on another link that it would fill.
-        let copies_from = |recruit: Id, leader: Id| heard[&recruit].copying_from.contains(&leader);
+        // Only the accuser's word counts, since a gateway whose workers are stuck repeats its last report.
         let links = witnesses.iter().flat_map(|&id| late(id).map(move |&peer| (id, peer)));
-        let links = links.filter(|&(id, peer)| !copies_from(id, peer) && !copies_from(peer, id));
+        let links = links.filter(|&(id, peer)| !heard[&id].copying_from.contains(&peer));
         self.accusations = links.map(|link| (link, *self.accusations.get(&link).unwrap_or(&now))).collect();
         self.benches.retain(|_, bench| now < bench.blamed_at + bench.lasts + BENCH_MAX);
 

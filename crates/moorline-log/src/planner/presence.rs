@@ -84,7 +84,7 @@ impl Presence {
         };
         let stop = match () {
             () if heard.is_empty() || heard.iter().any(|it| finished_at(it).is_none()) => Stop::No,
-            () if silent.is_empty() || silent.iter().any(|it| counts(it)) => Stop::Finished,
+            () if silent.is_empty() || silent.iter().copied().any(counts) => Stop::Finished,
             () => Stop::BesideSilent,
         };
         Census { size: plan.members.values().filter(|it| counts(it)).count(), stop }
