@@ -73,20 +73,21 @@ impl Presence {
     }
 
     pub fn census(&self, plan: &Plan) -> Census {
-        let (heard, silent): (Vec<_>, Vec<_>) = plan.members.values().partition(|it| self.state_of(it) == State::Up);
+        let (heard, silent): (Vec<&Member>, Vec<&Member>) =
+            plan.members.values().partition(|it| self.state_of(it) == State::Up);
         let gone = BTreeSet::from_iter(silent.iter().filter(|it| self.silence(it) >= GONE_AFTER).map(|it| it.id));
         let finished_at = |member: &Member| self.members[&member.id].finished_at;
         let all_heard_within = heard.iter().map(|it| self.silence(it)).max().unwrap_or(0);
-        let counts = |member: &Member| match finished_at(member) {
+        let counts = |member: &&Member| match finished_at(member) {
             _ if gone.contains(&member.id) => false,
             Some(at) => self.now - at < all_heard_within && plan.rows.iter().any(|row| row.copies.contains(&member.id)),
             None => true,
         };
         let stop = match () {
             () if heard.is_empty() || heard.iter().any(|it| finished_at(it).is_none()) => Stop::No,
-            () if silent.is_empty() || silent.iter().copied().any(counts) => Stop::Finished,
+            () if silent.is_empty() || silent.iter().any(counts) => Stop::Finished,
             () => Stop::BesideSilent,
         };
-        Census { size: plan.members.values().filter(|it| counts(it)).count(), stop }
+        Census { size: plan.members.values().filter(counts).count(), stop }
     }
 }
