@@ -62,7 +62,7 @@ pub use links::LinkError;
 pub use node::{Node, Part, RestoreError};
 pub use plan::{Change, End, Id, Member, Plan, Report, Row, State};
 pub use planner::{Planner, Sighting};
-pub use room::{Effects, Kept, Millis, Rations, Room, RoomId, Source, Step, Sweep};
+pub use room::{Effects, Fraction, Kept, Millis, Rations, Room, RoomId, Source, Step, Sweep};
 pub use upkeep::{Budget, Memory};
 
 /// Microseconds on the caller's clock, which never runs backwards.

@@ -7,6 +7,20 @@ use std::ops::Range;
 /// Milliseconds on a log's own clock, which its leaders stamp on entries. It never runs backwards.
 pub type Millis = u64;
 
+/// A part of a whole, in 65,535ths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fraction(pub u16);
+
+impl Fraction {
+    /// The whole.
+    pub const ALL: Self = Self(u16::MAX);
+
+    /// That part of `time`, which is under 2^48.
+    pub fn of(self, time: Millis) -> Millis {
+        time * u64::from(self.0) / u64::from(Self::ALL.0)
+    }
+}
+
 /// What memory allows each room. Each falls while its own budget is passed, so the longest histories yield first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rations {
@@ -16,11 +30,14 @@ pub struct Rations {
     pub recent_len: usize,
     /// The age of history that somebody is known to need.
     pub owed: Millis,
+    /// How much of its time a seat is kept whose member is not present. Only a leader's counts, since copies must agree on seats.
+    pub seat_time: Fraction,
 }
 
 impl Rations {
     /// Memory sets no limit.
-    pub const AMPLE: Self = Self { old_len: usize::MAX, recent_len: usize::MAX, owed: Millis::MAX };
+    pub const AMPLE: Self =
+        Self { old_len: usize::MAX, recent_len: usize::MAX, owed: Millis::MAX, seat_time: Fraction::ALL };
 
     /// A feed or a held history this short is kept past its age, since that costs little and saves its members a reset.
     /// But many such can fill the budget. So once memory allows under 2 s, this falls too.
@@ -51,6 +68,8 @@ pub struct Kept {
     pub recent_len: usize,
     /// History that somebody is known to need.
     pub owed: usize,
+    /// Seats whose members are not present, and the room itself if it has no others.
+    pub vacant: usize,
 }
 
 /// The two kinds have separate names, so that a raw group's bytes never reach a room of players.

@@ -49,6 +49,8 @@ pub(crate) struct Shard<R> {
     unswept: usize,
     /// What the rooms that have been looked after in it owe.
     history_owed: usize,
+    /// The bytes of vacant seats, in the last whole sweep and in this one.
+    vacant: [usize; 2],
     stalls: Stalls,
     /// As of its last `tidy`.
     pub memory: Memory,
@@ -65,6 +67,7 @@ impl<R: Room> Shard<R> {
             held,
             unswept: 0,
             history_owed: 0,
+            vacant: [0; 2],
             stalls: Stalls::default(),
             memory: Memory::default(),
             in_floor: 0,
@@ -222,6 +225,10 @@ impl<R: Room> Shard<R> {
     /// Does what can wait for a second, and says whether any of it is left. A turn must follow.
     pub fn tidy(&mut self, patience: Micros, cx: &mut Context<R>) -> bool {
         self.tap.tell_cursor(&self.row, cx);
+        if self.unswept == 0 {
+            cx.upkeep.note_vacant(self.vacant[0], self.vacant[1]);
+            self.vacant = [self.vacant[1], 0];
+        }
         let (mut is_busy, mut owed) = (false, 0);
         if let Some((copy, role)) = self.held.as_deref_mut() {
             if let Role::Leader(leader) = role {
@@ -259,6 +266,7 @@ impl<R: Room> Shard<R> {
         copy.machine.sweep(places, |id, room| {
             let kept = room.trim(&sweep, &cx.space.settings);
             self.history_owed += kept.owed;
+            self.vacant[1] += kept.vacant;
             cx.upkeep.note_kept(kept);
             if leader.is_some() {
                 let mut command = Vec::new();

@@ -1,6 +1,6 @@
 //! When a node looks after each shard, and how much history its memory allows.
 
-use crate::{Kept, Micros, Millis, Rations};
+use crate::{Fraction, Kept, Micros, Millis, Rations};
 use std::ops::Range;
 
 /// How often links are pinged and memory is checked, while there is traffic.
@@ -34,10 +34,10 @@ pub struct Memory {
     pub owed: usize,
 }
 
-/// The bytes past which a node drops the oldest of each thing. Seats and unanswered commands are never dropped.
+/// The bytes past which a node drops the oldest of each thing. Present seats and unanswered commands are never dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
-    /// History that is no longer recent, by [`Memory::all`].
+    /// History that is no longer recent, by [`Memory::all`]. Seats whose members are not present may take a quarter of it.
     pub old: usize,
     /// Any history that is not owed, by the same.
     pub recent: usize,
@@ -100,6 +100,22 @@ impl LenRation {
     }
 }
 
+/// For how long vacant seats are kept. A change shows only after a sweep, a commit and another sweep.
+struct SeatRation {
+    time: Fraction,
+    held: usize,
+}
+
+impl SeatRation {
+    fn review(&mut self, budget: usize) {
+        let Fraction(time) = self.time;
+        self.time = Fraction(match self.held > budget {
+            true => (f64::from(time) * (budget as f64 / self.held as f64).clamp(0.25, 0.9)) as u16,
+            false => time.saturating_add(time / 32 + 16),
+        });
+    }
+}
+
 /// The latest times in which a shard has committed nothing, on its log's clock.
 #[derive(Default)]
 pub(crate) struct Stalls {
@@ -132,13 +148,15 @@ pub(crate) struct Upkeep {
     old: LenRation,
     recent: LenRation,
     owed: AgeRation,
+    seats: SeatRation,
 }
 
 impl Upkeep {
     pub fn new() -> Self {
         let (budget, old, recent) = (Budget::of(usize::MAX), LenRation::AMPLE, LenRation::AMPLE);
         let owed = AgeRation { age_max: AGE_MAX, is_short: false };
-        Self { turns: 0, ticks: 0, busy_until: 0, awake_until: 0, deadline: None, budget, old, recent, owed }
+        let seats = SeatRation { time: Fraction::ALL, held: 0 };
+        Self { turns: 0, ticks: 0, busy_until: 0, awake_until: 0, deadline: None, budget, old, recent, owed, seats }
     }
 
     /// Whether a tick has passed, and the places of the shards that are due, to be taken modulo their count.
@@ -152,6 +170,7 @@ impl Upkeep {
         }
         if last_tick * TICK / CYCLE < now / CYCLE {
             [&mut self.old, &mut self.recent].into_iter().for_each(LenRation::begin_cycle);
+            self.seats.review(self.budget.old / 4);
         }
         let is_short = self.is_falling() || self.recent.is_short || self.owed.is_short;
         let (count, hurries) = (shards as u64, is_short && passed > 0);
@@ -163,12 +182,17 @@ impl Upkeep {
     pub fn rations(&self) -> Rations {
         let recent_len = self.recent.len_max;
         let old_len = self.old.len_max.max(OLD_LEN_MIN).min(recent_len / RECENT_PER_OLD);
-        Rations { old_len, recent_len, owed: self.owed.limit() }
+        Rations { old_len, recent_len, owed: self.owed.limit(), seat_time: self.seats.time }
     }
 
     pub fn note_kept(&mut self, kept: Kept) {
         self.old.note(kept.old_len);
         self.recent.note(kept.recent_len);
+    }
+
+    /// A shard's sweep has found `new` bytes of vacant seats, where its last found `last`.
+    pub fn note_vacant(&mut self, last: usize, new: usize) {
+        self.seats.held = self.seats.held - last + new;
     }
 
     fn is_falling(&self) -> bool {

@@ -9,8 +9,8 @@ use serde_bytes::Bytes;
 /// So that the middle of a link is never taken for its beginning.
 pub(crate) const MAGIC: [u8; 7] = *b"moorlog";
 
-/// Of everything in this file, and of snapshots.
-pub(crate) const VERSION: u8 = 1;
+/// Of everything in this file, of snapshots, and of the ledger's commands and rules. Copies that differ in those would diverge.
+pub(crate) const VERSION: u8 = 2;
 
 /// No offset, count or time gets this far, so sums of them cannot overflow. Greater ones are malformed.
 pub(crate) const NUMBER_MAX: u64 = 1 << 62;

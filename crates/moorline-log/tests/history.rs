@@ -134,6 +134,22 @@ fn loud_rooms_yield_first_so_quiet_ones_keep_two_minutes() {
     }
 }
 
+/// Seats must be the same in every copy, so the leader's memory decides.
+#[test]
+fn rooms_that_players_have_left_stay_within_the_budget() {
+    let (mut cluster, budget) = (Cluster::new(3, HistoryLimits::default()), 2 << 20);
+    cluster.nodes.iter_mut().for_each(|node| node.set_budget(Budget::of(budget)));
+    cluster.run(60, ALL, |cluster| {
+        for _ in 0..10 {
+            let (room, gateway) = (cluster.attempt, cluster.attempt as usize % 3);
+            let (turn, _) = cluster.enter(gateway, room, "ada");
+            cluster.submit(gateway, room, Command::Leave(turn));
+        }
+        let held = cluster.nodes.iter().map(|node| node.memory().all).max();
+        assert!(held < Some(budget), "{held:?} bytes are held after {} rooms", cluster.attempt);
+    });
+}
+
 #[test]
 fn history_does_not_age_while_its_shard_stands_still() {
     // The leader waits for a follower, or is paused itself.

@@ -539,7 +539,7 @@ fn another_version_or_part_is_a_clear_error_and_a_reset_mends_the_link() {
     let mut cluster = Cluster::new(2, 1, &[0]);
     cluster.submit(1, 1, Act::Join);
     for (place, byte, error) in
-        [(7, 2, LinkError::Version(2)), (8, 5, LinkError::Shard(5)), (9, 99, LinkError::Malformed)]
+        [(7, 1, LinkError::Version(1)), (8, 5, LinkError::Shard(5)), (9, 99, LinkError::Malformed)]
     {
         let mut bytes = cluster.take(1, 0);
         bytes[place] = byte;

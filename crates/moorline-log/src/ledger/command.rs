@@ -1,7 +1,7 @@
 //! What a gateway asks of a room. Each command is the payload of one entry of the shard's log.
 
 use super::Lag;
-use crate::Source;
+use crate::{Fraction, Source};
 use serde::{Deserialize, Serialize};
 
 /// A gateway's own number for one member's stay with it. No phone sees it, and only a seat's latest turn may publish.
@@ -37,11 +37,12 @@ pub struct Join<'a> {
     pub member: &'a [u8],
     /// Tells a player's devices, and runs of its app, apart. A raw member keeps its own when it moves.
     pub instance: u64,
-    /// Grows with each of the instance's joins, so that a late one cannot fence a newer one.
+    /// Grows with each of the instance's joins, so that a late one cannot fence a newer one. Its upper 32 bits tell the calls
+    /// of the member's `join` apart, and are 0 if the member does not count them.
     pub attempt: u64,
-    /// Asks for a new seat, in place of any that the member has.
+    /// It has had no welcome. Unless this call has a seat, it asks for one in place of any that the member has.
     pub is_first: bool,
-    /// The seat that an [`End::Contested`](super::End::Contested) has named, if the member asked again after that. Else 0.
+    /// The number that an [`End::Contested`](super::End::Contested) has named, if the member asked again after that. Else 0.
     pub replaces: u64,
     /// Where to hear from.
     pub start: Start,
@@ -51,6 +52,18 @@ pub struct Join<'a> {
     pub is_announced: bool,
     /// How long it stays present with no turn.
     pub grace_ms: u32,
+}
+
+/// Names a seat by its latest [`Join`], where no turn can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stay<'a> {
+    /// As in that join.
+    #[serde(with = "serde_bytes")]
+    pub member: &'a [u8],
+    /// The same.
+    pub instance: u64,
+    /// The same.
+    pub attempt: u64,
 }
 
 /// The payload of a log entry.
@@ -83,7 +96,7 @@ pub enum Command<'a> {
     Detach(Turn),
     /// Ends the turn's seat.
     Leave(Turn),
-    /// Ends that member's seat, wherever it is.
+    /// Ends that member's seat, wherever it is, and contests each join that was admitted before.
     Kick(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Ends every seat. The room can be joined again.
     Close,
@@ -98,6 +111,16 @@ pub enum Command<'a> {
     Hold(u64),
     /// How far behind this gateway's members are. It must be repeated within a second.
     Lag(Lag),
+    /// A join that the application has denied. It ends that call's seat, and a resume is welcomed to learn its messages' fates.
+    Deny(#[serde(borrow)] Join<'a>),
+    /// Gives a seat that is present to this turn, with no welcome, so that it stays present until its member joins again.
+    /// Otherwise the turn is fenced.
+    Keep(Turn, #[serde(borrow)] Stay<'a>),
+    /// The member has acknowledged its seat's end, which so need not be kept for long.
+    Told(#[serde(borrow)] Stay<'a>),
+    /// A `Tick` that also forgets the vacant seats that have had this share of their time. The leader sends it while
+    /// memory is short.
+    Forget(Fraction),
 }
 
 impl<'a> Command<'a> {

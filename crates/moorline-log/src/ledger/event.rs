@@ -16,9 +16,11 @@ pub enum End {
     Replaced,
     /// The seat goes on without this turn: a later join has it, or may have it.
     Fenced,
-    /// A first join has found the seat with this number in another instance's hands. It may have waited at a gateway
-    /// since before that seat began, so it gets the seat only if its member is still there to ask again.
+    /// A first join has found a kick, or its seat in another instance's hands. It may have been admitted before that, and
+    /// have waited at a gateway. So it gets the seat only if its member is still there to ask again, with this number.
     Contested(u64),
+    /// The list of those present has no room for its name.
+    Full,
 }
 
 /// What takes a position in a room.
@@ -32,7 +34,7 @@ pub enum Entry<'a> {
     Stale,
     /// That member has become present.
     Joined(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// That member is no longer present.
+    /// That member is no longer present. With no name, a device has replaced another, and nobody is to be told.
     Left(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
@@ -41,7 +43,7 @@ pub enum Entry<'a> {
 pub struct Welcome<'a> {
     /// The join's.
     pub turn: Turn,
-    /// Counts the seats of the room's log, from 1.
+    /// No other seat of the room's log has this number.
     pub seat: u64,
     /// This join made the seat.
     pub is_new: bool,
@@ -49,11 +51,14 @@ pub struct Welcome<'a> {
     pub count: u64,
     /// The number of the last that was refused, or 0.
     pub last_refused: u64,
+    /// The time since the member's last message, under any seat, or `u32::MAX` if this copy knows of none.
+    pub idle_ms: u32,
     /// Where `replay` begins.
     pub start: Position,
     /// The room could not begin where it was asked to, so `replay` has none of the seat's messages, and is mostly empty.
     pub has_gap: bool,
-    /// Who was present at `start`. It is empty unless the join is a first one, or has a gap.
+    /// Who was present at `start`. It is empty unless the join is a first one or has a gap, and if the history no longer
+    /// reaches back to the end of an ended seat.
     #[serde(borrow)]
     pub present: Vec<&'a serde_bytes::Bytes>,
     /// The entries from `start` to this join.

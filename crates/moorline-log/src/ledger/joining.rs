@@ -1,113 +1,158 @@
+//! Who gets a seat. **One call of a member's `join` has one seat,** however often it is repeated.
+//!
 //! A join fences the seat's earlier turn, counts its messages and reads the history, all at one position.
 
+use super::history::{Kind, Record};
 use super::rules::Context;
-use super::seats::{Monologue, Seat, State};
-use super::{End, Entry, Event, Join, Ledger, Position, Replay, Start, Welcome};
-use crate::{Millis, Source};
-use serde_bytes::Bytes;
-use std::collections::BTreeSet;
+use super::seats::{CLOSE_MARK, Claim, Seat, State};
+use super::{End, Entry, Event, Join, Ledger, PRESENT_LEN_MAX, Start, Turn};
+use crate::Source;
 
-/// Every copy builds each replay, so a member may have only the longest history in this time, after two at once. Past that it
-/// gets gaps, which also ends the loop of one that reads too slowly ever to catch up.
-const REPLAY_TIME: Millis = 10_000;
+/// What a join gets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Grant {
+    /// The seat that its call of `join` has had before, whether that has ended or not.
+    Same,
+    New,
+}
 
 impl Ledger {
-    pub(super) fn join(&mut self, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {
+    pub(super) fn join(&mut self, source: Source, join: &Join<'_>, is_denied: bool, cx: &mut Context<'_>) {
         let (found, in_use) = (self.seats.of_member(join.member), self.seats.of_turn(source, join.turn));
         let held = found.map(|at| &self.seats.all()[at]);
-        let is_same = held.is_some_and(|seat| seat.instance == join.instance);
-        let refusal = match held {
-            _ if in_use.is_some() && in_use != found => Some(End::Fenced),
-            Some(seat) if is_same && join.attempt <= seat.attempt => Some(End::Fenced),
-            // Or two devices would take the seat from each other for ever, and one that was away would miss a kick.
-            Some(_) if !is_same && !join.is_first => Some(End::Replaced),
-            Some(seat) if !is_same && seat.number != join.replaces && !matches!(seat.state, State::Ended { .. }) => {
-                Some(End::Contested(seat.number))
-            }
-            _ => None,
+        let is_listed = held.is_some_and(Seat::is_listed);
+        let is_full = join.is_announced && !is_listed && self.present.names_len() + join.member.len() > PRESENT_LEN_MAX;
+        let grant = match self.judge(held, join) {
+            _ if in_use.is_some() && in_use != found => Err(End::Fenced),
+            Ok(Grant::New) | Err(End::Contested(_)) if is_denied => Err(End::Kicked),
+            Ok(Grant::New) if is_full => Err(End::Full),
+            grant => grant,
         };
-        if let Some(end) = refusal {
-            // A turn that is told of its end must be over.
-            in_use.into_iter().for_each(|at| self.detach(at, cx));
-            return cx.end((source, join.turn), end);
-        }
+        let grant = match grant {
+            Ok(grant) => grant,
+            Err(end) => {
+                // A turn that is told of its end must be over.
+                in_use.into_iter().for_each(|at| self.detach(at, cx));
+                return cx.end((source, join.turn), end);
+            }
+        };
 
         if self.is_group && matches!(join.start, Start::After(_)) {
             self.holds.note_join(join.instance, source, cx.now);
         }
-        let is_new = join.is_first || !is_same;
         let at = found.unwrap_or_else(|| self.seats.add(Seat::vacant(join.member)));
         self.seats.get_mut(at).attempt = join.attempt;
-        if is_new || !matches!(self.seats.all()[at].state, State::Ended { .. }) {
-            self.attach(at, source, join, if is_same { End::Fenced } else { End::Replaced }, cx);
+        let mut end = self.seats.all()[at].state.end().filter(|_| grant == Grant::Same);
+        match grant {
+            Grant::New => self.seat_anew(at, source, join, cx),
+            Grant::Same if end.is_some() => {}
+            Grant::Same if is_denied => {
+                self.dismiss([at], End::Kicked, cx);
+                end = Some(End::Kicked);
+            }
+            Grant::Same => {
+                self.fence(at, (source, join.turn), End::Fenced, cx);
+                match is_full {
+                    true => end = Some(End::Full),
+                    false => self.attach(at, source, join, cx),
+                }
+            }
         }
-        if is_new {
-            self.last_seat += 1;
-            let seat = self.seats.get_mut(at);
-            (seat.instance, seat.number, seat.since) = (join.instance, self.last_seat, self.history.head());
-            (seat.count, seat.last_refused, seat.monologue) = Default::default();
+        match end {
+            // It has sent no message, and is not to hear any.
+            Some(end) if is_denied && join.is_first => cx.end((source, join.turn), end),
+            _ => self.welcome(at, (source, join), grant == Grant::New, end, cx),
         }
-        let replay_len = self.welcome(&self.seats.all()[at], source, join, is_new, cx);
-        let paid_at = &mut self.seats.get_mut(at).replays_paid_at;
-        *paid_at = cx.now.max(*paid_at) + replay_len as u64 * REPLAY_TIME / cx.history_len_max.max(1) as u64;
     }
 
-    /// Gives the seat's turn to `join`, and ends the turn before with `end`.
-    fn attach(&mut self, at: usize, source: Source, join: &Join<'_>, end: End, cx: &mut Context<'_>) {
-        let was = self.seats.all()[at].state;
-        was.turn().filter(|&turn| turn != (source, join.turn)).into_iter().for_each(|turn| cx.end(turn, end));
-        let was_shown = was.is_present() && self.seats.all()[at].is_announced;
-        if was_shown && !join.is_announced {
+    fn judge(&self, held: Option<&Seat>, join: &Join<'_>) -> Result<Grant, End> {
+        let Some(seat) = held else {
+            // A seat from after the close would have outlasted its mark.
+            let was_closed = !join.is_first && self.seats.of_member(CLOSE_MARK).is_some();
+            return if was_closed { Err(End::Closed) } else { Ok(Grant::New) };
+        };
+        let (is_own, end) = (seat.instance == join.instance, seat.state.end());
+        let is_same_call = match join.attempt >> 32 {
+            // An unused seat is more likely that of a lost welcome than one which its member has given up in silence.
+            0 => !join.is_first || end.is_none() && seat.count == 0,
+            call => call == seat.attempt >> 32,
+        };
+        match end {
+            _ if is_own && join.attempt <= seat.attempt => Err(End::Fenced),
+            _ if is_own && is_same_call => Ok(Grant::Same),
+            _ if join.is_first => {
+                let is_contested = end.map_or(!is_own, |end| end == End::Kicked) && seat.contest() != join.replaces;
+                if is_contested { Err(End::Contested(seat.contest())) } else { Ok(Grant::New) }
+            }
+            Some(end @ (End::Kicked | End::Closed)) => Err(end),
+            // Or two devices would take the seat from each other for ever.
+            _ if !is_own && !seat.yields_to(join.start) => Err(End::Replaced),
+            _ => Ok(Grant::New),
+        }
+    }
+
+    fn seat_anew(&mut self, at: usize, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {
+        if !self.has_members() {
+            self.past_since = self.history.head();
+        }
+        let seat = &self.seats.all()[at];
+        let replaces = seat.state.end().is_none() && seat.instance != join.instance;
+        self.fence(at, (source, join.turn), if replaces { End::Replaced } else { End::Fenced }, cx);
+        if replaces {
+            // The replaced device never hears this, so its position is the earlier one, which outlasts the log.
+            let index = self.history.push(cx.now, Record::new(Kind::Left, &[]), cx.history_len_max);
+            cx.tell(self.seats.readers(), &Event::Entry { index, author: None, entry: Entry::Left(&[]) });
+        }
+        self.attach(at, source, join, cx);
+        self.last_seat += 1;
+        let seat = self.seats.get_mut(at);
+        (seat.instance, seat.number, seat.since) = (join.instance, self.last_seat, self.history.head());
+        (seat.count, seat.last_refused, seat.monologue) = Default::default();
+        seat.claim = match join.start {
+            Start::After(position) if !join.is_first => Claim::Resumed(position),
+            _ => Claim::Joined,
+        };
+    }
+
+    /// Ends the seat's turn, if it has one. `next` is not told, since that number goes on.
+    fn fence(&mut self, at: usize, next: (Source, Turn), end: End, cx: &mut Context<'_>) {
+        let Some(turn) = self.seats.all()[at].state.turn() else { return };
+        self.detach(at, cx);
+        if turn != next {
+            cx.end(turn, end);
+        }
+    }
+
+    /// Gives the seat's turn to `join`.
+    fn attach(&mut self, at: usize, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {
+        let was_listed = self.seats.all()[at].is_listed();
+        if was_listed && !join.is_announced {
             self.announce(at, false, cx);
         }
         let seat = self.seats.get_mut(at);
-        (seat.grace_ms, seat.is_announced, seat.away_since) = (join.grace_ms, join.is_announced, None);
-        if !was_shown {
+        (seat.grace_ms, seat.is_announced) = (join.grace_ms, join.is_announced);
+        (seat.away_since, seat.is_kept) = (None, false);
+        if !was_listed {
             self.announce(at, true, cx);
         }
         self.seats.set_state(at, State::Attached(source, join.turn));
     }
 
-    /// Returns the length of its replay.
-    fn welcome(&self, seat: &Seat, source: Source, join: &Join<'_>, is_new: bool, cx: &mut Context<'_>) -> usize {
-        let (end, last) = match seat.state {
-            State::Ended { end, index, .. } => (Some(end), index),
-            _ => (None, self.history.head()),
-        };
-        let oldest = self.history.oldest().max(if join.sees_past { 0 } else { seat.since });
-        let asked = match join.start {
-            Start::Seat => Some(seat.since),
-            Start::After(position) => (position.log == self.log).then_some(position.index),
-            Start::Oldest => Some(oldest.min(last)),
-        };
-        let may_replay = seat.replays_paid_at < cx.now + 2 * REPLAY_TIME;
-        let is_kept = |&index: &u64| index == last || may_replay && (oldest..last).contains(&index);
-        let found = asked.filter(is_kept);
-        // A member that skips only its own messages has missed nothing.
-        let Monologue { after, last: own_last } = seat.monologue;
-        let past_own = asked.filter(|index| (after..own_last).contains(index)).and(Some(own_last)).filter(is_kept);
-        let (start, has_gap) = (Position { log: self.log, index: found.or(past_own).unwrap_or(last) }, found.is_none());
-        let mut packed = Vec::new();
-        let replay = Replay::new(self.history.copy(start.index, last, &mut packed), &packed, cx.now, seat.number);
-        let lists_present = (join.is_first || has_gap) && end.is_none();
-        let present = if lists_present { self.present_before(replay) } else { Vec::new() };
-        let (turn, &Seat { number: seat, count, last_refused, .. }) = (join.turn, seat);
-        let welcome = Welcome { turn, seat, is_new, count, last_refused, start, has_gap, present, replay, end };
-        cx.tell([source], &Event::Welcome(welcome));
-        packed.len()
+    /// The seat that `stay` names, unless a later join has it.
+    pub(super) fn seat_of(&self, stay: &super::Stay<'_>) -> Option<usize> {
+        let is_latest = |seat: &Seat| (seat.instance, seat.attempt) == (stay.instance, stay.attempt);
+        self.seats.of_member(stay.member).filter(|&at| is_latest(&self.seats.all()[at]))
     }
 
-    /// Who was present before `replay`, which reaches the head.
-    fn present_before<'a>(&'a self, replay: Replay<'a>) -> Vec<&'a Bytes> {
-        let mut present = BTreeSet::from_iter(self.present.iter().map(|member| &member[..]));
-        let changes = replay.filter_map(|replayed| match replayed.entry {
-            Entry::Joined(member) => Some((member, false)),
-            Entry::Left(member) => Some((member, true)),
-            _ => None,
-        });
-        for (member, was_present) in Vec::from_iter(changes).into_iter().rev() {
-            _ = if was_present { present.insert(member) } else { present.remove(member) };
-        }
-        present.into_iter().map(Bytes::new).collect()
+    pub(super) fn keep(&mut self, found: Option<usize>, turn: (Source, Turn), cx: &mut Context<'_>) {
+        let in_use = self.seats.of_turn(turn.0, turn.1);
+        let may_keep = |&at: &usize| self.seats.all()[at].state.is_present() && in_use.is_none_or(|it| it == at);
+        let Some(at) = found.filter(may_keep) else {
+            in_use.into_iter().for_each(|at| self.detach(at, cx));
+            return cx.end(turn, End::Fenced);
+        };
+        self.fence(at, turn, End::Fenced, cx);
+        self.seats.set_state(at, State::Attached(turn.0, turn.1));
+        (self.seats.get_mut(at).is_kept, self.seats.may_have_away) = (true, true);
     }
 }

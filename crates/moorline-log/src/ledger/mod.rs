@@ -10,38 +10,45 @@
 //! publisher go on early, and changes nothing else.
 
 mod command;
+mod endings;
 mod event;
 mod history;
 mod holds;
 mod joining;
 mod lags;
+mod present;
 mod retention;
 mod rules;
 mod saved;
 mod seats;
 #[cfg(test)]
 mod tests;
+mod welcome;
 
-pub use command::{Command, Join, Position, Start, Turn};
+pub use command::{Command, Join, Position, Start, Stay, Turn};
 pub use event::{End, Entry, Event, Events, Welcome};
 pub use history::{HistoryLimits, Replay, Replayed};
 pub use lags::Lag;
 pub use saved::Histories;
 
 use crate::wire::put as encode;
-use crate::{Effects, Kept, Millis, Room, RoomId, Step, Sweep, mix};
+use crate::{Effects, Fraction, Kept, Millis, Room, RoomId, Step, Sweep, mix};
 use history::History;
 use holds::Holds;
 use lags::Lags;
+use present::Present;
 use rules::Context;
-use seats::{Name, Seats};
+use seats::Seats;
 use std::cell::Cell;
-use std::collections::BTreeSet;
 
 /// How long a player's seat is kept once it is not present. After that its undecided messages stay unknown.
 pub const PLAYER_SEAT_TIME: Millis = 600_000;
 /// The same in a raw group, where it only keeps the room and its history for a member that is moving.
 pub const GROUP_SEAT_TIME: Millis = 10_000;
+/// How long a kick or a close is kept for a player that has not acknowledged it, as when its app sleeps.
+pub const VERDICT_TIME: Millis = 24 * 3_600_000;
+/// The most that the names of those present may take together, so that a welcome fits in 1 MiB.
+pub const PRESENT_LEN_MAX: usize = (1 << 20) - 40;
 
 /// How long a gateway may be silent before its players' turns end. They resume, so this only outlasts ordinary pauses.
 const PLAYER_PATIENCE: Millis = 10_000;
@@ -55,8 +62,9 @@ pub struct Ledger {
     is_group: bool,
     last_seat: u64,
     seats: Seats,
-    /// Those that the room has heard come, and not go. A join need not search a large room's seats for them.
-    present: BTreeSet<Name>,
+    present: Present,
+    /// Entries up to this index belong to members who had all ended before the next came, so no new seat hears them.
+    past_since: u64,
     history: History,
     lags: Lags,
     holds: Holds,
@@ -75,7 +83,8 @@ impl Room for Ledger {
             is_group,
             last_seat: 0,
             seats: Seats::default(),
-            present: BTreeSet::new(),
+            present: Present::default(),
+            past_since: 0,
             history: History::default(),
             lags: Lags::default(),
             holds: Holds::default(),
@@ -87,16 +96,19 @@ impl Room for Ledger {
         let cx = &mut Context { now: step.now, history_len_max: limits.len_max, effects };
         match (Command::decode(command), step.source) {
             (Some(Command::Gone(gone)), _) => self.detach_all(gone, cx),
-            (Some(Command::Tick), _) => self.expire(cx),
+            (Some(Command::Tick), _) => self.expire(Fraction::ALL, cx),
+            (Some(Command::Forget(share)), _) => self.expire(share, cx),
             (Some(command), Some(source)) => self.obey(source, command, cx),
             _ => {}
         }
     }
 
-    fn upkeep(&self, &Sweep { now, silence, .. }: &Sweep<'_>, command: &mut Vec<u8>) {
+    fn upkeep(&self, &Sweep { now, silence, rations, .. }: &Sweep<'_>, command: &mut Vec<u8>) {
         let patience = if self.is_group { GROUP_PATIENCE } else { PLAYER_PATIENCE };
         if let Some(gone) = self.seats.readers().find(|&reader| silence(reader) > patience) {
             Command::Gone(gone).encode(command);
+        } else if self.has_spent_seats(rations.seat_time, now) {
+            Command::Forget(rations.seat_time).encode(command);
         } else if self.seats.due() <= now {
             Command::Tick.encode(command);
         }
@@ -104,7 +116,9 @@ impl Room for Ledger {
 
     fn trim(&mut self, sweep: &Sweep<'_>, limits: &HistoryLimits) -> Kept {
         self.holds.forget_lapsed(sweep.now);
-        if self.holds.until().is_some() { self.trim_held(sweep, limits) } else { self.trim_unheld(sweep, limits) }
+        let is_held = self.holds.until().is_some();
+        let kept = if is_held { self.trim_held(sweep, limits) } else { self.trim_unheld(sweep, limits) };
+        Kept { vacant: self.vacant_len(), ..kept }
     }
 
     fn is_over(&self) -> bool {
@@ -112,8 +126,7 @@ impl Room for Ledger {
     }
 
     fn bytes_held(&self) -> usize {
-        let present = self.present.len() * 2 * size_of::<Name>();
-        self.seats.footprint() + present + self.holds.footprint() + self.history.footprint()
+        self.seats.footprint() + self.present.footprint() + self.holds.footprint() + self.history.footprint()
     }
 
     fn save(&self, out: &mut Vec<u8>) {

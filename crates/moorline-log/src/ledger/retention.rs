@@ -63,7 +63,16 @@ impl Ledger {
             is_unwanted || len > ration && !SPARED.covers(now.saturating_sub(last_at), len)
         });
         let (last_at, len) = self.history.first_to_drop();
-        Kept { old_len: old_lens(age_of(last_at)).map_or(0, |lens| len / lens), recent_len: len, owed: 0 }
+        Kept { old_len: old_lens(age_of(last_at)).map_or(0, |lens| len / lens), recent_len: len, ..Kept::default() }
+    }
+
+    /// What forgetting its vacant seats would free.
+    pub(super) fn vacant_len(&self) -> usize {
+        match self.seats.vacant() {
+            _ if self.is_group => 0,
+            all if all == self.seats.all().len() => size_of::<Self>() + self.seats.footprint(),
+            some => some * size_of::<Seat>(),
+        }
     }
 
     /// Since when a present player has been unable to ask for what it misses.
@@ -74,7 +83,7 @@ impl Ledger {
         }
         let note = |seat: &mut Seat| {
             let since = match seat.state {
-                State::Attached(source, _) if is_silent(source) => Some(now),
+                State::Attached(source, _) if seat.is_kept || is_silent(source) => Some(now),
                 State::InGrace { until } => Some(until.saturating_sub(seat.grace_ms.into())),
                 _ => None,
             };

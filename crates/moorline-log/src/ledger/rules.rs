@@ -1,8 +1,8 @@
-//! What each command does to a room, but for a join.
+//! What each command does to a room, but for those that begin and end seats.
 
 use super::history::{Kind, Record};
 use super::seats::{Monologue, State};
-use super::{Command, End, Entry, Event, GROUP_SEAT_TIME, Lag, Ledger, PLAYER_SEAT_TIME, Turn, encode};
+use super::{Command, End, Entry, Event, Lag, Ledger, Turn, encode};
 use crate::{Effects, Millis, Source};
 
 /// What a room is lent for one command.
@@ -31,22 +31,31 @@ impl Ledger {
                 self.say((source, turn), number, Record { lifetime_ms, ..Record::new(kind, message) }, cx);
             }
             Command::Refuse { turn, number } => self.say((source, turn), number, Record::new(Kind::Refused, &[]), cx),
+            Command::Post(_) if !self.has_members() => {}
             Command::Post(message) => self.publish(source, None, Record::new(Kind::Message, message), cx),
-            Command::Join(join) => self.join(source, &join, cx),
+            Command::Join(join) => self.join(source, &join, false, cx),
+            Command::Deny(join) => self.join(source, &join, true, cx),
             Command::Detach(turn) => self.seats.of_turn(source, turn).into_iter().for_each(|at| self.detach(at, cx)),
             Command::Leave(turn) => match self.seats.of_turn(source, turn) {
                 Some(at) => self.dismiss([at], End::Left, cx),
                 None => cx.end((source, turn), End::Fenced),
             },
-            Command::Kick(member) => self.dismiss(self.seats.of_member(member), End::Kicked, cx),
-            Command::Close => self.dismiss(0..self.seats.all().len(), End::Closed, cx),
+            Command::Kick(member) => self.kick(member, cx),
+            Command::Close => self.close(cx),
+            Command::Keep(turn, stay) => self.keep(self.seat_of(&stay), (source, turn), cx),
+            Command::Told(stay) => self.seat_of(&stay).into_iter().for_each(|at| self.note_told(at, cx.now)),
             Command::Hold(instance) => self.holds.note_hold(instance, source, cx.now),
             Command::Lag(lag) => self.note_lag(source, lag, cx),
-            Command::Mark | Command::Gone(_) | Command::Tick => {}
+            Command::Mark | Command::Gone(_) | Command::Tick | Command::Forget(_) => {}
         }
         if self.lags.holds_up(source) {
             cx.tell([source], &Event::Full);
         }
+    }
+
+    /// A room of players whose seats have all ended only waits to tell them so. A raw member may be between two seats.
+    pub(super) fn has_members(&self) -> bool {
+        self.is_group || self.seats.ended() < self.seats.all().len()
     }
 
     /// Who gets an item must follow from the log alone, so the others are asked whatever they have said.
@@ -70,7 +79,7 @@ impl Ledger {
             self.detach(at, cx);
             return cx.end((source, turn), End::Fenced);
         }
-        seat.count = number;
+        (seat.count, seat.said_at) = (number, Some(cx.now));
         if record.kind == Kind::Refused {
             seat.last_refused = number;
         }
@@ -95,7 +104,7 @@ impl Ledger {
         let seat = &self.seats.all()[at];
         if seat.is_announced {
             let member = &seat.member[..];
-            _ = if is_present { self.present.insert(member.into()) } else { self.present.remove(member) };
+            self.present.set(member, is_present);
             let (kind, entry) =
                 if is_present { (Kind::Joined, Entry::Joined(member)) } else { (Kind::Left, Entry::Left(member)) };
             let index = self.history.push(cx.now, Record::new(kind, member), cx.history_len_max);
@@ -118,34 +127,5 @@ impl Ledger {
             }
         }
         cx.effects.tell((!ends.is_empty()).then_some(gone), |out| out.extend_from_slice(&ends));
-    }
-
-    fn seat_deadline(&self, now: Millis) -> Millis {
-        now + if self.is_group { GROUP_SEAT_TIME } else { PLAYER_SEAT_TIME }
-    }
-
-    /// All end at one position, so that none of them hears the others leave.
-    fn dismiss(&mut self, seats: impl IntoIterator<Item = usize>, end: End, cx: &mut Context<'_>) {
-        let ended = State::Ended { end, index: self.history.head(), until: self.seat_deadline(cx.now) };
-        let mut were_present = Vec::new();
-        for at in seats {
-            if !matches!(self.seats.all()[at].state, State::Ended { .. }) {
-                let was = self.seats.set_state(at, ended);
-                was.turn().into_iter().for_each(|turn| cx.end(turn, end));
-                were_present.extend(was.is_present().then_some(at));
-            }
-        }
-        were_present.into_iter().for_each(|at| self.announce(at, false, cx));
-    }
-
-    /// Ends the graces that are due, and forgets old seats.
-    pub(super) fn expire(&mut self, cx: &mut Context<'_>) {
-        for at in 0..self.seats.all().len() {
-            if matches!(self.seats.all()[at].state, State::InGrace { until } if until <= cx.now) {
-                self.seats.set_state(at, State::Absent { until: self.seat_deadline(cx.now) });
-                self.announce(at, false, cx);
-            }
-        }
-        self.seats.forget_due(cx.now);
     }
 }

@@ -1,52 +1,85 @@
 //! A room as bytes, for a recruit or a successor: a version, `Saved` in postcard's format, and the packed history.
 //!
-//! Any change to `Saved`, `Seat` or a record of the history needs a new version.
+//! Any change to `Saved`, `Seat` or a record of the history needs a new version, which 0.3.0 could not take over from. So what
+//! came later is in an `Annex`. That is saved as the name of a last seat, which 0.3.0 forgets as one that has run out.
 
 use super::history::{History, Mark};
-use super::seats::Seat;
-use super::{Ledger, encode};
+use super::seats::{Claim, Seat};
+use super::{Ledger, Present, encode};
 use crate::Millis;
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
 use std::collections::HashMap;
 
 const VERSION: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
-struct Saved<'a> {
+struct Saved<S> {
     log: u64,
     is_group: bool,
     last_seat: u64,
-    seats: Cow<'a, [Seat]>,
+    seats: Vec<S>,
     due: Millis,
     held_until: Millis,
     history_start: Mark,
     head: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Annex {
+    due: Millis,
+    past_since: u64,
+    /// By the seats' places.
+    claims: Vec<(usize, Claim)>,
+}
+
+impl Annex {
+    /// No player's or game server's name begins with this.
+    const MARK: u8 = 0xff;
+
+    fn seat_for(ledger: &Ledger) -> Option<Seat> {
+        let claims = ledger.seats.all().iter().map(|seat| seat.claim).enumerate();
+        let claims = Vec::from_iter(claims.filter(|it| it.1 != Claim::default()));
+        (ledger.past_since > 0 || !claims.is_empty()).then(|| {
+            let mut name = vec![Self::MARK];
+            encode(&Self { due: ledger.seats.due(), past_since: ledger.past_since, claims }, &mut name);
+            Seat::vacant(&name)
+        })
+    }
+}
+
 pub(super) fn write(ledger: &Ledger, out: &mut Vec<u8>) {
-    let &Ledger { log, is_group, last_seat, ref seats, present: _, lags: _, ref history, ref holds, ref copied_ahead } =
-        ledger;
+    let &Ledger { log, is_group, last_seat, ref seats, ref history, ref holds, ref copied_ahead, .. } = ledger;
     let (from, head) = (history.oldest().max(copied_ahead.get()), history.head());
     let history_start = history.copy(from, from, out);
     out.push(VERSION);
-    let (seats, due, held_until) = (seats.all().into(), seats.due(), holds.until().unwrap_or(0));
+    let annex = Annex::seat_for(ledger);
+    let (due, held_until) = (if annex.is_some() { 0 } else { seats.due() }, holds.until().unwrap_or(0));
+    let seats = Vec::from_iter(seats.all().iter().chain(&annex));
     encode(&Saved { log, is_group, last_seat, seats, due, held_until, history_start, head }, out);
     history.copy(from, head, out);
 }
 
 pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
-    let (saved, packed) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
-    let Saved { log, is_group, last_seat, seats, due, held_until, history_start, head } = saved;
+    let (saved, packed) = postcard::take_from_bytes::<Saved<Seat>>(bytes.strip_prefix(&[VERSION])?).ok()?;
+    let Saved { log, is_group, last_seat, mut seats, due, held_until, history_start, head } = saved;
     let history = History::load(history_start, packed).filter(|history| history.head() == head)?;
-    let shown = seats.iter().filter(|seat| seat.is_announced && seat.state.is_present());
-    let present = shown.map(|seat| seat.member.clone()).collect();
+    let annex = seats.pop_if(|seat| seat.number == 0 && seat.state.until() == Some(0));
+    let Annex { due, past_since, claims } = match annex {
+        Some(seat) => postcard::from_bytes(seat.member.strip_prefix(&[Annex::MARK])?).ok()?,
+        None => Annex { due, past_since: 0, claims: Vec::new() },
+    };
+    for (at, claim) in claims {
+        seats.get_mut(at)?.claim = claim;
+    }
+    let mut present = Present::default();
+    seats.iter().filter(|seat| seat.is_listed()).for_each(|seat| present.set(&seat.member, true));
     Some(Ledger {
         log,
         is_group,
         last_seat,
-        seats: super::Seats::restore(seats.into_owned(), due),
+        seats: super::Seats::restore(seats, due),
         present,
+        past_since,
         history,
         lags: super::Lags::default(),
         holds: super::Holds::restore(held_until),

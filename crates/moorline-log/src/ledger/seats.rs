@@ -1,6 +1,6 @@
 //! A room's seats, found by member or by turn.
 
-use super::{End, Turn};
+use super::{End, Position, Start, Turn};
 use crate::{Millis, Source};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -10,6 +10,9 @@ use std::collections::HashMap;
 const UNINDEXED_MAX: usize = 16;
 
 pub(super) type Name = SmallVec<[u8; 16]>;
+
+/// The name of the ended seat that a `Close` leaves. No member has it.
+pub(super) const CLOSE_MARK: &[u8] = b"";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum State {
@@ -35,9 +38,25 @@ impl State {
         }
     }
 
+    pub fn end(self) -> Option<End> {
+        if let Self::Ended { end, .. } = self { Some(end) } else { None }
+    }
+
     pub fn turn(self) -> Option<(Source, Turn)> {
         if let Self::Attached(source, turn) = self { Some((source, turn)) } else { None }
     }
+}
+
+/// What another join must show to get a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Claim {
+    /// A first join made the seat, so every other instance's resume is of an older one.
+    #[default]
+    Joined,
+    /// A resume from there made it, since its seat was lost or forgotten. So was any device that had replaced it.
+    Resumed(Position),
+    /// Its member was kicked. Only a join that names this number was admitted after that.
+    Kicked(u64),
 }
 
 /// Its fields and their order are part of the saved form.
@@ -48,7 +67,7 @@ pub(super) struct Seat {
     pub state: State,
     pub instance: u64,
     pub attempt: u64,
-    /// Counts the room's seats, from 1.
+    /// Rises with the room's seats. It is 0 for a mark that no join has had.
     pub number: u64,
     /// The room's index when it began.
     pub since: u64,
@@ -56,12 +75,20 @@ pub(super) struct Seat {
     pub last_refused: u64,
     pub grace_ms: u32,
     pub is_announced: bool,
+    /// It is saved apart.
+    #[serde(skip)]
+    pub claim: Claim,
     /// When its member's replays so far are paid for. Like the history, it may differ between copies.
     #[serde(skip)]
     pub replays_paid_at: Millis,
     /// Since when it has been present and unable to ask, as far as this copy knows.
     #[serde(skip)]
     pub away_since: Option<Millis>,
+    /// A `Keep` gave it its turn, which hears nothing.
+    #[serde(skip)]
+    pub is_kept: bool,
+    #[serde(skip)]
+    pub said_at: Option<Millis>,
     #[serde(skip)]
     pub monologue: Monologue,
 }
@@ -75,9 +102,9 @@ pub(super) struct Monologue {
 }
 
 impl Seat {
-    /// For a join to fill in.
+    /// It has ended, and is due. A join or a kick fills it in.
     pub fn vacant(member: &[u8]) -> Self {
-        let (member, state) = (Name::from_slice(member), State::Absent { until: Millis::MAX });
+        let (member, state) = (Name::from_slice(member), State::Ended { end: End::Left, index: 0, until: 0 });
         let (instance, attempt, number, since, count, last_refused, grace_ms, is_announced) = Default::default();
         Self {
             member,
@@ -90,10 +117,27 @@ impl Seat {
             last_refused,
             grace_ms,
             is_announced,
+            claim: Claim::Joined,
             replays_paid_at: 0,
             away_since: None,
+            is_kept: false,
+            said_at: None,
             monologue: Monologue::default(),
         }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.is_announced && self.state.is_present()
+    }
+
+    /// What a first join must name to take its place.
+    pub fn contest(&self) -> u64 {
+        if let Claim::Kicked(contest) = self.claim { contest } else { self.number }
+    }
+
+    /// Whether a device that resumes from there had replaced this seat's, in a log that is gone.
+    pub fn yields_to(&self, start: Start) -> bool {
+        matches!((self.claim, start), (Claim::Resumed(own), Start::After(other)) if own.log == other.log && own.index < other.index)
     }
 
     fn spilled_len(&self) -> usize {
@@ -123,6 +167,9 @@ pub(super) struct Seats {
     due: Option<Millis>,
     index: Option<Box<Index>>,
     spilled_len: usize,
+    /// How many are not present, and how many of those have ended.
+    vacant: u32,
+    ended: u32,
     /// Otherwise none is in its grace or has an `away_since`, which spares a sweep the search.
     pub may_have_away: bool,
 }
@@ -130,7 +177,7 @@ pub(super) struct Seats {
 impl Seats {
     pub fn restore(all: Vec<Seat>, due: Millis) -> Self {
         let mut seats = Self { due: Some(due), may_have_away: true, ..Self::default() };
-        all.iter().filter_map(|seat| seat.state.turn()).for_each(|(source, _)| seats.count_turn(source, 1));
+        all.iter().for_each(|seat| seats.count(seat.state, 1));
         seats.all = all;
         seats.build_index();
         seats
@@ -142,6 +189,14 @@ impl Seats {
 
     pub fn due(&self) -> Millis {
         self.due.unwrap_or(Millis::MAX)
+    }
+
+    pub fn vacant(&self) -> usize {
+        self.vacant as usize
+    }
+
+    pub fn ended(&self) -> usize {
+        self.ended as usize
     }
 
     pub fn all(&self) -> &[Seat] {
@@ -177,14 +232,17 @@ impl Seats {
             was.turn().into_iter().for_each(|turn| _ = index.by_turn.remove(&turn));
             index.by_turn.extend(state.turn().map(|turn| (turn, at)));
         }
-        state.turn().into_iter().for_each(|(source, _)| self.count_turn(source, 1));
-        was.turn().into_iter().for_each(|(source, _)| self.count_turn(source, -1));
+        self.count(state, 1);
+        self.count(was, -1);
         self.may_have_away |= matches!(state, State::InGrace { .. });
         self.due = self.due.into_iter().chain(state.until()).min();
         was
     }
 
-    fn count_turn(&mut self, source: Source, change: i32) {
+    fn count(&mut self, state: State, change: i32) {
+        self.vacant = self.vacant.saturating_add_signed(if state.is_present() { 0 } else { change });
+        self.ended = self.ended.saturating_add_signed(if state.end().is_some() { change } else { 0 });
+        let Some((source, _)) = state.turn() else { return };
         match self.readers.binary_search_by_key(&source, |reader| reader.0) {
             Ok(at) => match self.readers[at].1.saturating_add_signed(change) {
                 0 => _ = self.readers.remove(at),
@@ -195,7 +253,7 @@ impl Seats {
     }
 
     pub fn add(&mut self, seat: Seat) -> usize {
-        debug_assert!(seat.state.turn().is_none(), "its gateway would not be counted");
+        self.count(seat.state, 1);
         let at = self.all.len();
         self.spilled_len += seat.spilled_len();
         self.index.iter_mut().for_each(|index| index.add(&seat, at));
@@ -207,9 +265,10 @@ impl Seats {
         at
     }
 
-    pub fn forget_due(&mut self, now: Millis) {
-        let len = self.all.len();
-        self.all.retain(|seat| seat.state.until().is_none_or(|until| until > now));
+    pub fn forget(&mut self, is_spent: impl Fn(&Seat) -> bool) {
+        let (len, mut all) = (self.all.len(), std::mem::take(&mut self.all));
+        all.extract_if(.., |seat| is_spent(seat)).for_each(|seat| self.count(seat.state, -1));
+        self.all = all;
         self.due = self.all.iter().filter_map(|seat| seat.state.until()).min();
         if self.all.len() < len {
             self.all.shrink_to_fit();

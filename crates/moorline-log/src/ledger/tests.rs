@@ -1,9 +1,11 @@
+mod seats;
+
 use super::holds::HOLD_TIME;
 use super::*;
 use crate::{Rations, Source};
 use std::collections::BTreeMap;
 
-const SPENT: Rations = Rations { old_len: 0, recent_len: 0, owed: 0 };
+const SPENT: Rations = Rations { old_len: 0, recent_len: 0, owed: 0, ..Rations::AMPLE };
 const A: Source = Source(1);
 const B: Source = Source(2);
 const GRACE: u32 = 30_000;
@@ -189,7 +191,7 @@ fn a_second_device_replaces_the_first_for_good() {
     assert_eq!(bench.take(B), ["Ended(8, Contested(1))"]);
     bench.run(B, Command::Join(Join { instance: 2, attempt: 2, replaces: 1, start: Start::Oldest, ..first(9, "ada") }));
     assert_eq!(bench.take(A), ["3 old by 1", "Ended(1, Replaced)"]);
-    assert_eq!(bench.take(B), ["welcome 9: seat 3 count 0 at 0 [+ada] [+bo] [old]"]);
+    assert_eq!(bench.take(B), ["4 -", "welcome 9: seat 3 count 0 at 0 [+ada] [+bo] [old] [-]"]);
     assert_eq!(bench.resume(A, 3, "ada", 3), ["Ended(3, Replaced)"]);
 }
 
@@ -198,14 +200,14 @@ fn the_late_joins_of_a_dead_session_leave_the_living_one_its_seat() {
     let mut bench = Bench::pair();
     bench.run(A, Command::Join(Join { instance: 3, replaces: 1, ..first(3, "ada") }));
     bench.run(A, Command::Detach(3));
-    bench.take(A);
+    bench.heard.clear();
     // The second had been told of the seat before the living session took it.
     for (turn, replaces) in [(4, 0), (5, 1)] {
         bench.run(B, Command::Join(Join { instance: 2, replaces, ..first(turn, "ada") }));
         assert_eq!(bench.take(B), [format!("Ended({turn}, Contested(3))")]);
     }
-    bench.run(A, Command::Join(Join { instance: 3, ..bench.again(6, "ada", 2) }));
-    assert_eq!(bench.take(A), ["welcome 6: seat 3 count 0 at 2"]);
+    bench.run(A, Command::Join(Join { instance: 3, ..bench.again(6, "ada", 3) }));
+    assert_eq!(bench.take(A), ["welcome 6: seat 3 count 0 at 3"]);
 }
 
 #[test]
@@ -242,7 +244,7 @@ fn a_player_that_is_kicked_while_away_learns_its_fates_and_hears_nothing_later()
     assert_eq!(bench.take(A), ["3 rude by 1", "Ended(1, Kicked)", "Ended(1, Fenced)"]);
     assert_eq!(bench.take(B), ["3 rude", "4 -ada", "5 secret by 2"]);
     assert_eq!(bench.resume(A, 3, "ada", 2), ["welcome 3: seat 1 count 1 at 2 [rude own] Kicked"]);
-    assert_eq!(bench.resume(A, 4, "ada", 4), ["welcome 4: seat 1 count 1 at 3 gap Kicked"]);
+    assert_eq!(bench.resume(A, 4, "ada", 4), ["welcome 4: seat 1 count 1 at 3 gap @ada @bo Kicked"]);
     bench.say(A, 4, 2, "back");
     assert!(bench.take(B).is_empty());
 }
@@ -252,7 +254,7 @@ fn a_close_ends_all_at_one_position_and_the_room_is_then_forgotten() {
     let mut bench = Bench::pair();
     bench.run(A, Command::Close);
     assert_eq!((bench.take(A), bench.take(B)), (vec!["Ended(1, Closed)".into()], vec!["Ended(2, Closed)".into()]));
-    bench.pass(PLAYER_SEAT_TIME - 1, None);
+    bench.pass(VERDICT_TIME - 1, None);
     assert!(!bench.ledger.is_over());
     bench.pass(1, None);
     assert!(bench.ledger.is_over() && bench.ledger.bytes_held() == 0);
@@ -428,11 +430,12 @@ fn a_member_that_asks_for_replays_in_a_loop_gets_gaps_and_no_other_does() {
     bench.say(B, 2, 1, &"x".repeat(15_000));
     let has_gap = |bench: &mut Bench, turn, member| bench.resume(A, turn, member, 2).pop().unwrap().contains("gap");
     assert_eq!([3, 4, 5, 6, 7].map(|turn| has_gap(&mut bench, turn, "ada")), [false, false, false, true, true]);
-    bench.run(A, Command::Join(Join { start: Start::Oldest, ..first(8, "ada") }));
+    let call = 1 << 32;
+    bench.run(A, Command::Join(Join { start: Start::Oldest, attempt: call, ..first(8, "ada") }));
     assert_eq!(bench.take(A)[1], "welcome 8: seat 3 count 0 at 3 gap @ada @bo");
-    assert!(!bench.resume(A, 9, "ada", 3)[1].contains("gap") && !has_gap(&mut bench, 10, "bo"));
+    assert!(!bench.resume(A, call + 9, "ada", 3)[1].contains("gap") && !has_gap(&mut bench, 10, "bo"));
     bench.pass(3000, None);
-    assert!(!has_gap(&mut bench, 11, "ada"));
+    assert!(!has_gap(&mut bench, call + 11, "ada"));
 }
 
 #[test]

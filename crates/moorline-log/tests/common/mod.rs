@@ -93,7 +93,7 @@ impl Room for Chain {
         }) {
             self.history_bytes -= length;
         }
-        Kept { old_len: self.history_bytes / 16, recent_len: self.history_bytes, owed: 0 }
+        Kept { old_len: self.history_bytes / 16, recent_len: self.history_bytes, ..Kept::default() }
     }
 
     fn is_over(&self) -> bool {
