@@ -35,6 +35,13 @@ pub enum LinkError {
     Shard(u16),
 }
 
+impl LinkError {
+    /// Whether the peer's release is older than this one, and has other rules for rooms.
+    pub fn is_earlier_release(self) -> bool {
+        matches!(self, Self::Version(version) if version < VERSION)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Link {
     unsent: Tape,

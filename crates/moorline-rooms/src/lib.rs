@@ -17,6 +17,8 @@ mod server;
 pub mod wire;
 
 pub use client::{Login, Request, RequestError, Room, Session, SessionBuilder, SessionConfig, Tokens, Undelivered};
+#[cfg(feature = "server")]
+pub use moorline_log::ledger::HistoryLimits;
 pub use phone::{End, Event, Fate, GapCause, PublishError, RoomConfig, Ticket};
 #[cfg(feature = "server")]
 pub use server::{

@@ -61,4 +61,10 @@ pub enum Expulsion {
         "this gateway cannot follow its cluster any more, since its state directory or its control thread has failed"
     )]
     ControlFailed,
+    /// Copies with different rules would diverge in silence.
+    #[error(
+        "this cluster has gateways of 0.3.0, whose rooms have other rules; to upgrade, stop every gateway, and then start each \
+         on the new release with its state directory"
+    )]
+    EarlierRelease,
 }

@@ -101,6 +101,13 @@ impl Cluster {
         self.0.controlled.expulsion.get().copied()
     }
 
+    pub(crate) fn expel(&self, endpoint: &crate::Endpoint, reason: Expulsion) {
+        if self.0.controlled.expulsion.set(reason).is_ok() {
+            tracing::error!(gateway = self.gateway(), "shutting down: {reason}");
+        }
+        endpoint.shut_down();
+    }
+
     /// Has the planner move this gateway's copies to the others, and give it none from now on. Its members go on.
     pub fn hand_over_logs(&self) {
         self.0.controlled.change_report(|report| report.is_leaving = true);
@@ -257,9 +264,7 @@ impl Membership {
     }
 
     fn expel(&mut self, cx: &Context, reason: Expulsion) {
-        tracing::error!(gateway = self.cluster.gateway(), "shutting down: {reason}");
-        _ = self.cluster.0.controlled.expulsion.set(reason);
-        cx.endpoint().shut_down();
+        self.cluster.expel(cx.endpoint(), reason);
     }
 
     fn take_addresses(&mut self, last: Option<&Plan>, plan: &Plan) {

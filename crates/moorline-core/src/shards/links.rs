@@ -6,7 +6,7 @@
 
 use super::exit::Status;
 use super::{STRIPES, Shards, Stripe};
-use crate::cluster::{Cluster, ClusterUser, Event, Link, Purpose};
+use crate::cluster::{Cluster, ClusterUser, Event, Expulsion, Link, Purpose};
 use crate::endpoint::lock;
 use crate::{Charge, Endpoint, Instant, Micros};
 use moorline_log::{Id, Plan, State};
@@ -140,6 +140,12 @@ impl ClusterUser for Courier {
     }
 }
 
+/// Otherwise that process is the stray one, and must not end a cluster that has been upgraded.
+fn came_first(cluster: &Cluster, peer: Id) -> bool {
+    let since = |plan: &Plan, id| plan.member(id).map(|member| member.since);
+    cluster.plan().is_some_and(|plan| since(&plan, peer).is_some_and(|it| Some(it) <= since(&plan, cluster.id())))
+}
+
 /// Dials that process if it has no link.
 pub(super) fn ping(cluster: &Cluster, id: Id) {
     _ = cluster.link_to(id).and_then(|link| link.send(PURPOSE, &[PING]));
@@ -185,7 +191,12 @@ impl Shards {
     /// What has no link or no room stays with the node, which then adds little to it.
     pub(super) fn send(&self, cluster: &Cluster, index: usize, stripe: &mut Stripe) {
         let Stripe { node, links, rooms, .. } = stripe;
-        rooms.bad_links.drain(..).filter_map(|peer| links.get(&peer)).for_each(Link::abort);
+        for (peer, error) in rooms.bad_links.drain(..) {
+            links.get(&peer).into_iter().for_each(Link::abort);
+            if error.is_earlier_release() && came_first(cluster, peer) {
+                self.0.endpoint.upgrade().into_iter().for_each(|it| cluster.expel(&it, Expulsion::EarlierRelease));
+            }
+        }
         node.drain(|peer, bytes| {
             let Some(link) = links.get(&peer) else {
                 _ = cluster.link_to(peer);

@@ -35,7 +35,7 @@ impl Stripe {
             is_announced: false,
             grace_ms: MOVE_GRACE_MS,
         });
-        self.add(group, None, seat, join)
+        self.add(group, None, seat, join.map(Command::Join))
     }
 
     /// A closing connection ignores the reset, and waits for what the stream is owed.

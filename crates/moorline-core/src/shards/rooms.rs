@@ -8,7 +8,7 @@ use crate::endpoint::SeatIndex;
 use crate::group::Scope;
 use crate::{Endpoint, Full, Group, SendError, StreamId, Turn};
 use moorline_log::RoomId;
-use moorline_log::ledger::{Command, End, Entry, HistoryLimits, Join, Position, Welcome};
+use moorline_log::ledger::{Command, End, Entry, HistoryLimits, Join, Position, Stay, Welcome};
 use std::fmt;
 use std::task::Waker;
 
@@ -92,10 +92,11 @@ impl Endpoint {
         self.shards().is_some_and(Shards::is_cut_off)
     }
 
-    /// Sets how much history this gateway's copies of rooms keep.
+    /// Sets how much history this gateway's copies of rooms keep. After a take-over, call it within 10 s: until then the rooms
+    /// keep all that they came with.
     pub fn limit_history(&self, limits: HistoryLimits) {
         self.start_shards().for_each_stripe(|stripe| {
-            stripe.limits = limits;
+            stripe.limits.set(limits);
             stripe.node.set_settings(limits);
         });
     }
@@ -120,6 +121,17 @@ impl Turn<'_> {
         join: Join<'_>,
         listener: Box<dyn Listener>,
     ) -> Result<Seat, SendError> {
+        self.take_seat_by(stream, room, Command::Join(join), listener)
+    }
+
+    /// The same with any command that [begins a turn](Command::beginning).
+    pub fn take_seat_by(
+        &mut self,
+        stream: StreamId,
+        room: &Room,
+        join: Command<'_>,
+        listener: Box<dyn Listener>,
+    ) -> Result<Seat, SendError> {
         self.hand_to_seat(stream, &room.group)?;
         Ok(room.seat(Inner::player(Some((self.connection.key, stream)), listener), join))
     }
@@ -141,10 +153,10 @@ impl Room {
 
     /// A seat with no stream, as a game server has. Its `listener` hears the entries.
     pub fn take_seat(&self, join: Join<'_>, listener: Box<dyn Listener>) -> Seat {
-        self.seat(Inner::player(None, listener), join)
+        self.seat(Inner::player(None, listener), Command::Join(join))
     }
 
-    fn seat(&self, seat: Inner, join: Join<'_>) -> Seat {
+    fn seat(&self, seat: Inner, join: Command<'_>) -> Seat {
         let mut seat = Some(seat);
         let add = |stripe: &mut Stripe| {
             // Such a join would be applied at the heal, and its replay charged to the member.
@@ -245,6 +257,11 @@ impl Seat {
     /// welcome and its replay.
     pub fn finish(&self) {
         self.with(|stripe| stripe.end_turn(self.index, Command::Detach, true));
+    }
+
+    /// The member has heard that it was kicked or closed out, so the room need not remember that for long.
+    pub fn confirm_end(&self, stay: Stay<'_>) {
+        self.with(|stripe| stripe.rooms.submit_unawaited(RoomId::Players(self.name), Command::Told(stay)));
     }
 
     /// Drops it, and resets its stream with `code`, unless it has ended.

@@ -6,8 +6,8 @@ use crate::Endpoint;
 use crate::connection::Context;
 use crate::endpoint::lock;
 use crate::take_over::record::{self, Kind};
-use moorline_log::Node;
 use moorline_log::ledger::Histories;
+use moorline_log::{Node, Room};
 
 impl Shards {
     /// Those of this partition's stripes.
@@ -47,9 +47,11 @@ impl Shards {
     /// In the stripe's first turn, which keeps this out of the freeze.
     pub(super) fn restore(&self, index: usize, stripe: &mut Stripe, saved: &[u8], mut histories: Histories) {
         let (part, complete) = (part(index, super::LONE_SHARDS), |room: &mut _| histories.complete(room));
-        match Node::restore_with(part, saved, stripe.limits, stripe.now.0, complete) {
+        match Node::restore_with(part, saved, Default::default(), stripe.now.0, complete) {
             Ok(node) => {
+                stripe.limits.inherit(node.rooms().map(|it| it.1.bytes_held()).max().unwrap_or(0), stripe.now);
                 stripe.node = node;
+                stripe.node.set_settings(stripe.limits.at(stripe.now));
                 if stripe.has_flushed {
                     stripe.rooms.lose_all();
                 }

@@ -5,6 +5,7 @@
 mod backlog;
 mod feed;
 mod lag;
+mod limits;
 mod line;
 mod share;
 mod upkeep;
@@ -17,8 +18,8 @@ use crate::cpu::prefetch::prefetch;
 use crate::endpoint::{Operation, SeatIndex};
 use crate::{Charge, Group, Instant, Micros};
 use backlog::{Backlog, Queued};
-use moorline_log::ledger::{Command, HistoryLimits, Join, Ledger, Position};
-use moorline_log::{Id, Node, RoomId};
+use moorline_log::ledger::{Command, Ledger, Position};
+use moorline_log::{Id, LinkError, Node, RoomId};
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -95,7 +96,7 @@ impl Deferred {
 pub(super) struct Stripe {
     pub node: Node<Ledger>,
     pub rooms: Rooms,
-    pub limits: HistoryLimits,
+    pub limits: limits::Limits,
     /// As its inbox has told them.
     pub links: BTreeMap<Id, Link>,
     /// At its last turn.
@@ -142,7 +143,7 @@ pub(super) struct Rooms {
     /// A token, and since when it or an older one has been the oldest.
     oldest_since: (u64, Instant),
     /// Peers whose bytes the node could not read.
-    pub bad_links: Vec<Id>,
+    pub bad_links: Vec<(Id, LinkError)>,
     pub deferred: Deferred,
     pub figures: Figures,
     /// The last cause of a shard's loss since the last tick, and how many members all have cost.
@@ -221,6 +222,14 @@ impl Rooms {
         stream.into_iter().for_each(|(connection, _)| self.by_connection.remove(connection, self.stripe, index));
     }
 
+    /// Nothing waits for its answer.
+    pub fn submit_unawaited(&mut self, room: RoomId, command: Command<'_>) {
+        let mut bytes = Vec::new();
+        command.encode(&mut bytes);
+        self.to_submit.push((room, self.next_token, bytes));
+        self.next_token += 1;
+    }
+
     fn retire_listener(&mut self, index: SeatIndex) {
         let (seat, room) = self.seat_and_room(index);
         room.listeners.retain(|&it| it != index);
@@ -283,7 +292,7 @@ impl Stripe {
         Self {
             node,
             rooms,
-            limits: HistoryLimits::default(),
+            limits: Default::default(),
             links: BTreeMap::new(),
             now: Instant::default(),
             next_tick: Instant::NEVER,
@@ -307,13 +316,13 @@ impl Stripe {
         }
     }
 
-    /// With a `join`, the seat gets a turn.
+    /// With a `join`, which is a command that begins a turn, the seat gets one.
     pub fn add(
         &mut self,
         group: &Group,
         format: Option<&'static dyn Format>,
         mut seat: Seat,
-        join: Option<Join<'_>>,
+        join: Option<Command<'_>>,
     ) -> SeatIndex {
         let id = if format.is_some() { RoomId::Players(group.name()) } else { RoomId::Group(group.name()) };
         let (rooms, stream) = (&mut self.rooms, seat.stream);
@@ -341,7 +350,7 @@ impl Stripe {
         rooms.figures.rooms += u64::from(room.seats.len() == 1);
         stream.into_iter().for_each(|(connection, _)| rooms.by_connection.insert(connection, rooms.stripe, index));
         if let Some(join) = join {
-            self.submit(index, Kind::Join, |out| Command::Join(Join { turn: index.into(), ..join }).encode(out));
+            self.submit(index, Kind::Join, |out| join.beginning(index.into()).encode(out));
         }
         index
     }

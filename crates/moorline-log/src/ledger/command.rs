@@ -134,6 +134,16 @@ impl<'a> Command<'a> {
         postcard::from_bytes(bytes).ok()
     }
 
+    /// A command that begins a turn, with that turn's number.
+    pub fn beginning(self, turn: Turn) -> Self {
+        match self {
+            Self::Join(join) => Self::Join(Join { turn, ..join }),
+            Self::Deny(join) => Self::Deny(Join { turn, ..join }),
+            Self::Keep(_, stay) => Self::Keep(turn, stay),
+            other => other,
+        }
+    }
+
     pub(super) fn message(&self) -> Option<&'a [u8]> {
         match *self {
             Self::Say { message, .. } | Self::Post(message) => Some(message),

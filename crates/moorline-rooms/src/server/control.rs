@@ -69,12 +69,13 @@ impl RoomControl {
     }
 
     /// Ends the player's seat, on whichever gateway it is, and also if the player is away. After `Ok` it hears and says
-    /// nothing more there. It can ask to join again, so first see to it that it is not admitted.
+    /// nothing more there, and a join that was admitted earlier is put to the application again. It can ask to join again, so first
+    /// see to it that it is not admitted. That also keeps it out if the room's log is lost before it has heard of the kick.
     pub async fn kick(&self, player: &[u8]) -> Result<(), ServerError> {
         self.submit(Command::Kick(&frames::player_member(player))).await
     }
 
-    /// Kicks all members at one place in the room's order, game servers too.
+    /// Kicks all members at one place in the room's order, game servers too. Whoever joins afterwards hears nothing from before.
     pub async fn close(&self) -> Result<(), ServerError> {
         self.submit(Command::Close).await
     }

@@ -2,7 +2,7 @@
 
 use crate::wire::{self, Cause, DOWN_BODY_MAX, Down, Players, Position};
 use moorline_core::rooms::{Format, Listener, Loss};
-use moorline_log::ledger::{self, End, Entry, Start, Welcome};
+use moorline_log::ledger::{self, End, Entry, Replayed, Start, Welcome};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Release};
@@ -13,6 +13,7 @@ const SERVER: u8 = 1;
 
 /// What a welcome's other fields may take.
 const WELCOME_HEAD_MAX: usize = 40;
+const _: () = assert!(ledger::PRESENT_LEN_MAX + WELCOME_HEAD_MAX <= DOWN_BODY_MAX);
 
 pub(super) fn player_member(player: &[u8]) -> SmallVec<[u8; 64]> {
     SmallVec::from_iter([PLAYER].into_iter().chain(player.iter().copied()))
@@ -64,16 +65,24 @@ pub(super) fn put_entry(entry: &Entry<'_>, is_own: bool, out: &mut Vec<u8>) {
 }
 
 pub(super) fn put_welcome(welcome: &Welcome<'_>, out: &mut Vec<u8>) {
-    let mut names = Vec::new();
-    Players::collect(&mut names, welcome.present.iter().filter_map(|member| player_of(member)));
-    if names.len() > DOWN_BODY_MAX - WELCOME_HEAD_MAX {
-        return Down::End { cause: Cause::Full, reason: b"the room has too many players to list" }.put(out);
+    put_head(welcome, &welcome.present, out);
+    welcome.replay.for_each(|replayed| put_entry(&replayed.entry, replayed.is_own, out));
+}
+
+/// A player that has been denied learns the fates of its messages, and nothing of the others.
+fn put_fates(welcome: &Welcome<'_>, out: &mut Vec<u8>) {
+    put_head(welcome, &[] as &[&[u8]], out);
+    for Replayed { entry, is_own, .. } in welcome.replay {
+        if is_own { put_entry(&entry, true, out) } else { Down::Nothing.put(out) }
     }
-    let players = Players::collect(&mut names, welcome.present.iter().filter_map(|member| player_of(member)));
-    let &Welcome { start, seat, count, last_refused, has_gap: skips, replay, .. } = welcome;
+}
+
+fn put_head(welcome: &Welcome<'_>, present: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {
+    let mut names = Vec::new();
+    let players = Players::collect(&mut names, present.iter().filter_map(|member| player_of(member.as_ref())));
+    let &Welcome { start, seat, count, last_refused, has_gap: skips, .. } = welcome;
     let position = Position { epoch: start.log, index: start.index };
     Down::Welcome(wire::Welcome { position, seat, count, last_refused, skips, players }).put(out);
-    replay.for_each(|replayed| put_entry(&replayed.entry, replayed.is_own, out));
 }
 
 pub(super) fn put_end(end: End, out: &mut Vec<u8>) {
@@ -82,6 +91,7 @@ pub(super) fn put_end(end: End, out: &mut Vec<u8>) {
         End::Kicked => (Cause::Kicked, ""),
         End::Closed => (Cause::Kicked, "the room was closed"),
         End::Replaced => (Cause::Replaced, ""),
+        End::Full => (Cause::Full, "the room has too many players to list"),
         // A FIN with no END has the phone join again.
         End::Fenced | End::Contested(_) => return,
     };
@@ -108,29 +118,43 @@ pub(super) struct News {
     /// Its seat has had its last call. This is set before the phone can hear of that.
     pub is_over: AtomicBool,
     pub is_cut_off: AtomicBool,
-    /// The number of another session's seat that its join has met, or 0.
+    /// It was kicked, closed out or denied.
+    pub has_verdict: AtomicBool,
+    /// The number of another session's seat or of a kick that its join has met, or 0.
     pub contested: AtomicU64,
 }
 
 /// Hears for a phone's stream.
-pub(super) struct ForStream(pub Arc<News>);
+pub(super) struct ForStream {
+    pub news: Arc<News>,
+    /// The END with which the application has denied it.
+    pub denial: Option<Vec<u8>>,
+}
 
 impl Listener for ForStream {
     fn on_welcome(&mut self, welcome: &Welcome<'_>, out: &mut Vec<u8>) {
-        put_welcome(welcome, out);
-        self.0.is_welcomed.store(true, Release);
+        if self.denial.is_some() {
+            put_fates(welcome, out)
+        } else {
+            put_welcome(welcome, out)
+        }
+        self.news.is_welcomed.store(true, Release);
     }
 
     fn on_ended(&mut self, end: End, out: &mut Vec<u8>) {
         if let End::Contested(seat) = end {
-            self.0.contested.store(seat, Release);
+            self.news.contested.store(seat, Release);
         }
-        self.0.is_over.store(true, Release);
-        put_end(end, out);
+        self.news.has_verdict.store(matches!(end, End::Kicked | End::Closed), Release);
+        self.news.is_over.store(true, Release);
+        match &self.denial {
+            Some(denial) => out.extend_from_slice(denial),
+            None => put_end(end, out),
+        }
     }
 
     fn on_lost(&mut self, loss: Loss) {
-        self.0.is_over.store(true, Release);
-        self.0.is_cut_off.store(loss == Loss::CutOff, Release);
+        self.news.is_over.store(true, Release);
+        self.news.is_cut_off.store(loss == Loss::CutOff, Release);
     }
 }

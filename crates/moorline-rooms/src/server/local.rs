@@ -7,7 +7,7 @@ use crate::wire::{MARK, Up};
 use crate::{End, Room, RoomConfig, Start};
 use moorline_core::Instant;
 use moorline_core::rooms::{Listener, Loss, Seat};
-use moorline_log::ledger::{self, Entry, Join, Position, Welcome};
+use moorline_log::ledger::{self, Entry, Join, Position, Stay, Welcome};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -92,9 +92,18 @@ impl Driver {
                 return;
             }
             let pipe = Pipe::default();
-            let Some(seat) = self.slot.drive(|member| self.take_seat(member, attempt, &pipe)) else { return };
+            let Some((seat, attempt)) = self.slot.drive(|member| self.take_seat(member, attempt, &pipe)) else {
+                return;
+            };
             let mut unread = Vec::new();
             let loss = self.until(|member, waker| exchange(member, &seat, &pipe, &mut unread, waker)).await;
+            if self.slot.read(|member| matches!(member.ended(), Some(End::Kicked(_)))) {
+                seat.confirm_end(Stay {
+                    member: &frames::server_member(self.instance),
+                    instance: self.instance,
+                    attempt,
+                });
+            }
             drop(seat);
             if loss == Loss::Stopped {
                 return;
@@ -126,8 +135,8 @@ impl Driver {
         .await
     }
 
-    /// `None` if the application has just cancelled its join.
-    fn take_seat(&self, member: &mut Member, attempt: u64, pipe: &Pipe) -> Option<Seat> {
+    /// With its join's attempt. `None` if the application has just cancelled its join.
+    fn take_seat(&self, member: &mut Member, attempt: u64, pipe: &Pipe) -> Option<(Seat, u64)> {
         member.attach(attempt);
         let output = member.output(moorline::now());
         let (len, first) = (output.len(), Up::take(&mut output.get(MARK.len()..)?));
@@ -145,7 +154,7 @@ impl Driver {
             is_announced: false,
             grace_ms: 0,
         };
-        Some(self.room.take_seat(join, Box::new(pipe.clone())))
+        Some((self.room.take_seat(join, Box::new(pipe.clone())), asked.attempt))
     }
 }
 

@@ -168,7 +168,7 @@ impl Handler for Sorter {
 
     fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, error: ReadError) {
         if let Some(session) = self.session_of(stream) {
-            return session.try_again(turn, stream);
+            return session.on_read_failed(turn, stream);
         }
         let unsorted = self.unsorted_at(stream).map(|at| self.take_unsorted(at));
         if unsorted.is_none_or(|unsorted| self.announce(turn, unsorted)) {

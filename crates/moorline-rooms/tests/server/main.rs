@@ -10,3 +10,4 @@ mod guide;
 mod limits;
 mod rules;
 mod scene;
+mod seats;

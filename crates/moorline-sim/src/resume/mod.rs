@@ -10,6 +10,8 @@ mod gateway_tests;
 mod radio;
 mod record;
 mod scene;
+#[cfg(test)]
+mod seat_tests;
 mod take_over;
 #[cfg(test)]
 mod tests;

@@ -73,7 +73,7 @@ impl Rooms {
             }
             LogEvent::BadLink { peer, error } => {
                 tracing::error!(gateway = peer.number, %error, "a sibling's log cannot be read, so its link is reset");
-                self.bad_links.push(peer);
+                self.bad_links.push((peer, error));
             }
             LogEvent::Stranded { shard, is_stranded } => {
                 self.shards[usize::from(shard) / STRIPES].is_stranded = is_stranded

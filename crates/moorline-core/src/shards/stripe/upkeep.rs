@@ -63,8 +63,9 @@ impl Stripe {
     pub fn tick(&mut self, cluster: Option<&Cluster>, slack: Micros, is_new_minority: bool) {
         cluster.into_iter().for_each(|cluster| self.watch_shards(cluster, (slack / TICK) as u32, is_new_minority));
         // A member that moves has been behind by one way round, and then needs two more.
-        let time_min = self.limits.time_min.saturating_add(4 * slack / MILLISECOND);
-        self.node.set_settings(HistoryLimits { time_min, ..self.limits });
+        let limits = self.limits.at(self.now);
+        let time_min = limits.time_min.saturating_add(4 * slack / MILLISECOND);
+        self.node.set_settings(HistoryLimits { time_min, ..limits });
         self.rooms.oldest_wait(self.now);
         if let Some((cause, members)) = self.rooms.unreported.take() {
             tracing::warn!(members, "members of rooms were reset: {cause}");

@@ -59,13 +59,11 @@ enum Step {
 
 impl Step {
     fn answer(frame: Down<'_>) -> Self {
-        let mut bytes = Vec::new();
-        frame.put(&mut bytes);
-        Self::Answer(bytes)
+        Self::Answer(encoded(frame))
     }
 
     fn end(cause: Cause, reason: &str) -> Self {
-        Self::answer(Down::End { cause, reason: &reason.as_bytes()[..reason.floor_char_boundary(REASON_MAX)] })
+        Self::Answer(end_frame(cause, reason))
     }
 
     fn refuse(refusal: Refusal) -> Self {
@@ -74,6 +72,16 @@ impl Step {
             Refusal::TryAgain => Self::TryAgain,
         }
     }
+}
+
+fn encoded(frame: Down<'_>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame.put(&mut bytes);
+    bytes
+}
+
+fn end_frame(cause: Cause, reason: &str) -> Vec<u8> {
+    encoded(Down::End { cause, reason: &reason.as_bytes()[..reason.floor_char_boundary(REASON_MAX)] })
 }
 
 #[derive(Default)]
@@ -212,7 +220,11 @@ impl Session {
                 None => Step::Wait,
             },
             (Role::Join { pending, replaces, .. }, Up::Join(join)) => match pending.poll(turn, stream) {
-                Some(Ok(terms)) => self.seat(turn, stream, (&join, *replaces), terms),
+                Some(Ok(terms)) => self.seat(turn, stream, (&join, *replaces), Ok(terms)),
+                // An earlier JOIN may have a seat, which only the log can end.
+                Some(Err(Refusal::Denied(reason))) if !join.is_first || join.attempt != join.first_attempt() => {
+                    self.seat(turn, stream, (&join, *replaces), Err(end_frame(Cause::Denied, &reason)))
+                }
                 Some(Err(refusal)) => Step::refuse(refusal),
                 None => Step::Wait,
             },
@@ -317,11 +329,18 @@ impl Session {
         Step::answer(Down::Hello)
     }
 
-    fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: (&Join, u64), terms: Terms) -> Step {
+    fn seat(&self, turn: &mut Turn<'_>, stream: StreamId, join: (&Join, u64), terms: Result<Terms, Vec<u8>>) -> Step {
         let Login::Passed { instance, player } = &self.login else { unreachable!("a join waits for the login") };
         let mut seated = Seated::take(turn, stream, player, *instance, join, terms);
         seated.iter_mut().filter(|_| self.unsettled.is_some()).for_each(Seated::finish_at_welcome);
         seated.map_or(Step::TryAgain, |seated| Step::Become(Role::Seated(seated)))
+    }
+
+    /// A phone resets its half once it has heard a verdict. The other half is left to show that by its ACK.
+    pub fn on_read_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        if !matches!(&self.streams[self.at(stream)].1, Role::Seated(seated) if seated.has_verdict()) {
+            self.try_again(turn, stream);
+        }
     }
 
     /// Ends both halves of a stream, which has the phone try again on another.
@@ -346,6 +365,9 @@ impl Session {
         if let Role::Seated(seated) = &role {
             self.note_contest(seated);
             outcome.iter().for_each(|()| self.note_delivered(turn, seated));
+            if let (Ok(()), Login::Passed { instance, player }) = (&outcome, &self.login) {
+                seated.on_delivered(player, *instance);
+            }
         }
         if self.streams.len() <= self.streams.inline_size() {
             self.streams.shrink_to_fit();

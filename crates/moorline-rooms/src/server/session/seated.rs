@@ -8,7 +8,7 @@ use crate::wire::{self, Broken, CODE_AGAIN, MESSAGE_MAX, Up};
 use bytes::Bytes;
 use moorline::{Full, StreamId, Turn};
 use moorline_core::rooms::Seat;
-use moorline_log::ledger::Join;
+use moorline_log::ledger::{Command, Join, Stay};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
@@ -44,6 +44,7 @@ enum Stage {
 pub(super) struct Seated {
     seat: Seat,
     room: u64,
+    attempt: u64,
     news: Arc<News>,
     /// Saves each message a look at the news.
     is_welcomed: bool,
@@ -58,15 +59,16 @@ pub(super) struct Seated {
 }
 
 impl Seated {
-    /// `None` if the stream or its connection has failed.
+    /// `admission` has the terms, or else the END that denies it. `None` if the stream or its connection has failed.
     pub fn take(
         turn: &mut Turn<'_>,
         stream: StreamId,
         player: &[u8],
         instance: u64,
         (join, replaces): (&wire::Join, u64),
-        Terms { has_presence, is_named, sees_past, grace_ms }: Terms,
+        admission: Result<Terms, Vec<u8>>,
     ) -> Option<Self> {
+        let Terms { has_presence, is_named, sees_past, grace_ms } = admission.as_ref().copied().unwrap_or_default();
         let (member, start) = (&frames::player_member(player), frames::start_of(join));
         let &wire::Join { room, attempt, is_first, .. } = join;
         let join = Join {
@@ -82,10 +84,12 @@ impl Seated {
             grace_ms,
         };
         let news = Arc::<News>::default();
-        let seat = turn.take_seat(stream, &turn.room(room, &Frames), join, Box::new(ForStream(news.clone())));
+        let join = if admission.is_ok() { Command::Join(join) } else { Command::Deny(join) };
+        let listener = Box::new(ForStream { news: news.clone(), denial: admission.err() });
+        let seat = turn.take_seat_by(stream, &turn.room(room, &Frames), join, listener);
         turn.set_lasting(stream, true);
         let (is_welcomed, stage, may_ask, verdict, arrivals) = Default::default();
-        Some(Self { seat: seat.ok()?, room, news, is_welcomed, is_named, stage, may_ask, verdict, arrivals })
+        Some(Self { seat: seat.ok()?, room, attempt, news, is_welcomed, is_named, stage, may_ask, verdict, arrivals })
     }
 
     pub fn room(&self) -> u64 {
@@ -132,6 +136,17 @@ impl Seated {
 
     pub fn is_cut_off(&self) -> bool {
         self.news.is_cut_off.load(Acquire)
+    }
+
+    pub fn has_verdict(&self) -> bool {
+        self.news.has_verdict.load(Acquire)
+    }
+
+    /// The phone has acknowledged the whole stream.
+    pub fn on_delivered(&self, player: &[u8], instance: u64) {
+        if self.has_verdict() {
+            self.seat.confirm_end(Stay { member: &frames::player_member(player), instance, attempt: self.attempt });
+        }
     }
 
     pub fn reset(self) {
