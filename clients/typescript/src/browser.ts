@@ -2,6 +2,7 @@
 
 import type { Bytes } from "./rules/events.js";
 import type { Host, Link, LinkEvents, Stream, StreamEvents } from "./rules/host.js";
+import { CODE_LATER } from "./rules/wire.js";
 
 /** `setTimeout` takes a longer delay for none. */
 const DELAY_MAX = 2 ** 31 - 1;
@@ -149,16 +150,17 @@ class WebStream implements Stream {
 
   /** It reads on after a release, since a stream counts against the limit until its end has been read. */
   async #read(): Promise<void> {
+    const halves = await this.#halves.catch(ignore);
     for (;;) {
       let piece: Uint8Array | undefined;
-      let code: number | undefined;
+      let code = halves ? undefined : CODE_LATER;
       try {
         piece = (await (await this.#halves).reader.read()).value;
       } catch (error) {
         const { source, streamErrorCode } = (error ?? {}) as Partial<WebTransportError>;
         // Streams fail before `closed` settles, and only that has the gateway's code.
         if (source === "session") return;
-        code = streamErrorCode ?? undefined;
+        code ??= streamErrorCode ?? undefined;
       }
       if (!piece) {
         if (this.#isWanted) this.events.onEnd(code);

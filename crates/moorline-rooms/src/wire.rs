@@ -25,6 +25,8 @@ pub const DOWN_BODY_MAX: usize = 1 << 20;
 pub const CODE_AGAIN: u64 = 0;
 /// The code of a close for a frame that is malformed or out of place.
 pub const CODE_BROKEN: u64 = 2;
+/// The code of a reset that means "ask again later". It is an answer, so the phone does not leave the gateway for it.
+pub const CODE_LATER: u64 = 4;
 
 /// A place in a room's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -4,8 +4,8 @@ import type { Bytes, End } from "./events.js";
 import type { Link, Stream } from "./host.js";
 import type { Machine, Pending } from "./machine.js";
 import type { Member } from "./member.js";
-import { Backoff, LASTING, Pulse, Wait } from "./waits.js";
-import { Broken, CODE_BROKEN, type Down, gatewayFrames, opening, PROBE } from "./wire.js";
+import { Backoff, LASTING, Patience, Pulse } from "./waits.js";
+import { Broken, CODE_BROKEN, CODE_LATER, type Down, gatewayFrames, opening, PROBE } from "./wire.js";
 
 /** So that requests leave streams for the rooms and for the application. */
 const REQUESTS_UNDER_WAY_MAX = 32;
@@ -18,18 +18,20 @@ interface Slot {
 
 interface RoomSlot extends Slot {
   /** Since when the gateway has owed an answer, and sent nothing. */
-  readonly owed: Wait;
+  owedSince: number;
 }
 
 export class Carrier {
   readonly pulse: Pulse;
   login: "awaitsToken" | "awaitsAnswer" | "passed" = "awaitsToken";
-  readonly #loginOwed = new Wait();
+  /** Since when the login has been owed. */
+  readonly #began: number;
+  readonly #patience = new Patience();
   readonly #rooms = new Map<Member, RoomSlot>();
   readonly #requests = new Map<Pending, Slot>();
   #probe: Stream | undefined;
   #wasSilent = false;
-  /** When it first owed nothing. */
+  /** When a room was first answered, or nothing was owed. */
   #servedAt = Infinity;
 
   constructor(
@@ -37,9 +39,8 @@ export class Carrier {
     readonly link: Link,
     readonly url: string,
   ) {
-    const now = machine.host.now();
-    this.pulse = new Pulse(now);
-    this.#loginOwed.begin(now + this.#patience);
+    this.#began = machine.host.now();
+    this.pulse = new Pulse(this.#began);
   }
 
   hasLasted(now: number): boolean {
@@ -54,7 +55,7 @@ export class Carrier {
       (frame) => {
         if (frame.kind === "hello") {
           this.login = "passed";
-          this.#loginOwed.begin(Infinity);
+          this.#patience.restart(machine.host.now());
           machine.lastFailure = undefined;
         } else {
           const end = endOf(frame);
@@ -78,15 +79,12 @@ export class Carrier {
     if (this.pulse.poll(now)) this.#sendProbe(now);
     if (this.#wasSilent !== this.pulse.isSilent) {
       this.#wasSilent = this.pulse.isSilent;
+      this.#patience.restart(now);
       for (const member of this.#rooms.keys()) member.setSilent(this.#wasSilent);
       if (this.#wasSilent) this.machine.onSilent(now);
     }
     const next = this.login === "awaitsToken" ? Infinity : Math.min(this.#pollRooms(now), this.#pollRequests(now));
-    return Math.min(next, this.pulse.deadline, this.#leaveIfStalled(now));
-  }
-
-  get #patience(): number {
-    return this.machine.config.patience * 2 ** Math.min(this.machine.stalls, STALL_DOUBLINGS_MAX);
+    return Math.min(next, this.#leaveIfStalled(now), this.pulse.deadline);
   }
 
   #sendProbe(now: number): void {
@@ -95,10 +93,14 @@ export class Carrier {
       opening({ kind: "otherVersion", version: PROBE }),
       (frame) => {
         this.pulse.onAnswer(this.machine.host.now(), now);
+        const { cause } = endOf(frame);
+        if (cause === "full") this.#patience.restart(this.machine.host.now());
         // A drain waits for the page's own close, and at its deadline Chromium can crash a page that is opening a stream.
-        if (endOf(frame).cause === "left") this.machine.drop("the gateway is draining");
+        if (cause === "left") this.machine.drop("the gateway is draining");
       },
-      () => undefined,
+      (code) => {
+        if (code === CODE_LATER) this.pulse.onProbeUnsent();
+      },
       () => this.machine.wake(),
     );
   }
@@ -153,7 +155,7 @@ export class Carrier {
   #pollRooms(now: number): number {
     for (const member of this.machine.members) {
       if (this.#rooms.has(member)) continue;
-      this.#rooms.set(member, { stream: undefined, backoff: new Backoff(), owed: new Wait() });
+      this.#rooms.set(member, { stream: undefined, backoff: new Backoff(), owedSince: Infinity });
     }
     let deadline = Infinity;
     const taken = new Set<bigint>();
@@ -185,6 +187,8 @@ export class Carrier {
       else this.#join(now, member, slot);
     }
     const { stream } = slot;
+    // Until then the JOIN may be waiting for a stream.
+    const hasAsked = stream !== undefined && stream.sending !== "busy";
     for (let bytes; stream?.sending === "ready" && (bytes = member.output(now));) {
       stream.write(bytes);
       pulse.onSent(now);
@@ -192,8 +196,8 @@ export class Carrier {
     if (stream?.sending === "ready") deadline = Math.min(deadline, member.asksAt);
     // A gateway that stops the stream may still be sending its END, so the receiving half decides what follows.
     const isOwed = member.awaitsAnswer || (stream?.sending === "stopped" && member.isReading);
-    if (!isOwed || this.login !== "passed") slot.owed.begin(Infinity);
-    else if (slot.owed.due === Infinity) slot.owed.begin(now + this.#patience);
+    if (!isOwed) slot.owedSince = Infinity;
+    else if (hasAsked) slot.owedSince = Math.min(slot.owedSince, now);
     return deadline;
   }
 
@@ -201,12 +205,15 @@ export class Carrier {
     const stream = this.link.open({
       onData: (bytes) => {
         this.#onArrival();
-        slot.owed.begin(Infinity);
+        const arrival = this.machine.host.now();
+        [slot.owedSince, this.#servedAt] = [Infinity, Math.min(this.#servedAt, arrival)];
+        this.#patience.restart(arrival);
         member.receive(bytes);
         return member.read();
       },
-      onEnd: () => {
+      onEnd: (code) => {
         if (member.ended) return;
+        if (code === CODE_LATER) slot.owedSince = Infinity;
         stream.abandon();
         member.detach();
         this.#onFailed(slot);
@@ -250,24 +257,24 @@ export class Carrier {
     return deadline;
   }
 
-  /** A gateway that is cut off from its cluster still answers probes. A silent one is left only for a better. */
+  /** It is left only if it owes an answer, and has given none in any room. A silent one is left only for a better. */
   #leaveIfStalled(now: number): number {
-    let deadline = Infinity;
-    for (const owed of [this.#loginOwed, ...Array.from(this.#rooms.values(), (slot) => slot.owed)]) {
-      if (owed.due === Infinity) continue;
-      if (this.pulse.isSilent) owed.begin(now + this.#patience);
-      if (owed.isOver(now)) {
-        this.machine.stalls += 1;
-        const isOurs = this.login === "awaitsToken";
-        this.machine.drop(
-          isOurs ? "the token did not come in time" : "it left a login, a join or a message unanswered",
-        );
-        return Infinity;
-      }
-      deadline = Math.min(deadline, owed.due);
+    const { machine } = this;
+    const owed = Array.from(this.#rooms.values(), (slot) => slot.owedSince);
+    const owedSince = Math.min(this.login === "passed" ? Infinity : this.#began, ...owed);
+    if (owedSince === Infinity) {
+      [machine.stalls, this.#servedAt] = [0, Math.min(this.#servedAt, now)];
+      return Infinity;
     }
-    if (deadline === Infinity) [this.machine.stalls, this.#servedAt] = [0, Math.min(this.#servedAt, now)];
-    return deadline;
+    if (this.pulse.isSilent) this.#patience.restart(now);
+    const span = machine.config.patience * 2 ** Math.min(machine.stalls, STALL_DOUBLINGS_MAX);
+    const step = this.#patience.poll(now, owedSince, span);
+    if (step === "probe") this.pulse.probeBy(now);
+    if (step !== "leave") return this.#patience.deadline;
+    machine.stalls += 1;
+    const isOurs = this.login === "awaitsToken";
+    machine.drop(isOurs ? "the token did not come in time" : "it left a login, a join or a message unanswered");
+    return Infinity;
   }
 }
 

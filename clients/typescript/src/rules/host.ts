@@ -22,7 +22,7 @@ export interface LinkEvents {
 /** A connection, which tells nothing more once it is closed here. */
 export interface Link {
   readonly transport?: WebTransport;
-  /** A stream that cannot be opened ends. */
+  /** A stream that cannot be opened ends with `CODE_LATER`, since the gateway was not asked. */
   open(events: StreamEvents): Stream;
   close(): void;
 }

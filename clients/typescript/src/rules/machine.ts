@@ -13,7 +13,10 @@ export interface SessionConfig {
   roomsMax: number;
   /** A further request fails with a `FullError`. 256. */
   requestsMax: number;
-  /** How long a gateway may leave a login, a join, a leave or a hurried message unanswered. It doubles with each in a row. 5,000. */
+  /**
+   * How long a gateway may leave a login, a join, a leave or a hurried message unanswered, while it sends nothing in any room.
+   * It doubles with each gateway in a row. 5,000.
+   */
   patience: number;
   /** When `close` gives up. 10,000. */
   closeTimeout: number;

@@ -18,6 +18,35 @@ export class Wait {
   }
 }
 
+/** When to leave a gateway that answers probes, as one that is cut off from its cluster still does. */
+export class Patience {
+  /** No wait counts from before this. */
+  #answeredAt = -Infinity;
+  /** When the present wait began. */
+  #since = -Infinity;
+  #hasProbed = false;
+  readonly #wait = new Wait();
+  deadline = Infinity;
+
+  restart(now: number): void {
+    this.#answeredAt = now;
+  }
+
+  /** An answer has been owed since `owedSince`, and may take `span`. A probe asks whether it is in a queue that moves. */
+  poll(now: number, owedSince: number, span: number): "wait" | "probe" | "leave" {
+    const since = Math.max(owedSince, this.#answeredAt);
+    if (since !== this.#since) {
+      [this.#since, this.#hasProbed] = [since, false];
+      this.#wait.begin(since + span);
+    }
+    if (this.#wait.isOver(now)) return "leave";
+    const probes = !this.#hasProbed && now >= since + span / 2;
+    this.#hasProbed ||= probes;
+    this.deadline = this.#hasProbed ? this.#wait.due : since + span / 2;
+    return probes ? "probe" : "wait";
+  }
+}
+
 /** A flow has stopped after so many of its usual gaps. */
 const GAPS = 3;
 const PAUSE_MIN = 250;
@@ -59,6 +88,11 @@ export class Pulse {
     this.#onHeard(now);
     // One that has waited out a tunnel says little about the next.
     this.#roundTrip = Math.min(now - askedAt, ANSWER_TIME.asleep);
+  }
+
+  /** The application has every stream, so the probe has not left. */
+  onProbeUnsent(): void {
+    this.#answer.begin(Infinity);
   }
 
   onSent(now: number): void {

@@ -13,6 +13,8 @@ export const INDEX_LIMIT = 1n << 62n;
 export const TRY_BITS = 32n;
 export const CODE_AGAIN = 0;
 export const CODE_BROKEN = 2;
+/** The code of a reset that means "ask again later". It is an answer. */
+export const CODE_LATER = 4;
 const PLAYER_MAX = 255;
 const BODY_MAX = 1 << 20;
 const CAUSES = ["left", "denied", "replaced", "kicked", "full", "version"] as const;

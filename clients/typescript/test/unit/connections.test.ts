@@ -130,6 +130,58 @@ test("a gateway that answers probes and nothing else is left, with more patience
   assert(next.isClosed);
 });
 
+test("a gateway is kept while another room hears from it", async () => {
+  const { world, session, link, stream } = await World.entered();
+  session.join(8);
+  for (let second = 0; second < 20; second++) {
+    await world.pass(1000);
+    stream.send({ kind: "nothing" });
+  }
+  assert(!link.isClosed);
+  await world.pass(5000);
+  assert(link.isClosed);
+});
+
+test("a join that is told to ask later has had an answer, unlike one that is only reset", async () => {
+  for (const code of [4, 0]) {
+    const { world, session, link } = await World.entered();
+    session.join(8);
+    for (let tick = 0; tick < 200 && !link.isClosed; tick++) {
+      await world.pass(100);
+      if (!link.last("join").isGone) link.last("join").events.onEnd(code);
+    }
+    assert.equal(link.isClosed, code === 0);
+  }
+});
+
+test("a page whose application has every stream keeps its gateway", async () => {
+  const { world, session, room, link } = await World.entered();
+  link.answersProbes = false;
+  const opened = link.streams.length;
+  session.join(8);
+  for (let tick = 0; tick < 200; tick++) {
+    await world.pass(100);
+    for (const stream of link.streams.slice(opened)) if (!stream.isGone) stream.events.onEnd(4);
+  }
+  assert.deepEqual([events(room), world.links.length], [[], 1]);
+});
+
+test("a login keeps its place in a queue that moves", async () => {
+  const world = new World();
+  await settle();
+  const { link } = world;
+  link.answersProbes = false;
+  link.events.onReady();
+  for (let tick = 0; tick < 600; tick++) {
+    await world.pass(100);
+    link.all("otherVersion").at(-1)?.send({ kind: "end", cause: "full", reason: "" });
+  }
+  assert.deepEqual([link.isClosed, world.links.length], [false, 1]);
+  link.answersProbes = true;
+  await world.pass(5000);
+  assert(link.isClosed);
+});
+
 test("a long outage takes few dials, never ends the session, and a network's return brings one at once", async () => {
   const { world, room, link } = await World.entered();
   link.fail();

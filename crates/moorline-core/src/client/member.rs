@@ -204,10 +204,14 @@ impl Member {
         self.role = Role::Standby(vec![Event::Established]);
         self.failover.state().tickets_wanted = 0;
         turn.set_timer(None);
-        if let Some(current) = &self.failover.state().current {
+        if let State { current: Some(current), order, .. } = &*self.failover.state() {
             if current.is_silent {
                 signal(&current.connection, Signal::Probe);
-                turn.set_timer(Some(turn.now() + self.answer_time(current, turn, took)));
+                // A process that answers a dial and still has the connection is probably busy, and no better by a new one.
+                let is_same =
+                    self.failover.0.config.dials_ahead > 0 && order.is_home(turn.connection.server_incarnation());
+                let least = if is_same { micros(self.failover.0.config.dial_timeout) } else { 0 };
+                turn.set_timer(Some(turn.now() + self.answer_time(current, turn, took).max(least)));
             } else {
                 self.limit_standby(turn);
             }
@@ -281,11 +285,16 @@ impl Member {
         if has_stood_by && state.current.as_ref().is_some_and(|current| current.is_draining && !current.is_silent) {
             return;
         }
-        if is_final { self.failover.finish(state, error) } else { self.dial_after_failure(state, error) }
+        if is_final { self.failover.finish(state, error) } else { self.dial_after_failure(turn, state, error) }
     }
 
-    fn dial_after_failure(&self, mut state: MutexGuard<'_, State>, error: &ConnectionError) {
-        match state.order.on_dial_failed(error) {
+    fn dial_after_failure(&self, turn: &Turn<'_>, mut state: MutexGuard<'_, State>, error: &ConnectionError) {
+        // A name or a balancer would lead to the same server again.
+        if !is_unanswered(error) && !state.order.retries(error) {
+            turn.connection.shun_flow(turn.cx);
+        }
+        let addresses = turn.cx.host.route_cache().server_mut(&self.target).addresses.len();
+        match state.order.on_dial_failed(error, addresses) {
             Some(wait) if *error != ConnectionError::EndpointStopped => self.failover.dial(state, wait),
             // The silent connection may still come back.
             _ if state.current.is_some() => {}
@@ -368,7 +377,8 @@ impl Member {
         }
     }
 
-    fn on_ended(&mut self, now: Instant, error: &ConnectionError, has_overslept: bool) {
+    fn on_ended(&mut self, turn: &Turn<'_>, error: &ConnectionError, has_overslept: bool) {
+        let now = turn.now();
         let Role::InUse { since, is_confirmed, is_left, .. } = self.role else {
             return;
         };
@@ -396,7 +406,7 @@ impl Member {
                 self.failover.dial(state, wait);
             }
             Some(candidate) => signal(candidate, Signal::Succeed),
-            None if was_rejected => self.dial_after_failure(state, error),
+            None if was_rejected => self.dial_after_failure(turn, state, error),
             None => {
                 let age = now - since;
                 let wait = if error.is_drain() { state.order.on_drained(age) } else { state.order.on_lost(age) };
@@ -444,7 +454,8 @@ impl Application for Member {
         let taken = application.on_event(connection, cx, event);
         self.note_close(connection);
         if let Some(error) = ending {
-            self.on_ended(cx.now, error, connection.has_overslept(cx, is_confirmed));
+            let has_overslept = connection.has_overslept(cx, is_confirmed);
+            self.on_ended(&Turn::new(connection, cx), error, has_overslept);
         }
         taken
     }

@@ -35,9 +35,11 @@ pub struct FailoverConfig {
     /// made ready waits for as long. A suspend or a long frame of the client's takes a quarter of it at most, and none if
     /// the dial was waiting for the client. If a dial runs out of time after a suspend of half that time, its server gets one more.
     pub dial_timeout: Duration,
-    /// How many further addresses are dialled, one after another, while the first after a loss has no answer at all. Whichever
-    /// completes its handshake first is taken. Each waits three round trips and at least 250 ms, or half of `dial_timeout`
-    /// if no round trip is known. 0, since clients with one list may then come to different servers.
+    /// How many further addresses are dialled, one after another, while a dial has no answer at all. Whichever completes its
+    /// handshake first is taken. Beside the first dial after a loss each waits three round trips and at least 250 ms, or half of
+    /// `dial_timeout` if no round trip is known. Beside a later one each waits `dial_timeout`.
+    /// 0, since clients with one list may then come to different servers. With more, any gateway of a cluster will do: the client
+    /// does not go back to its last one after an outage, and gives up for TLS only after eight failures.
     pub dials_ahead: usize,
     /// The longest random wait before the first dial after a loss, which spreads a dead server's clients out. It doubles
     /// with each round that fails, each refusal for overload, and each connection that lasts under 10 s. 500 ms.
@@ -173,6 +175,12 @@ impl FailoverRef {
         drop(state);
         candidate.iter().for_each(Member::review_dial);
         Ok(())
+    }
+
+    /// The connection in use has served its application, so the dial after its loss has only the shortest wait.
+    #[doc(hidden)]
+    pub fn end_backoff(&self) {
+        self.state().order.end_backoff();
     }
 
     /// Dials no more. The connection in use stays.

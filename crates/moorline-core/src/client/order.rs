@@ -14,6 +14,8 @@ use rand::rngs::StdRng;
 const OVERLOAD_RETRIES: u8 = 2;
 /// A connection that has lasted this long ends the backoff.
 const LASTING: Micros = 10 * SECOND;
+/// One address may be a balancer's. With one bad gateway of three behind it, so many ports all lead there once in 6,561 times.
+const HOPELESS_FLOWS: usize = 8;
 
 pub(super) struct Order {
     dials: Vec<Dial>,
@@ -26,6 +28,10 @@ pub(super) struct Order {
     /// The list has been replaced since the last dial was made, so that dial says nothing about this round.
     is_dial_outdated: bool,
     rounds_failed: u64,
+    /// In a row.
+    rounds_hopeless: usize,
+    /// Its client need not meet its partners on one server.
+    takes_any: bool,
     /// No address at all has answered in some round, or this end has slept, so the fault was probably this end's network.
     was_cut_off: bool,
     backoff: Micros,
@@ -40,6 +46,8 @@ struct Round {
     failed: usize,
     unanswered: usize,
     hopeless: usize,
+    /// The most that one of its names has.
+    addresses: usize,
     /// Of the address at hand.
     overloads: u8,
     has_had_second_dial: bool,
@@ -57,6 +65,8 @@ impl Order {
             round,
             is_dial_outdated: false,
             rounds_failed: 0,
+            rounds_hopeless: 0,
+            takes_any: config.dials_ahead > 0,
             was_cut_off: false,
             backoff,
             backoff_min,
@@ -82,9 +92,13 @@ impl Order {
         &self.dials[(self.round.first + self.round.failed + ahead) % self.dials.len()]
     }
 
-    /// Only beside the first dial after a loss, so that a client in a tunnel does not dial several times as much.
     pub fn may_dial_ahead(&self, ahead: usize) -> bool {
-        (self.rounds_failed, self.round.failed) == (0, 0) && !self.is_dial_outdated && ahead < self.dials.len()
+        !self.is_dial_outdated && ahead < self.dials.len()
+    }
+
+    /// Whether a dial has failed since the loss.
+    pub fn has_failed(&self) -> bool {
+        (self.rounds_failed, self.round.failed) != (0, 0)
     }
 
     /// Counted from 1.
@@ -111,14 +125,23 @@ impl Order {
         (self.home, self.incarnation) = (Some(target), incarnation);
     }
 
+    /// Whether it is the process that was last taken up, as far as that can be told.
+    pub fn is_home(&self, incarnation: Incarnation) -> bool {
+        incarnation == self.incarnation && incarnation != Incarnation::default()
+    }
+
     /// The connection has ended or fallen silent, this long after it was taken up. Returns the wait.
     pub fn on_lost(&mut self, age: Micros) -> Micros {
         self.begin_at(self.home().map_or(0, |home| home + 1));
-        self.rounds_failed = 0;
+        (self.rounds_failed, self.rounds_hopeless) = (0, 0);
         if age >= LASTING {
-            (self.backoff, self.has_redialled_home) = (self.backoff_min, false);
+            self.end_backoff();
         }
         self.draw_wait()
+    }
+
+    pub fn end_backoff(&mut self) {
+        (self.backoff, self.has_redialled_home) = (self.backoff_min, false);
     }
 
     /// The connection that was lost could not yet leave a dead route, and a new dial can. So its server gets one.
@@ -168,16 +191,22 @@ impl Order {
         self.backoff = self.backoff_min;
     }
 
-    /// Returns the wait, or `None` if no address can ever work.
-    pub fn on_dial_failed(&mut self, error: &ConnectionError) -> Option<Micros> {
+    /// Whether the same server is to be dialled again after this failure.
+    pub fn retries(&self, error: &ConnectionError) -> bool {
+        error.refused() == Some(Refused::Overloaded) && self.round.overloads < OVERLOAD_RETRIES
+    }
+
+    /// The dial's name has so many `addresses`. Returns the wait, or `None` if no address can ever work.
+    pub fn on_dial_failed(&mut self, error: &ConnectionError, addresses: usize) -> Option<Micros> {
         if self.is_dial_outdated {
             return Some(0);
         }
-        let (round, count) = (&mut self.round, self.dials.len());
-        if error.refused() == Some(Refused::Overloaded) && round.overloads < OVERLOAD_RETRIES {
-            round.overloads += 1;
+        if self.retries(error) {
+            self.round.overloads += 1;
             return Some(self.draw_wait());
         }
+        let (round, count) = (&mut self.round, self.dials.len());
+        round.addresses = round.addresses.max(addresses);
         (round.failed, round.overloads, round.has_had_second_dial) = (round.failed + 1, 0, false);
         round.unanswered += usize::from(is_unanswered(error));
         round.hopeless += usize::from(is_hopeless(error));
@@ -187,7 +216,14 @@ impl Order {
         let round = std::mem::take(&mut self.round);
         (self.round.first, self.rounds_failed) = (round.first, self.rounds_failed + 1);
         self.was_cut_off |= round.unanswered == count;
-        (round.hopeless < count).then(|| self.draw_wait())
+        if round.hopeless < count {
+            self.rounds_hopeless = 0;
+            return Some(self.draw_wait());
+        }
+        // Each round takes a name's next address, and another port.
+        self.rounds_hopeless += 1;
+        let has_flows_left = self.takes_any && self.rounds_hopeless * count < HOPELESS_FLOWS;
+        (self.rounds_hopeless < round.addresses || has_flows_left).then_some(0)
     }
 
     /// A client that comes out of a tunnel reaches whichever address it was just trying. Returns true if it should
@@ -195,6 +231,10 @@ impl Order {
     ///
     /// If that server has restarted meanwhile, the client's partners have gone on to the next, which is then its home too.
     pub fn begins_again(&mut self, reached: &Target, incarnation: Incarnation) -> bool {
+        // A cluster's gateways name none, and share their rooms.
+        if self.takes_any && incarnation == Incarnation::default() {
+            return false;
+        }
         let home = self.home().unwrap_or(0);
         let has_restarted = self.home.as_ref() == Some(reached) && incarnation.is_restart_of(self.incarnation);
         let next = (home + 1) % self.dials.len();

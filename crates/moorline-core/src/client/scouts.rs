@@ -32,7 +32,10 @@ impl Scouts {
     pub fn plan(&mut self, failover: &FailoverRef, start: Instant) {
         let config = &failover.0.config;
         // A radio may have to wake, or a tunnel to be opened, unless a connection has just used UDP.
-        let delay = match &failover.state().current {
+        let state = failover.state();
+        let delay = match &state.current {
+            // A client in a tunnel must not dial several times as much.
+            _ if state.order.has_failed() => micros(config.dial_timeout),
             Some(current) if current.route.is_some_and(|route| !route.is_tcp()) => DELAY_MIN.max(3 * current.rtt),
             _ => micros(config.dial_timeout) / 2,
         };

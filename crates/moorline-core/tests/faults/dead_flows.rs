@@ -120,3 +120,37 @@ fn a_failover_that_began_before_its_gateway_was_mapped_connects_soon_after() {
         world.expect(3 * SECOND, |world| world[CLIENT].accepted().len() == 1);
     }
 }
+
+#[test]
+fn a_failover_that_takes_any_gateway_gets_past_a_balancers_full_one_and_its_bad_certificate() {
+    for is_full in [true, false] {
+        let mut world = rebinding_pair();
+        let (shared, own) = (world[SERVER].address, world[CLIENT].address);
+        let bad = add_bad_server(&mut world, is_full);
+        world.set_link(move |datagram| {
+            if (datagram.from, datagram.to) == (own, shared) {
+                datagram.to = bad;
+            } else if datagram.from == bad {
+                datagram.from = shared;
+            }
+            Fate::Pass
+        });
+        let (dial, phone, mut config) =
+            (Dial::new(world.client_tls(), shared, NAME), &world[CLIENT], FailoverConfig::default());
+        config.dials_ahead = 3;
+        phone.endpoint.dial_any(vec![dial], config, phone.service.clone()).unwrap();
+        world.expect(5 * SECOND, |world| world[CLIENT].accepted().len() == 1);
+    }
+}
+
+/// A server that has no room, or else a certificate that the client does not trust.
+pub fn add_bad_server(world: &mut World, is_full: bool) -> SocketAddr {
+    let server = world.add_server(|setup| match is_full {
+        true => setup.config.connections_max = 1,
+        false => setup.server.as_mut().unwrap().0 = Credentials::new(0).server().build().unwrap(),
+    });
+    let (address, stranger) = (world[server].address, world.add_client(|_| {}));
+    world.dial_through(stranger, Dial::new(world.client_tls(), address, NAME), |recorder| recorder);
+    world.run_for(SECOND);
+    address
+}

@@ -1,5 +1,6 @@
 //! Dials to a name, whose look-ups the test answers.
 
+use crate::dead_flows::add_bad_server;
 use crate::harness::*;
 use moorline_core::keys::Identity;
 use moorline_core::{Dial, FailoverConfig, Lookup, Network, Refused};
@@ -184,4 +185,28 @@ fn an_address_that_comes_after_the_handshake_is_tried_when_the_other_ip_version_
     });
     let (stream, server) = (world.upload(&client, 100), world[SERVER].accepted().remove(0));
     world.expect_whole(2 * SECOND, &server, stream, 100);
+}
+
+#[test]
+fn a_failover_goes_on_to_a_names_next_address_after_any_refusal() {
+    for is_full in [true, false] {
+        let (mut world, names, [good, _]) = scene();
+        let bad = [(); 2].map(|()| add_bad_server(&mut world, is_full));
+        names.set(Some(&[bad[0], bad[1], good]));
+        let phone = &world[CLIENT];
+        phone.endpoint.dial_any(vec![names.plan(&world)], FailoverConfig::default(), phone.service.clone()).unwrap();
+        world.expect(40 * SECOND, |world| world[CLIENT].accepted().len() == 1);
+    }
+}
+
+#[test]
+fn a_failover_ends_once_each_address_of_its_name_has_failed_in_tls() {
+    let (mut world, names, _) = scene();
+    let bad = [(); 3].map(|()| add_bad_server(&mut world, false));
+    names.set(Some(&bad));
+    let phone = &world[CLIENT];
+    let failover = phone.endpoint.dial_any(vec![names.plan(&world)], FailoverConfig::default(), phone.service.clone());
+    world.run_for(SECOND);
+    assert!(failover.unwrap().end_cause().is_some());
+    assert_eq!(world[CLIENT].failures().len(), 3);
 }

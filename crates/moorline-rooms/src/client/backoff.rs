@@ -5,8 +5,8 @@ use rand::Rng;
 
 const WAIT_MIN: Micros = 20_000;
 const WAIT_MAX: Micros = 1_000_000;
-/// A stream that has worked for this long was not reset for anything that the next would meet too.
-const LASTING: Micros = 1_000_000;
+/// A stream or a connection that has worked for this long did not end for anything that the next would meet too.
+pub(super) const LASTING: Micros = 1_000_000;
 
 /// The first reset costs no wait, since a move between gateways is one. Those that follow quickly cost more and more.
 #[derive(Default)]

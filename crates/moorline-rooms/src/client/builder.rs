@@ -16,8 +16,9 @@ pub struct SessionConfig {
     /// How it dials. The defaults are a failover's, but for a `backoff_min` of 250 ms and 3 `dials_ahead`, since any gateway
     /// of a cluster will do.
     pub failover: FailoverConfig,
-    /// How long a gateway that acknowledges packets may leave a login, a join, a leave or a hurried message unanswered, before
-    /// the session goes to the next. It doubles with each gateway in a row that does so, up to 16 times. 5 s.
+    /// How long a gateway that acknowledges packets may leave a login, a join, a leave or a hurried message unanswered, while
+    /// it sends nothing in any room, before the session goes to the next. It doubles with each gateway in a row that does so,
+    /// up to 16 times. 5 s.
     pub patience: Duration,
     /// How long [`Session::close`] waits for fates and answers. 10 s.
     pub close_timeout: Duration,

@@ -183,13 +183,14 @@ impl Handler for Carrier {
     }
 
     fn on_silent(&mut self, turn: &mut Turn<'_>) {
-        self.streams.set_silent(true);
+        self.streams.set_silent(turn.now(), true);
         self.pass_on(turn, |handler, turn| handler.on_silent(turn));
         self.pump(turn);
     }
 
     fn on_heard(&mut self, turn: &mut Turn<'_>) {
-        self.streams.set_silent(false);
+        self.pulse.on_false_alarm(turn.now());
+        self.streams.set_silent(turn.now(), false);
         self.pass_on(turn, |handler, turn| handler.on_heard(turn));
         self.pump(turn);
     }

@@ -8,6 +8,7 @@ mod beside;
 mod builder;
 mod carrier;
 mod login;
+mod patience;
 mod pulse;
 mod request;
 pub(crate) mod room;

@@ -12,6 +12,10 @@ const PAUSE_MIN: Micros = 250_000;
 /// A radio that has received within this time is still awake. A flow with longer pauses is left to the transport.
 const AWAKE: Micros = 2_500_000;
 const ANSWER_TIME_MIN: Micros = 400_000;
+/// Past this the transport's own wait ends first.
+const DOUBT_MAX: Micros = 4 * ANSWER_TIME_MIN;
+/// How long a false alarm is remembered.
+const DOUBT_LASTS: Micros = 30_000_000;
 const GAP_MAX: Micros = 2 * AWAKE;
 
 #[derive(Debug, PartialEq)]
@@ -36,11 +40,14 @@ pub(super) struct Pulse {
     stage: Stage,
     /// When the first message since the gateway was last heard left, and when its ACK is overdue.
     unanswered: Option<(Instant, Instant)>,
+    /// The least time that an answer is given, and until when.
+    doubt: (Micros, Instant),
 }
 
 impl Default for Pulse {
     fn default() -> Self {
-        Self { last_arrival: Instant::default(), gap: GAP_MAX, stage: Stage::Resting, unanswered: None }
+        let (last_arrival, doubt) = Default::default();
+        Self { last_arrival, gap: GAP_MAX, stage: Stage::Resting, unanswered: None, doubt }
     }
 }
 
@@ -54,12 +61,21 @@ impl Pulse {
         }
     }
 
+    /// A silent gateway has been heard again. It may be overloaded, which each further alarm's dial would make worse.
+    pub fn on_false_alarm(&mut self, now: Instant) {
+        self.doubt = ((2 * self.doubt(now).max(ANSWER_TIME_MIN)).min(DOUBT_MAX), now + DOUBT_LASTS);
+    }
+
+    fn doubt(&self, now: Instant) -> Micros {
+        if now < self.doubt.1 { self.doubt.0 } else { 0 }
+    }
+
     /// A message has left. The transport probes for it by itself, within `answer_time`.
     pub fn on_sent(&mut self, now: Instant, last_heard: Instant, answer_time: Micros) {
         if self.unanswered.is_none_or(|(sent, _)| sent <= last_heard) {
             // A packet that came in this very turn is no answer.
             let is_awake = now - last_heard < AWAKE;
-            let answer_time = answer_time.max(ANSWER_TIME_MIN);
+            let answer_time = answer_time.max(ANSWER_TIME_MIN).max(self.doubt(now));
             self.unanswered = is_awake.then(|| (now + 1, now + answer_time));
             // Where its ACK is due before a probe would leave, that says as much as an arrival.
             if answer_time < GAPS * self.gap {
@@ -88,7 +104,7 @@ impl Pulse {
         let (step, stage) = match self.stage {
             _ if now < self.flow_deadline() => return None,
             Stage::Probed { at, .. } => (Step::Suspect(at), Stage::Resting),
-            _ => (Step::Probe, Stage::Probed { at: now, due: now + answer_time() }),
+            _ => (Step::Probe, Stage::Probed { at: now, due: now + answer_time().max(self.doubt(now)) }),
         };
         self.stage = stage;
         Some(step)

@@ -1,12 +1,13 @@
 //! The streams that a session has on one connection: its login, its rooms and its requests.
 
-use super::backoff::Backoff;
+use super::backoff::{Backoff, LASTING};
+use super::patience::{Patience, Step};
 use super::room::Slot;
 use super::shared::Shared;
 use crate::phone::{Assembler, End, Member};
-use crate::wire::{Broken, CODE_AGAIN, CODE_BROKEN, Down, MARK, MESSAGE_MAX, Up};
+use crate::wire::{Broken, CODE_AGAIN, CODE_BROKEN, CODE_LATER, Cause, Down, MARK, MESSAGE_MAX, PROBE, Up};
 use bytes::Bytes;
-use moorline_core::{ConnectionError, Instant, Micros, StreamId, Turn};
+use moorline_core::{ConnectionError, FailoverRef, Instant, Micros, StreamId, Turn};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::task::Waker;
@@ -14,8 +15,6 @@ use std::task::Waker;
 /// So that requests leave streams for the rooms and for the application.
 const REQUESTS_UNDER_WAY_MAX: usize = 32;
 const STALL_DOUBLINGS_MAX: u32 = 4;
-/// A timer that is later than this was held up by a suspend, and the answer may be in the socket.
-const LATENESS_MAX: Micros = 500_000;
 
 enum LoginStage {
     AwaitsToken,
@@ -47,6 +46,10 @@ pub(super) struct Streams {
     login: LoginStage,
     /// Since when the login has been owed.
     began: Instant,
+    patience: Patience,
+    probe: Option<(StreamId, Assembler)>,
+    /// When a room was first answered, or nothing was owed. It is never, once that has ended the back-off.
+    served_at: Option<Instant>,
     rooms: Vec<RoomStream>,
     requests: Vec<RequestStream>,
     /// Those whose sending half has yet to report its end, which is not for the application to hear.
@@ -62,6 +65,9 @@ impl Streams {
             driver,
             login: LoginStage::AwaitsToken,
             began: now,
+            patience: Patience::default(),
+            probe: None,
+            served_at: None,
             rooms: Vec::new(),
             requests: Vec::new(),
             sending: Vec::new(),
@@ -74,6 +80,7 @@ impl Streams {
         self.rooms.iter().any(|room| room.stream == Some(stream))
             || self.requests.iter().any(|request| request.stream == Some(stream))
             || matches!(self.login, LoginStage::AwaitsAnswer(login, _) if login == stream)
+            || self.probe.as_ref().is_some_and(|probe| probe.0 == stream)
             || self.sending.contains(&stream)
     }
 
@@ -92,8 +99,9 @@ impl Streams {
         Ok(())
     }
 
-    pub fn set_silent(&mut self, is_silent: bool) {
+    pub fn set_silent(&mut self, now: Instant, is_silent: bool) {
         self.is_silent = is_silent;
+        self.patience.restart(now);
         self.rooms.iter().for_each(|room| room.slot.drive(|member| member.set_silent(is_silent)));
     }
 
@@ -122,7 +130,7 @@ impl Streams {
             if matches!(self.login, LoginStage::AwaitsAnswer(..) | LoginStage::Passed) {
                 deadline = self.pump_rooms(turn, &mut open).min(self.pump_requests(turn, &mut open));
             }
-            deadline = deadline.min(self.leave_if_stalled(turn));
+            deadline = deadline.min(self.leave_if_stalled(turn, &mut open)).min(self.end_backoff(turn.now()));
         }
         self.shared.settle(turn.now());
         let (has_ended, is_aborted, close_deadline) =
@@ -197,6 +205,9 @@ impl Streams {
                     member.attach(join);
                     member.set_silent(self.is_silent);
                 });
+            } else if wants_stream {
+                // The application has every stream, so the gateway has not been asked.
+                room.owed_since = None;
             }
             deadline = deadline.min(room.send(turn, &mut self.has_sent));
         }
@@ -224,26 +235,51 @@ impl Streams {
         deadline
     }
 
-    /// A gateway that is cut off from its cluster still acknowledges packets. A silent one is the failover's business.
-    fn leave_if_stalled(&mut self, turn: &mut Turn<'_>) -> Instant {
+    fn leave_if_stalled(
+        &mut self,
+        turn: &mut Turn<'_>,
+        open: &mut impl FnMut(&mut Turn<'_>, &mut Vec<StreamId>) -> Option<StreamId>,
+    ) -> Instant {
+        let now = turn.now();
         let login = Some(self.began).filter(|_| !matches!(self.login, LoginStage::Passed));
         let Some(owed_since) = self.rooms.iter().filter_map(|room| room.owed_since).chain(login).min() else {
             self.shared.update(|state| state.stalls = 0);
+            self.served_at.get_or_insert(now);
             return Instant::NEVER;
         };
+        if self.is_silent {
+            self.patience.restart(now);
+        }
         let doublings = self.shared.read(|state| state.stalls).min(STALL_DOUBLINGS_MAX);
-        let (now, patience) = (turn.now(), self.shared.config.patience * (1 << doublings));
-        let deadline = owed_since + patience;
-        if self.is_silent || now - deadline > LATENESS_MAX {
-            self.began = now;
-            self.rooms.iter_mut().for_each(|room| room.owed_since = room.owed_since.and(Some(now)));
-            return now + patience;
+        match self.patience.poll(now, owed_since, (self.shared.config.patience.as_micros() as Micros) << doublings) {
+            Step::Wait(deadline) => deadline,
+            Step::Probe(deadline) => {
+                if self.probe.is_none()
+                    && let Some(stream) = open(turn, &mut self.sending)
+                {
+                    let mut probe = MARK.to_vec();
+                    Up::OtherVersion(PROBE).put(&mut probe);
+                    _ = (turn.post(stream, &probe), turn.finish(stream));
+                    self.probe = Some((stream, Assembler::default()));
+                }
+                deadline
+            }
+            Step::Leave => {
+                self.shared.update(|state| state.stalls += 1);
+                leave(turn, "the gateway has left a login, a join or a message unanswered");
+                Instant::NEVER
+            }
         }
-        if now < deadline {
-            return deadline;
+    }
+
+    /// A gateway that has served the session for a while was no failed dial, whatever ends it.
+    fn end_backoff(&mut self, now: Instant) -> Instant {
+        let due = self.served_at.map_or(Instant::NEVER, |served_at| served_at + LASTING);
+        if now < due {
+            return due;
         }
-        self.shared.update(|state| state.stalls += 1);
-        leave(turn, "the gateway has left a login, a join or a message unanswered");
+        self.served_at = Some(Instant::NEVER);
+        self.shared.read(|state| state.failover.clone()).iter().for_each(FailoverRef::end_backoff);
         Instant::NEVER
     }
 
@@ -251,10 +287,25 @@ impl Streams {
         if let Some(room) = self.rooms.iter_mut().find(|room| room.stream == Some(stream)) {
             let (taken, has_ended) = room.slot.drive(|member| (member.receive(data), member.ended().is_some()));
             (room.is_paused, room.owed_since) = (taken < data.len(), None);
+            if taken > 0 {
+                self.patience.restart(turn.now());
+                self.served_at.get_or_insert(turn.now());
+            }
             if fin && taken == data.len() && !has_ended {
                 self.on_failed(turn, stream, None);
             }
             return taken;
+        }
+        if let Some((_, input)) = self.probe.as_mut().filter(|probe| probe.0 == stream) {
+            let is_queued = input.take(&mut &data[..], |frame| matches!(frame, Down::End { cause: Cause::Full, .. }));
+            if is_queued == Ok(Some(true)) {
+                self.patience.restart(turn.now());
+            }
+            if is_queued != Ok(None) || fin {
+                turn.discard(stream);
+                self.probe = None;
+            }
+            return data.len();
         }
         let (input, number) = match (&mut self.login, self.requests.iter_mut().find(|it| it.stream == Some(stream))) {
             (_, Some(request)) => (&mut request.input, Some(request.number)),
@@ -278,7 +329,7 @@ impl Streams {
             (Some(Ok(_)), None) => {
                 turn.discard(stream);
                 self.login = LoginStage::Passed;
-                self.rooms.iter_mut().for_each(|room| room.owed_since = room.owed_since.and(Some(turn.now())));
+                self.patience.restart(turn.now());
                 self.shared.publish(|state| (state.is_logged_in, state.last_failure) = (true, None));
             }
             (Some(Err(End::Denied(reason))), None) => self.shared.finish(End::LoginDenied(reason), true),
@@ -291,12 +342,14 @@ impl Streams {
     pub fn on_failed(&mut self, turn: &mut Turn<'_>, stream: StreamId, code: Option<u64>) {
         let backoff = if let Some(room) = self.rooms.iter_mut().find(|room| room.stream == Some(stream)) {
             room.give_up(turn, stream);
+            room.owed_since.take_if(|_| code == Some(CODE_LATER));
             &mut room.backoff
         } else if let Some(request) = self.requests.iter_mut().find(|request| request.stream == Some(stream)) {
             abandon(turn, stream, CODE_AGAIN);
             request.stream = None;
             &mut request.backoff
         } else {
+            self.probe.take_if(|probe| probe.0 == stream);
             match self.login {
                 LoginStage::AwaitsAnswer(login, _) if login == stream && code == Some(CODE_BROKEN) => {
                     self.shared.finish(Broken("it did not know the login, so it may not serve rooms").into(), true);
@@ -341,7 +394,7 @@ impl RoomStream {
             }
             (member.deadline(), member.awaits_answer() || is_stopped && member.is_reading(), member.is_reading())
         });
-        self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
+        self.owed_since = self.owed_since.or(stream.map(|_| now)).filter(|_| is_owed);
         if let Some(stream) = stream.filter(|_| self.is_paused && is_reading) {
             self.is_paused = false;
             turn.offer_again(stream);

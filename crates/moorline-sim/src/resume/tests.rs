@@ -1,5 +1,7 @@
 //! Fixed seeds, and scripted scenes on virtual time.
 
+mod redials;
+
 use super::radio::public_address;
 use super::{Judgement, Said, Scene, Tunnel, run_resume, run_resume_in_cluster};
 use moorline_core::{Dial, Direction, Handler, Instant, Member, Micros, StreamId, Turn};
@@ -342,7 +344,6 @@ fn with_no_majority_anywhere_working_rooms_go_on_and_the_others_resume_with_no_g
     victims.iter().for_each(|&host| scene.site.world[host].paused = true);
     chat(&mut scene, rng, 12, 10.0, 20 * SECOND, say);
     assert_eq!([0, 1].map(|stay| count(&scene, stay, |it| *it == Event::Back)), [0, 0]);
-    // The third leaves a gateway when its own patience with the stalled room ends.
     let silences = stays.map(|stay| longest_silence(&scene, stay, paused_at));
     assert!(silences.iter().all(|&it| it < 2 * SECOND), "{silences:?}");
     assert!((3..12).all(|stay| longest_silence(&scene, stay, paused_at) > 19 * SECOND));
