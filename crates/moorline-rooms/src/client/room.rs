@@ -1,13 +1,12 @@
 //! A member's handle.
 
 use super::Clock;
-use super::waiters::{Waiters, lock};
+use super::waiters::{Waiters, lock, wait};
 use crate::phone::{Event, Member, PublishError, RoomConfig, Ticket};
 use crate::{Position, Start};
 use bytes::Bytes;
 use std::any::Any;
 use std::fmt;
-use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -89,15 +88,17 @@ impl Slot {
     }
 
     async fn wait_as_writer<R>(&self, mut check: impl FnMut(&Member) -> Option<R>) -> R {
-        poll_fn(|context| {
-            let mut state = lock(&self.state);
-            let outcome = check(&state.member);
-            if outcome.is_none() {
-                state.writers.add(context.waker());
+        wait(&self.state, |state| &mut state.writers, |state| check(&state.member)).await
+    }
+
+    async fn next(&self) -> Option<Event> {
+        let has_news = |state: &State| (state.member.has_event() || state.member.ended().is_some()).then_some(());
+        loop {
+            match self.poll_next(None) {
+                Poll::Ready(event) => return event,
+                Poll::Pending => wait(&self.state, |state| &mut state.readers, has_news).await,
             }
-            outcome.map_or(Poll::Pending, Poll::Ready)
-        })
-        .await
+        }
     }
 }
 
@@ -181,7 +182,7 @@ impl Room {
 
     /// The next event, or `None` after [`Event::Ended`].
     pub async fn next(&self) -> Option<Event> {
-        poll_fn(|context| self.poll_next(context)).await
+        self.0.slot.next().await
     }
 
     /// [`Self::next`] for hand-written futures.

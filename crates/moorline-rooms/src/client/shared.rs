@@ -2,7 +2,7 @@
 
 use super::carrier::Carrier;
 use super::room::Slot;
-use super::waiters::{Waiters, lock};
+use super::waiters::{Waiters, lock, wait};
 use super::{Clock, RequestError, SessionBuilder, SessionConfig, Tokens, Undelivered};
 use crate::phone::{End, Member};
 use crate::wire::{MARK, MESSAGE_MAX, Up};
@@ -12,10 +12,9 @@ use moorline_core::{ConnectionError, Dial, DialError, Endpoint, FailoverRef, Han
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::task::{Poll, Waker};
+use std::task::Waker;
 
 pub(super) struct Shared {
     pub instance: u64,
@@ -142,16 +141,8 @@ impl Shared {
         outcome
     }
 
-    pub async fn wait<R>(&self, mut check: impl FnMut(&State) -> Option<R>) -> R {
-        poll_fn(|context| {
-            let mut state = lock(&self.state);
-            let outcome = check(&state);
-            if outcome.is_none() {
-                state.waiters.add(context.waker());
-            }
-            outcome.map_or(Poll::Pending, Poll::Ready)
-        })
-        .await
+    pub async fn wait<R>(&self, check: impl FnMut(&State) -> Option<R>) -> R {
+        wait(&self.state, |state| &mut state.waiters, check).await
     }
 
     fn wake_driver(&self) {

@@ -470,3 +470,22 @@ fn a_dead_gateways_player_misses_nothing_while_the_copies_are_short_of_memory() 
     assert_eq!(gaps[0], 0);
     assert_eq!(gaps[1], 0, "it has a gap");
 }
+
+#[test]
+fn a_wait_that_is_cancelled_keeps_nothing_of_its_task() {
+    struct Task;
+
+    impl std::task::Wake for Task {
+        fn wake(self: Arc<Self>) {}
+    }
+
+    let (scene, task) = (rooms_of(1, 1, 1, 0, &SessionConfig::default()), Arc::new(Task));
+    let (session, room, waker) = (&scene.phones[0].session, &scene.rooms[0], task.clone().into());
+    say(&scene, 0);
+    let mut context = std::task::Context::from_waker(&waker);
+    assert!(Box::pin(session.ended()).as_mut().poll(&mut context).is_pending());
+    assert!(Box::pin(room.next()).as_mut().poll(&mut context).is_pending());
+    assert!(Box::pin(room.decided()).as_mut().poll(&mut context).is_pending());
+    drop(waker);
+    assert_eq!(Arc::strong_count(&task), 1);
+}
