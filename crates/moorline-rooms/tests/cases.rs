@@ -118,6 +118,8 @@ fn play(exchange: &Value, piece_len: usize) {
             };
         } else if let Some(ms) = step.get("wait_ms") {
             now += millis(ms);
+        } else if let Some(has_expired) = step.get("stream_has_expired") {
+            assert_eq!(has_expired, member.stream_expires() <= now, "{place}");
         } else if let Some(hex) = step.get("gateway_sends") {
             bytes(hex).chunks(piece_len).for_each(|piece| assert_eq!(member.receive(piece), piece.len(), "{place}"));
         } else if let Some(hex) = step.get("phone_sends") {

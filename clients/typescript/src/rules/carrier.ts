@@ -176,7 +176,9 @@ export class Carrier {
 
   #pollRoom(now: number, member: Member, slot: RoomSlot): number {
     const { pulse } = this;
-    let deadline = pulse.isSilent ? pulse.lastHeard + member.resumesAfterSilence : Infinity;
+    let deadline = pulse.isSilent
+      ? Math.min(pulse.lastHeard + member.resumesAfterSilence, member.streamExpires)
+      : Infinity;
     if (deadline <= now) {
       slot.stream?.abandon();
       [slot.stream, deadline] = [undefined, Infinity];
@@ -193,11 +195,11 @@ export class Carrier {
       stream.write(bytes);
       pulse.onSent(now);
     }
-    if (stream?.sending === "ready") deadline = Math.min(deadline, member.asksAt);
+    if (stream?.sending === "ready") deadline = Math.min(deadline, member.outputAt);
     // A gateway that stops the stream may still be sending its END, so the receiving half decides what follows.
     const isOwed = member.awaitsAnswer || (stream?.sending === "stopped" && member.isReading);
     if (!isOwed) slot.owedSince = Infinity;
-    else if (hasAsked) slot.owedSince = Math.min(slot.owedSince, now);
+    else if (hasAsked && slot.owedSince === Infinity) slot.owedSince = now + timeToLeave(member.undecidedBytes);
     return deadline;
   }
 
@@ -276,6 +278,11 @@ export class Carrier {
     machine.drop(isOurs ? "the token did not come in time" : "it left a login, a join or a message unanswered");
     return Infinity;
   }
+}
+
+/** A page cannot see when its bytes leave. This allows for 128 KB in the browser, at 16 KB/s. */
+function timeToLeave(bytes: number): number {
+  return Math.min(Math.floor(bytes / 16_000), 8) * 1000;
 }
 
 function endOf(frame: Down): End {

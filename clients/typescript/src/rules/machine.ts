@@ -5,7 +5,7 @@ import type { Bytes, End } from "./events.js";
 import type { Host, Link } from "./host.js";
 import type { Member } from "./member.js";
 import { Redial } from "./waits.js";
-import { CODE_AGAIN, MESSAGE_MAX } from "./wire.js";
+import { CODE_AGAIN, DRAIN_REASON, MESSAGE_MAX } from "./wire.js";
 
 /** A session's limits and waits. Times are in milliseconds. */
 export interface SessionConfig {
@@ -242,7 +242,7 @@ export class Machine {
       if (this.#needsGateway) this.lastFailure = { url, reason };
       this.#redial.onFailed(this.host.now());
       this.wake();
-    } else if (code === CODE_AGAIN) {
+    } else if (code === CODE_AGAIN || reason === DRAIN_REASON) {
       this.drop(reason);
     } else {
       this.finish({ cause: "disconnected", reason: `the gateway closed with code ${code}: ${reason}` });

@@ -2,6 +2,7 @@
 
 import type { Bytes, End, Fate, GapCause, Position, RoomEvent, Start } from "./events.js";
 import { type Held, Inbox, Outbox } from "./queues.js";
+import { Uplink } from "./uplink.js";
 import { Broken, type Down, gatewayFrames, INDEX_LIMIT, opening, TRY_BITS, type Welcome, Writer } from "./wire.js";
 
 /** Messages are framed only as the stream takes them, so that a brief one can still expire while it waits. */
@@ -49,6 +50,9 @@ export class Member {
   readonly #outbox = new Outbox();
   readonly #inbox = new Inbox();
   #input = gatewayFrames();
+  #uplink = new Uplink();
+  /** When the brief message expires that waits for the uplink. */
+  #heldUntil = Infinity;
   /** Verdicts on earlier tickets are wanted at once. */
   #urgentUntil = 0;
   #lastLifetime = Infinity;
@@ -95,9 +99,24 @@ export class Member {
     return this.config.resumeAfterSilence < Infinity ? this.config.resumeAfterSilence : this.#lastLifetime;
   }
 
+  /** When a brief message that the stream may still carry expires. In a silence it is to get a new stream then. */
+  get streamExpires(): number {
+    let first = Infinity;
+    if (this.#isWelcomed) for (const { expires } of this.#outbox.allSent()) first = Math.min(first, expires);
+    return first;
+  }
+
+  /** The bytes of messages that were written and have no fate. */
+  get undecidedBytes(): number {
+    let sum = 0;
+    for (const { data } of this.#outbox.allSent()) sum += data.length;
+    return sum;
+  }
+
   /** When it has output, even if nothing else happens. */
-  get asksAt(): number {
-    return (this.#canWrite ? (this.#outbox.unasked?.sentAt ?? Infinity) : Infinity) + this.config.confirmWithin;
+  get outputAt(): number {
+    if (!this.#canWrite) return Infinity;
+    return Math.min((this.#outbox.unasked?.sentAt ?? Infinity) + this.config.confirmWithin, this.#heldUntil);
   }
 
   get #isWelcomed(): boolean {
@@ -163,7 +182,7 @@ export class Member {
   detach(): void {
     this.#stage = "detached";
     this.#isSilent = false;
-    this.#input = gatewayFrames();
+    [this.#input, this.#uplink] = [gatewayFrames(), new Uplink()];
     if (!this.ended) this.#setAway(true);
     this.#endIfCancelled();
   }
@@ -189,13 +208,20 @@ export class Member {
   /** What the stream is to take now. */
   output(now: number): Bytes | undefined {
     if (!this.#canWrite) return undefined;
-    const [outbox, writer] = [this.#outbox, new Writer()];
+    const [outbox, uplink, writer] = [this.#outbox, this.#uplink, new Writer()];
+    uplink.onDecided(now, outbox.oldest?.ticket ?? Infinity);
+    this.#heldUntil = Infinity;
     for (let held; writer.length < BATCH && (held = outbox.unsent);) {
       const { data, expires } = held;
       if (expires <= now) {
         this.#expire(now);
         continue;
       }
+      if (now + uplink.delay(now) >= expires) {
+        this.#heldUntil = expires;
+        break;
+      }
+      if (expires < Infinity) uplink.onWritten(data.length);
       writer.put(
         expires === Infinity ? { kind: "publish", data } : { kind: "brief", lifetime: Math.ceil(expires - now), data },
       );
@@ -208,6 +234,7 @@ export class Member {
     } else if (this.#shouldAsk(now, writer.length > 0)) {
       writer.put({ kind: "ask" });
       outbox.asked = outbox.sent;
+      uplink.onAsked(now, outbox.unsent?.ticket ?? outbox.nextTicket);
     }
     return writer.length > 0 ? writer.take() : undefined;
   }
@@ -244,7 +271,7 @@ export class Member {
     // An ASK that goes with a message takes no packet of its own, so that is worth going early for.
     const wait = this.config.confirmWithin / (hasMessage ? 2 : 1);
     const isFilling = 2 * this.#outbox.size >= this.config.outboxMax;
-    return oldest.ticket < this.#urgentUntil || oldest.sentAt + wait <= now || isFilling;
+    return oldest.ticket < this.#urgentUntil || oldest.sentAt + wait <= now || isFilling || this.#uplink.wantsAsk;
   }
 
   #handleFrame(frame: Down): void {

@@ -65,6 +65,11 @@ export class Outbox {
     return this.asked < this.sent ? this.#held.at(this.asked) : undefined;
   }
 
+  /** Those that were sent. */
+  *allSent(): Generator<Held> {
+    for (let index = 0, held; index < this.sent && (held = this.#held.at(index)); index++) yield held;
+  }
+
   /** An empty one takes any message. */
   hasRoom(length: number, max: number): boolean {
     return this.size === 0 || this.size + OVERHEAD + length <= max;

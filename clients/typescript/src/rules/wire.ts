@@ -15,6 +15,8 @@ export const CODE_AGAIN = 0;
 export const CODE_BROKEN = 2;
 /** The code of a reset that means "ask again later". It is an answer. */
 export const CODE_LATER = 4;
+/** A close with this reason means "dial again", whatever its code. */
+export const DRAIN_REASON = "the server is draining";
 const PLAYER_MAX = 255;
 const BODY_MAX = 1 << 20;
 const CAUSES = ["left", "denied", "replaced", "kicked", "full", "version"] as const;

@@ -12,6 +12,7 @@ interface Step {
   publish?: string;
   lifetime_ms?: number;
   wait_ms?: number;
+  stream_has_expired?: boolean;
   gateway_sends?: string;
   phone_sends?: string;
   events?: string[];
@@ -72,6 +73,8 @@ function play(from: string, steps: Step[], pieceLength: number) {
     else if (step.publish !== undefined)
       assert.notEqual(member.publish(now, bytes(step.publish), step.lifetime_ms), undefined);
     else if (step.wait_ms !== undefined) now += step.wait_ms;
+    else if (step.stream_has_expired !== undefined)
+      assert.equal(member.streamExpires <= now, step.stream_has_expired, place);
     else if (step.gateway_sends !== undefined) {
       const sent = unhex(step.gateway_sends);
       for (let at = 0; at < sent.length; at += pieceLength) {
@@ -80,7 +83,7 @@ function play(from: string, steps: Step[], pieceLength: number) {
       }
     } else if (step.phone_sends !== undefined) {
       assert.deepEqual(opening ?? member.output(now) ?? new Uint8Array(), unhex(step.phone_sends), place);
-      assert(member.asksAt > now, place);
+      assert(member.outputAt > now, place);
       opening = undefined;
     } else {
       assert.deepEqual(

@@ -255,3 +255,56 @@ test("a close with a code other than 0 is final", async () => {
   await world.pass(60_000);
   assert.deepEqual([(await session.ended).cause, world.links.length], ["disconnected", 1]);
 });
+
+test("a drain's close is not, whatever its code", async () => {
+  const { world, link } = await World.entered();
+  link.events.onClosed("the server is draining", 9);
+  await world.pass(250);
+  assert.equal(world.link.url, "https://b/");
+});
+
+test("a silence gets a new stream when any brief message on it expires, not only the last", async () => {
+  const { world, room, link, stream } = await World.entered();
+  link.answersProbes = false;
+  room.publish("position", { lifetime: 200 });
+  room.publish("emote", { lifetime: 30_000 });
+  await world.pass(1500);
+  assert(stream.isGone);
+});
+
+/** A browser that takes any write at once, and sends `rate` bytes a second. Returns each message's age as it arrives. */
+async function uplink({ world, stream }: Awaited<ReturnType<typeof World.entered>>, rate: number, each: () => void) {
+  const ages = [];
+  for (let [tick, at, credit, undecided] = [0, 1, 0, 0]; tick < 1000; tick++) {
+    each();
+    await world.pass(30);
+    credit = at < stream.frames.length ? credit + rate * 0.03 : 0;
+    for (let frame; (frame = stream.frames[at]); at++) {
+      if (frame.kind === "brief" || frame.kind === "publish") {
+        if (credit < frame.data.length) break;
+        [credit, undecided] = [credit - frame.data.length, undecided + 1];
+        ages.push(world.time - parseInt(text(frame.data)));
+      }
+      for (; frame.kind === "ask" && undecided > 0; undecided--) stream.send({ kind: "own" });
+    }
+  }
+  return ages;
+}
+
+test("brief messages expire in the page when the uplink is too slow for them, and only then", async () => {
+  for (const rate of [16_000, 200_000]) {
+    const scene = await World.entered();
+    const publish = () => scene.room.publish(String(scene.world.time).padEnd(1000), { lifetime: 200 });
+    const ages = await uplink(scene, rate, () => void (publish(), events(scene.room)));
+    assert(Math.max(...ages) < 2000, `one was ${Math.max(...ages)} ms old`);
+    assert(ages.length >= (rate === 16_000 ? 400 : 1000), `${ages.length} arrived`);
+  }
+});
+
+test("long messages on a slow uplink are not taken for a gateway that does not answer", async () => {
+  const scene = await World.entered();
+  for (let count = 0; count < 2; count++) scene.room.publish("0".padEnd(60_000));
+  scene.room.hurry();
+  assert.equal((await uplink(scene, 16_000, () => undefined)).length, 2);
+  assert(!scene.link.isClosed);
+});

@@ -177,9 +177,10 @@ impl Streams {
         while at < self.rooms.len() {
             let (earlier, [room, ..]) = self.rooms.split_at_mut(at) else { break };
             if self.is_silent
-                && let Some((stream, span)) = room.stream.zip(room.slot.read(Member::resumes_after_silence))
+                && let Some(stream) = room.stream
             {
-                match now - turn.since_heard() + span {
+                let (span, expires) = room.slot.read(|it| (it.resumes_after_silence(), it.stream_expires()));
+                match span.map_or(expires, |span| expires.min(now - turn.since_heard() + span)) {
                     due if due <= now => room.give_up(turn, stream),
                     due => deadline = deadline.min(due),
                 }

@@ -280,6 +280,12 @@ impl Member {
         self.config.resume_after_silence.or(self.last_lifetime).filter(|_| self.stage == Stage::Welcomed)
     }
 
+    /// When a brief message that the stream may still carry expires. If the connection is silent then, its driver is to give it
+    /// a new stream, or the message would arrive late.
+    pub fn stream_expires(&self) -> Instant {
+        if self.is_welcomed() { self.outbox.sent_expires() } else { Instant::NEVER }
+    }
+
     /// What is to be sent on the stream now. Say how much it took by [`Self::advance`], and ask again.
     pub fn output(&mut self, now: Instant) -> &[u8] {
         if self.is_leaving && self.seat.is_none() {

@@ -55,6 +55,11 @@ impl Outbox {
         self.sent
     }
 
+    /// When the first of those that were sent expires.
+    pub fn sent_expires(&self) -> Instant {
+        self.held.range(..self.sent).map(|held| held.expires).min().unwrap_or(Instant::NEVER)
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.sent < self.held.len()
     }

@@ -489,3 +489,16 @@ fn a_wait_that_is_cancelled_keeps_nothing_of_its_task() {
     drop(waker);
     assert_eq!(Arc::strong_count(&task), 1);
 }
+
+#[test]
+fn a_brief_message_is_not_heard_after_a_tunnel_although_a_longer_lived_one_follows_it() {
+    let mut scene = rooms_of(2, 1, 1, 0, &SessionConfig::default());
+    enter_tunnel(&scene, 0, 5 * SECOND);
+    for ms in [200, 30_000] {
+        assert!(scene.publish(0, 32, Judgement::Pass, Some(Duration::from_millis(ms))));
+    }
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(count(&scene, 0, |it| matches!(it, Event::Fate { ticket: 0, fate: Fate::Expired, .. })), 1);
+    assert_eq!(count(&scene, 1, |it| matches!(it, Event::Message { .. })), 1);
+    finish(scene);
+}
