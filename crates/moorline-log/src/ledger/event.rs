@@ -43,7 +43,7 @@ pub enum Entry<'a> {
 pub struct Welcome<'a> {
     /// The join's.
     pub turn: Turn,
-    /// No other seat of the room's log has this number.
+    /// No other seat of the room's log has this number. It is 0 if the join has found only an `end`.
     pub seat: u64,
     /// This join made the seat.
     pub is_new: bool,

@@ -33,7 +33,12 @@ impl Ledger {
             Err(end) => {
                 // A turn that is told of its end must be over.
                 in_use.into_iter().for_each(|at| self.detach(at, cx));
-                return cx.end((source, join.turn), end);
+                return match end {
+                    End::Kicked | End::Closed if !is_denied && self.has_lost_log(join) => {
+                        self.end_after_gap((source, join.turn), end, cx)
+                    }
+                    _ => cx.end((source, join.turn), end),
+                };
             }
         };
 
@@ -84,11 +89,17 @@ impl Ledger {
                 let is_contested = end.map_or(!is_own, |end| end == End::Kicked) && seat.contest() != join.replaces;
                 if is_contested { Err(End::Contested(seat.contest())) } else { Ok(Grant::New) }
             }
-            Some(end @ (End::Kicked | End::Closed)) => Err(end),
+            Some(end @ (End::Kicked | End::Closed)) if is_own || seat.number == 0 || self.has_lost_log(join) => {
+                Err(end)
+            }
             // Or two devices would take the seat from each other for ever.
             _ if !is_own && !seat.yields_to(join.start) => Err(End::Replaced),
             _ => Ok(Grant::New),
         }
+    }
+
+    fn has_lost_log(&self, join: &Join<'_>) -> bool {
+        !join.is_first && matches!(join.start, Start::After(position) if position.log != self.log)
     }
 
     fn seat_anew(&mut self, at: usize, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {

@@ -2,7 +2,7 @@
 
 use super::rules::Context;
 use super::seats::{Monologue, Seat, State};
-use super::{End, Event, Join, Ledger, Position, Replay, Start, Welcome};
+use super::{End, Event, Join, Ledger, Position, Replay, Start, Turn, Welcome};
 use crate::{Millis, Source};
 
 /// Every copy builds each replay, so a member may have only the longest history in this time, after two at once. Past that it
@@ -39,6 +39,16 @@ impl Ledger {
         let cost = (packed.len() + later.len()) as u64 * REPLAY_TIME / cx.history_len_max.max(1) as u64;
         let paid_at = &mut self.seats.get_mut(at).replays_paid_at;
         *paid_at = cx.now.max(*paid_at) + cost;
+    }
+
+    /// For a resume that gets no seat. The gap tells its member why the fates of its messages are unknown.
+    pub(super) fn end_after_gap(&self, (source, turn): (Source, Turn), end: End, cx: &mut Context<'_>) {
+        let (seat, is_new, count, last_refused, idle_ms, present) = Default::default();
+        let (start, has_gap) = (Position { log: self.log, index: self.history.head() }, true);
+        let (replay, end) = (Replay::new(self.history.start(), &[], cx.now, seat), Some(end));
+        let welcome =
+            Welcome { turn, seat, is_new, count, last_refused, idle_ms, start, has_gap, present, replay, end };
+        cx.tell([source], &Event::Welcome(welcome));
     }
 
     /// Where the replay up to `last` begins, and whether that skips what the join has asked for.

@@ -34,6 +34,14 @@ fn a_player_that_is_kicked_in_a_tunnel_of_an_hour_stays_out() {
     assert!(is_kicked(&scene, 0));
 }
 
+/// Each kick comes between the loss of a log and its player's return.
+#[test]
+fn a_kicked_player_learns_that_its_unknown_fates_were_in_a_lost_log() {
+    for seed in [7100, 7103] {
+        assert_eq!(super::run_resume(seed, false).violation, None);
+    }
+}
+
 #[test]
 fn kicks_that_their_players_have_heard_of_are_forgotten_as_leaves_are() {
     let held = [|scene: &Scene, stay| scene.kick(0, stay), Scene::leave].map(|end| {
