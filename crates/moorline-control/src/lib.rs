@@ -8,15 +8,17 @@
 //! |---|---|
 //! | `thread`, `mailbox` | The thread, and what passes between it and the workers |
 //! | `node` | One gateway's life in one cluster, and what it answers |
-//! | `watcher`, `search` | Beating and following the plan. Finding the cluster |
+//! | `watcher`, `search`, `address` | Beating and following the plan. Finding the cluster, and being found |
+//! | `provenance`, `vetting` | Whether this disk may vote |
 //! | `leader`, `admission`, `voters`, `repairs`, `stand_down`, `sightings` | What the leader decides, and what a voter has heard |
 //! | `state`, `raft`, `disk` | The replicated state, openraft's traits and the file |
 //! | `peers`, `book`, `message`, `transport` | Who may speak, where each disk is, and how messages travel |
-//! | [`operator`], `orders` | The two ends of `init`, `status`, `remove` and `recover` |
+//! | [`operator`], `orders`, `recovery` | The two ends of `init`, `status`, `remove` and `recover` |
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+mod address;
 mod admission;
 mod book;
 mod disk;
@@ -30,7 +32,9 @@ mod peers;
 #[cfg(any(test, feature = "fuzzing"))]
 #[doc(hidden)]
 pub mod properties;
+mod provenance;
 mod raft;
+mod recovery;
 mod repairs;
 mod search;
 mod sightings;
@@ -40,6 +44,7 @@ mod state;
 mod tests;
 mod thread;
 mod transport;
+mod vetting;
 mod voters;
 mod watcher;
 

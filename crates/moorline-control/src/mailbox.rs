@@ -45,6 +45,8 @@ pub struct Mail {
     pub keys: Option<KeySource>,
 
     pub id: Option<Id>,
+    /// The process before it had this number, on this very file and at this address.
+    pub is_plain_restart: bool,
     pub standing: Standing,
     /// Why the thread has ended by itself.
     pub failure: Option<String>,
@@ -109,9 +111,9 @@ impl Monitor {
         self.0.open().standing
     }
 
-    /// Replaces the seeds, each a `HOST:PORT`.
+    /// Replaces the seeds, each a `HOST:PORT` or several with commas between them.
     pub fn set_seeds(&self, seeds: Vec<String>) {
-        self.0.open().seeds = seeds;
+        self.0.open().seeds = crate::search::split_seeds(&seeds);
     }
 }
 
@@ -136,6 +138,10 @@ impl Control for Port {
     fn hears_most_voters(&self) -> bool {
         let standing = self.1.open().standing;
         2 * standing.voters_heard > standing.voters
+    }
+
+    fn is_plain_restart(&self) -> bool {
+        self.1.open().is_plain_restart
     }
 
     fn leave(&mut self) {

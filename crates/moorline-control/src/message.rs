@@ -52,6 +52,9 @@ pub enum Question {
     Remove(u16),
     /// For a recovery.
     Memory,
+    Ballot,
+    /// Which run had the answerer's disk at that count.
+    Past(Count),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,20 @@ pub enum Answer {
         state: State,
         has_leader: bool,
     },
+    Ballot(Ballot),
+    Past(Option<u64>),
+}
+
+/// What a gateway could do in an election.
+#[derive(Serialize, Deserialize)]
+pub struct Ballot {
+    pub can_vote: bool,
+    pub logged: Option<raft::Logged>,
+}
+
+impl Ballot {
+    /// Of a gateway that has answered, but not that question.
+    pub const UNKNOWN: Self = Self { can_vote: true, logged: None };
 }
 
 #[derive(Serialize, Deserialize)]

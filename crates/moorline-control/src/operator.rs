@@ -31,7 +31,8 @@ pub struct Status {
     pub recoveries: u8,
     /// The plan's version.
     pub version: u64,
-    /// The number of the gateway that leads Raft. Without one, the rest may be out of date.
+    /// The number of the gateway that leads Raft. Without one, a gateway counts as up if it has just answered the one that
+    /// was asked, and the rest may be out of date.
     pub leader: Option<u16>,
     /// How many voters there are. One that has just left may still count.
     pub voters: usize,
@@ -54,7 +55,7 @@ pub struct Gateway {
     pub zone: String,
     /// Whether it is heard.
     pub state: State,
-    /// Whether it keeps Raft's log.
+    /// Whether it keeps Raft's log. A voter that says that it cannot vote does not count.
     pub is_voter: bool,
     /// Of how many shards it has a copy.
     pub copies: usize,
@@ -88,7 +89,8 @@ pub enum Refusal {
     #[error("most voters answer, so they can elect a leader once they reach each other")]
     MostVotersAnswer,
     #[error(
-        "the voters that do not answer are {0:?}. Name exactly those as lost, and only if they will never run on their disks again"
+        "the voters that do not answer, or cannot vote, are {0:?}. Name those as lost, and only if the silent ones will never \
+         run on their disks again"
     )]
     NameTheLost(Vec<u16>),
     #[error(
@@ -101,6 +103,8 @@ pub enum Refusal {
     OtherCluster(SocketAddr),
     #[error("a cluster cannot have {0} shards: give a multiple of 16, from 16 to 2,048")]
     Shards(u16),
+    #[error("the disk of the gateway at {0} has failed: ask another gateway")]
+    DiskFailed(SocketAddr),
 }
 
 /// Why an operator's call has failed.
@@ -160,8 +164,8 @@ pub fn remove(gateway: SocketAddr, keyring: &Keyring, cluster: u64, number: u16)
 /// Makes that gateway the only voter of a cluster that has lost most of its voters' disks. **Every room begins again**,
 /// and its members are told. Gateways keep their numbers and their phones.
 ///
-/// It is refused while any gateway has a leader or most voters answer, and unless `lost` has exactly the voters that do
-/// not. The refusal lists them. If those are only cut off, there are two clusters until they are reached again.
+/// It is refused while any gateway has a leader or most voters can vote, and unless `lost` has the voters that do not
+/// answer. The refusal lists them, and those that cannot vote. If those are only cut off, there are two clusters until they are reached again.
 pub fn recover(gateway: SocketAddr, keyring: &Keyring, cluster: u64, lost: &[u16]) -> Result<Status, Error> {
     call(gateway, keyring, async |it| it.recover(cluster, lost).await)
 }

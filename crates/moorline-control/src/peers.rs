@@ -16,6 +16,7 @@ use tokio::time::Instant;
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// For an answer from the address that a disk has left.
 const ORIGINAL_LIMIT: Duration = Duration::from_millis(250);
+const PAST_LIMIT: Duration = Duration::from_secs(1);
 
 /// Why a gateway's life in one cluster ends, and another begins.
 #[derive(Clone)]
@@ -47,6 +48,10 @@ impl Peers {
     /// Returns whether it came before any other.
     pub fn turn(&self, turn: Turn) -> bool {
         self.turn.send_if_modified(|first| first.is_none() && first.replace(turn).is_none())
+    }
+
+    pub fn has_turned(&self) -> bool {
+        self.turn.borrow().is_some()
     }
 
     pub fn turned(&self) -> impl Future<Output = Option<Turn>> + use<> {
@@ -103,7 +108,8 @@ impl Peers {
             self.turn(Turn::OldDisk);
             return Err(Answer::Unable);
         }
-        let is_current = !self.is_copy(stamp).await && lock(&self.book).learn(process, promises);
+        let is_current =
+            !self.is_copy(stamp).await && self.has_descent(process).await? && lock(&self.book).learn(process, promises);
         if is_current { Ok(()) } else { Err(Answer::OldDisk) }
     }
 
@@ -112,11 +118,25 @@ impl Peers {
         let Process { disk, run, start, address } = new.process;
         let is_succeeded = |it: &Process| it.run != run && it.start <= start && it.address != address;
         let Some(old) = self.find(disk).filter(is_succeeded) else { return false };
-        // With no cluster in its stamp, the question is answered with no such check of its own.
-        let (stamp, question) =
-            (Stamp { cluster: None, ..self.stamp() }, Question::Hello { wanted: Vec::new(), is_to_seed: false });
-        let answer = self.call(old.address, Request::Gateway { stamp, to: None, question }, ORIGINAL_LIMIT).await;
+        let hello = Question::Hello { wanted: Vec::new(), is_to_seed: false };
+        let answer = self.ask_unchecked(old.address, hello, ORIGINAL_LIMIT).await;
         answer.is_some_and(|(it, _)| it.process.disk == disk && it.process.run != run && it.rank() > new.rank())
+    }
+
+    /// A backup that leads alone makes promises of its own, until its count passes any. Only its past gives it away.
+    async fn has_descent(&self, process: Process) -> Result<bool, Answer> {
+        let Some((ancestor, count)) = lock(&self.book).ancestor_to_prove(process) else { return Ok(true) };
+        let answer = self.ask_unchecked(process.address, Question::Past(count), PAST_LIMIT).await;
+        match answer.filter(|it| it.0.process.run == process.run).ok_or(Answer::Unable)?.1 {
+            Answer::Past(Some(run)) => Ok(run == ancestor),
+            _ => Ok(true),
+        }
+    }
+
+    /// With no cluster in its stamp, the question is answered with no such check of its own.
+    async fn ask_unchecked(&self, address: SocketAddr, question: Question, limit: Duration) -> Option<(Stamp, Answer)> {
+        let stamp = Stamp { cluster: None, ..self.stamp() };
+        self.call(address, Request::Gateway { stamp, to: None, question }, limit).await
     }
 
     /// Whoever is at the address may answer.
@@ -142,7 +162,8 @@ impl Peers {
     ) -> Option<(Stamp, Answer)> {
         let (stamp, answer) = self.call(address, Request::Gateway { stamp: self.stamp(), to, question }, limit).await?;
         match (self.check(stamp).await, answer) {
-            (_, Answer::OldDisk) => {
+            // The word of a gateway that is itself in doubt counts for nothing.
+            (Ok(()), Answer::OldDisk) => {
                 self.turn(Turn::OldDisk);
                 None
             }

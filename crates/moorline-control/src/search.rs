@@ -8,15 +8,13 @@ use crate::raft::Store;
 use crate::state::{DiskId, Roster};
 use futures_util::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 const HELLO_LIMIT: Duration = Duration::from_millis(500);
-/// Two beats, by which a voter hears of gateways that joined after its backup was made.
-const LISTEN_FOR: Duration = Duration::from_millis(220);
 const SEARCH_EVERY: Duration = Duration::from_millis(100);
 /// A gateway that has a leader still greets a few seeds, which may await an invitation or have been recovered.
 const GREET_EVERY: Duration = Duration::from_secs(1);
@@ -26,6 +24,19 @@ const LOOK_UP_EVERY: Duration = Duration::from_secs(10);
 const LOOK_UP_WHILE_LOST_EVERY: Duration = Duration::from_secs(1);
 const FIRST_LOOK_UP_LIMIT: Duration = Duration::from_secs(3);
 const LOOK_UP_LIMIT: Duration = Duration::from_secs(5);
+
+pub fn split_seeds(lists: &[String]) -> Vec<String> {
+    lists.iter().flat_map(|it| it.split(',')).map(|it| it.trim().to_owned()).collect()
+}
+
+/// Whether it is a `HOST:PORT` that a resolver could know.
+pub fn is_seed(seed: &str) -> bool {
+    let Some((host, port)) = seed.rsplit_once(':') else { return false };
+    let is_name = !host.is_empty() && host.chars().all(|it| it.is_alphanumeric() || "-._".contains(it));
+    // The resolver also takes an IPv6 address with no brackets, and a scope by its name.
+    let is_ipv6 = host.split('%').next().is_some_and(|it| it.parse::<std::net::Ipv6Addr>().is_ok());
+    port.parse::<u16>().is_ok_and(|it| it != 0) && (is_name || is_ipv6 || seed.parse::<SocketAddr>().is_ok())
+}
 
 /// Each seed's addresses, once it has been looked up. A name that stops resolving keeps those that it had.
 #[derive(Default)]
@@ -78,25 +89,8 @@ impl Seeds {
         self.0.borrow().clone()
     }
 
-    fn addresses(&self) -> Vec<SocketAddr> {
+    pub fn addresses(&self) -> Vec<SocketAddr> {
         BTreeSet::from_iter(self.by_name().into_values().flatten()).into_iter().collect()
-    }
-
-    /// With an unspecified IP, the one that this host would send from to a seed. Nothing is sent.
-    pub async fn own_address(&self, address: SocketAddr) -> SocketAddr {
-        let source_toward = |seed: SocketAddr| {
-            let any: IpAddr = if seed.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-            let socket = UdpSocket::bind((any, 0)).ok()?;
-            socket.connect(seed).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
-        };
-        let mut changes = self.0.subscribe();
-        while address.ip().is_unspecified() {
-            if let Some(ip) = self.addresses().into_iter().filter_map(source_toward).min_by_key(IpAddr::is_loopback) {
-                return SocketAddr::new(ip, address.port());
-            }
-            changes.changed().await.ok();
-        }
-        address
     }
 }
 
@@ -108,6 +102,8 @@ struct Found {
     voters: Voters,
     /// Gateways that have answered in this life, and so do not take this disk for an old copy.
     vouchers: BTreeSet<DiskId>,
+    /// Where greetings were answered.
+    answered_at: BTreeSet<SocketAddr>,
     /// A gateway that has this one among its seeds.
     inviter: Option<SocketAddr>,
     founders: usize,
@@ -154,6 +150,14 @@ impl Search {
         lock(&self.0).vouchers.insert(disk);
     }
 
+    pub fn has_answered(&self, disk: DiskId) -> bool {
+        lock(&self.0).vouchers.contains(&disk)
+    }
+
+    pub fn has_answered_at(&self, address: SocketAddr) -> bool {
+        lock(&self.0).answered_at.contains(&address)
+    }
+
     pub fn on_invitation(&self, from: SocketAddr) {
         lock(&self.0).inviter = Some(from);
     }
@@ -171,13 +175,14 @@ impl Search {
         let voters = self.voters();
         let disks = BTreeSet::from_iter(wanted.into_iter().chain(voters.disks.iter().copied()));
         let processes = disks.into_iter().filter_map(|disk| node.peers.find(disk)).collect();
-        Hello { voters, processes, is_founding: lock(&self.0).founders > 0 }
+        // Its cluster shows only once the disk has it.
+        Hello { voters, processes, is_founding: lock(&self.0).founders > 0 || node.peers.has_turned() }
     }
 
     /// The voters that it has heard of, and those of its own log.
     pub fn contacts(&self, node: &Node) -> BTreeSet<DiskId> {
-        let logged = node.store.voters().filter(|it| it.0 > self.voters().version);
-        self.voters().disks.into_iter().chain(logged.into_iter().flat_map(|it| it.1)).collect()
+        let logged = node.store.voters().filter(|it| it.index > self.voters().version);
+        self.voters().disks.into_iter().chain(logged.iter().flat_map(|it| it.newest()).copied()).collect()
     }
 
     pub async fn greet(&self, node: &Node, address: SocketAddr, is_to_seed: bool) -> Option<(Stamp, Hello)> {
@@ -189,15 +194,16 @@ impl Search {
             lock(&node.peers.book).learn_from_others(hello.processes.iter().copied());
             self.on_voters(hello.voters.clone());
             self.on_answer_from(stamp.process.disk);
+            lock(&self.0).answered_at.insert(address);
         }
         Some((stamp, hello))
     }
 
-    fn addresses_of(node: &Node, disks: impl IntoIterator<Item = DiskId>) -> impl Iterator<Item = SocketAddr> {
+    pub fn addresses_of(node: &Node, disks: impl IntoIterator<Item = DiskId>) -> impl Iterator<Item = SocketAddr> {
         disks.into_iter().filter(|&it| it != node.peers.me.disk).filter_map(|it| Some(node.peers.find(it)?.address))
     }
 
-    fn members(node: &Node) -> Vec<DiskId> {
+    pub fn members(node: &Node) -> Vec<DiskId> {
         node.latest().roster.holders.values().map(|it| it.process.disk).collect()
     }
 
@@ -234,6 +240,8 @@ impl Search {
         for round in rand::random::<u16>().into().. {
             let mut seeds = in_turn(node.host.seeds.addresses(), round, SEEDS_PER_ROUND);
             seeds.extend(self.inviter());
+            // No seed's name resolves, so a cluster may well be there.
+            let is_blind = seeds.is_empty() && !node.host.mailbox.open().seeds.is_empty();
             let greetings = join_all(seeds.iter().map(|&address| self.greet(node, address, false))).await;
             let silent = Vec::from_iter(seeds.iter().zip(&greetings).filter(|it| it.1.is_none()).map(|it| *it.0));
             let found = Vec::from_iter(greetings.into_iter().flatten().filter_map(|it| Some((it.0.cluster?, it))));
@@ -253,7 +261,7 @@ impl Search {
                         addresses.1
                     );
                 }
-            } else if began.elapsed() > GREET_EVERY && node.peers.is_time_to_warn("no cluster") {
+            } else if began.elapsed() > GREET_EVERY && !is_blind && node.peers.is_time_to_warn("no cluster") {
                 let me = node.peers.me.address;
                 tracing::warn!(
                     "no seed knows a cluster. If this is a new one, found it once: moorline cluster init {me} --secret-file FILE"
@@ -267,50 +275,6 @@ impl Search {
             }
             sleep(SEARCH_EVERY).await;
         }
-    }
-
-    /// A disk that was restored or copied has forgotten votes and entries, and only others can tell. So it takes no part in
-    /// Raft until most voters have answered it. Those may be as old, so without a leader it asks everybody else too.
-    pub async fn vet_disk(&self, node: &Node) {
-        let (me, logged) = (node.peers.me.disk, node.store.voters());
-        // It is the last to have heard of a change that it has logged.
-        let newer = || logged.as_ref().filter(|it| it.0 > self.voters().version);
-        let has_vouched = |disk: &&DiskId| **disk == me || lock(&self.0).vouchers.contains(disk);
-        let is_majority = |disks: &[DiskId]| disks.iter().filter(has_vouched).count() > disks.len() / 2;
-        let has_majority = || is_majority(&self.voters().disks) || newer().is_some_and(|it| is_majority(&it.1));
-        until(has_majority).await;
-        tokio::select! {
-            () = self.greet_all(node) => {}
-            () = until(|| node.watcher.last_leader().is_some()) => {}
-        }
-        until(has_majority).await;
-        if logged.as_ref().is_some_and(|it| it.1 == [me]) && newer().is_none() && self.voters().disks != [me] {
-            // Others have gone on from a group of which it was the only voter, and its log does not show that.
-            node.peers.turn(Turn::OldDisk);
-            std::future::pending().await
-        }
-    }
-
-    async fn greet_all(&self, node: &Node) {
-        node.host.seeds.await_look_up(&node.host.settings.seeds).await;
-        let greet =
-            async |all: &BTreeSet<SocketAddr>| join_all(all.iter().map(|&it| self.greet(node, it, false))).await;
-        // The roster has this disk's own former address, where its original may still run.
-        let listed = Vec::from_iter(node.latest().roster.holders.values().map(|it| it.process.address));
-        let mut known = BTreeSet::from_iter(Self::addresses_of(node, Self::members(node)).chain(listed));
-        known.extend(node.host.seeds.addresses());
-        let strangers = async {
-            sleep(LISTEN_FOR).await;
-            let heard = BTreeSet::from_iter(lock(&node.sightings).addresses());
-            greet(&(&heard - &known)).await
-        };
-        tokio::join!(greet(&known), strangers);
-    }
-}
-
-async fn until(holds: impl Fn() -> bool) {
-    while !holds() {
-        sleep(SEARCH_EVERY / 10).await;
     }
 }
 

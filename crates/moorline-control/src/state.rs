@@ -4,7 +4,7 @@ use moorline_log::{Change, Id, Member, Plan, Row};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 /// A number is not given out again until this many more processes have left or been removed, and then only once the
@@ -109,6 +109,18 @@ impl Roster {
     pub fn number_of(&self, disk: DiskId) -> Option<u16> {
         let held = self.holders.iter().find(|(_, holder)| holder.process.disk == disk).map(|(&number, _)| number);
         held.or_else(|| self.ended.iter().rfind(|it| it.disk == disk).map(|it| it.id.number))
+    }
+
+    /// Of the disk, or of another that it is a copy of.
+    pub fn number_of_lineage(&self, disk: DiskId) -> Option<u16> {
+        let held = self.holders.values().map(|it| it.process.disk);
+        held.chain(self.ended.iter().rev().map(|it| it.disk))
+            .find(|&it| are_copies(it, disk))
+            .and_then(|it| self.number_of(it))
+    }
+
+    pub fn ips(&self) -> impl Iterator<Item = IpAddr> {
+        self.holders.values().map(|it| it.process.address.ip())
     }
 
     pub fn ending_of(&self, run: u64) -> Option<Ending> {

@@ -3,6 +3,8 @@
 use crate::disk::{self, Disk};
 use crate::mailbox::{Mailbox, Monitor, Port};
 use crate::node::Host;
+use crate::provenance::Place;
+use crate::search;
 use crate::transport::{Rpc, Udp};
 use moorline_core::cluster::Control;
 use moorline_core::keys::FleetKeys;
@@ -24,7 +26,7 @@ const ZONE_LEN_MAX: usize = 64;
 pub struct Settings {
     /// It must outlive the process, and be this gateway's alone.
     pub state_dir: PathBuf,
-    /// Other gateways, each as `HOST:PORT`. A name may stand for many, and is looked up again and again.
+    /// Other gateways, each as `HOST:PORT`, or several with commas between them. A name may stand for many, and is looked up again and again.
     pub seeds: Vec<String>,
     /// Gateways that may fail together have the same.
     pub zone: String,
@@ -44,14 +46,13 @@ pub struct ControlThread {
 
 impl ControlThread {
     /// Opens the state directory, and serves the gateway's own port.
-    pub fn start(settings: Settings, port: ControlSockets, keys: Arc<FleetKeys>) -> io::Result<Self> {
+    pub fn start(mut settings: Settings, port: ControlSockets, keys: Arc<FleetKeys>) -> io::Result<Self> {
         let invalid = |cause: String| Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
         if settings.zone.len() > ZONE_LEN_MAX {
             return invalid(format!("a zone's name may have {ZONE_LEN_MAX} bytes at most"));
         }
-        let has_port =
-            |seed: &&String| seed.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok_and(|port| port != 0));
-        if let Some(seed) = settings.seeds.iter().find(|seed| !has_port(seed)) {
+        settings.seeds = search::split_seeds(&settings.seeds);
+        if let Some(seed) = settings.seeds.iter().find(|seed| !search::is_seed(seed)) {
             return invalid(format!("the seed {seed:?} is not of the form HOST:PORT"));
         }
         if settings.address.ip().is_unspecified() && settings.seeds.is_empty() {
@@ -61,9 +62,12 @@ impl ControlThread {
         let (mailbox, directory) = (Arc::new(Mailbox::new(port.relay.clone())), settings.state_dir.clone());
         let entered = runtime.enter();
         let rpc = Rpc::new(Udp::new(port)?, keys);
-        let its_directory = directory.clone();
-        let host = Disk::open(move || disk::open_in(&its_directory).map(Arc::new), || Duration::ZERO)
-            .and_then(|disk| Host::start(settings, rpc, disk, mailbox.clone()));
+        let [opened_in, set_aside_in] = [directory.clone(), directory.clone()];
+        let (open, set_aside) =
+            (move || disk::open_in(&opened_in).map(Arc::new), move || disk::set_aside_in(&set_aside_in));
+        let host = Disk::open(open, set_aside, || Duration::ZERO).and_then(|disk| {
+            Host::start(settings, rpc, disk, Place::of(&directory.join(disk::FILE))?, mailbox.clone())
+        });
         drop(entered);
         let host = match host {
             Ok(host) => host,
@@ -92,7 +96,8 @@ impl ControlThread {
             });
             outcome.as_ref().inspect_err(|error| tracing::error!("this gateway is out of its cluster: {error}")).ok();
             its_mailbox.tell_workers(|mail| {
-                (mail.failure, mail.standing) = (outcome.err().map(|error| error.to_string()), Default::default());
+                mail.failure = mail.failure.take().or(outcome.err().map(|error| error.to_string()));
+                mail.standing = Default::default();
             });
             runtime.shutdown_timeout(LAST_WRITE_MAX);
         })?;

@@ -3,7 +3,7 @@
 use crate::disk::fact;
 use crate::lock;
 use crate::mailbox::Standing;
-use crate::message::{Answer, Beat, Led, Question};
+use crate::message::{Answer, Beat, Claim, Led, Question};
 use crate::node::Node;
 use crate::state::{DiskId, Ending, State};
 use moorline_core::cluster::Expulsion;
@@ -88,6 +88,10 @@ impl Watcher {
         lock(&self.heard).voters.get(&disk).is_some_and(|at| at.elapsed() < LATELY)
     }
 
+    pub fn can_vote(&self, node: &Node) -> bool {
+        node.host.disk.is_working() && !lock(&self.heard).has_lost_raft
+    }
+
     pub fn give_up_vote(&self, cause: &dyn Display) {
         if !std::mem::replace(&mut lock(&self.heard).has_lost_raft, true) {
             tracing::error!("Raft has stopped here, so this gateway does not vote until it is restarted: {cause}");
@@ -99,7 +103,9 @@ impl Watcher {
         let expulsion = tokio::select! {
             expulsion = self.follow(node) => expulsion,
             () = self.beat(node) => None,
-            () = self.is_refused.notified() => Some(Expulsion::NumberInUse),
+            () = self.is_refused.notified() => {
+                Some(if node.host.claim() == Claim::Any { Expulsion::NoNumberLeft } else { Expulsion::NumberInUse })
+            }
             never = self.save_book(node) => never,
         };
         let Some(expulsion) = expulsion else { return };
@@ -108,9 +114,7 @@ impl Watcher {
             let write = node.host.change_identity(|it| it.number = None);
             timeout(LATELY, node.host.disk.write(vec![write])).await.ok();
         }
-        node.host.mailbox.tell_workers(|mail| {
-            (mail.expulsion, mail.failure) = (Some(expulsion), Some(expulsion.to_string()));
-        });
+        node.host.expel(expulsion);
     }
 
     /// Ends only if the process has ended, and there is no leader to tell and no majority to elect one.
@@ -131,6 +135,7 @@ impl Watcher {
                 host.rpc.set_keys(keys());
                 host.mailbox.open().keys.get_or_insert(keys);
             }
+            host.rpc.review_filter();
             let may_elect = 2 * standing.voters_heard > standing.voters && !lock(&self.heard).has_lost_raft;
             if has_ended && (self.leaderless_for() > LATELY && !may_elect || peers.cluster.is_none()) {
                 return;
@@ -236,7 +241,11 @@ impl Watcher {
             known.changed().await.expect("the node has the sender");
             let state = known.borrow_and_update().clone();
             if std::mem::replace(&mut roster_version, state.roster.version) != state.roster.version {
+                let is_superseded = Self::contradicts_its_past(node, &state);
                 Self::on_roster(node, &state);
+                if is_superseded {
+                    return Some(Expulsion::Superseded);
+                }
             }
             let listed = state.roster.holders.iter().find(|(_, it)| it.process.run == me.run);
             let was_admitted = lock(&self.heard).was_admitted;
@@ -255,10 +264,20 @@ impl Watcher {
         }
     }
 
+    /// A recovery may begin from an older roster than this process has had. Its workers rely on no process returning.
+    fn contradicts_its_past(node: &Node, State { plan, roster }: &State) -> bool {
+        let (host, me) = (&node.host, node.peers.me.run);
+        let (past, delivered) = (lock(&host.memory).roster.clone(), host.delivered.load(Relaxed));
+        let runs = || roster.holders.values().map(|it| it.process.run);
+        let is_forgotten =
+            host.was_admitted.load(Relaxed) && runs().all(|it| it != me) && roster.ending_of(me).is_none();
+        (1..plan.version).contains(&delivered) && (is_forgotten || runs().any(|it| past.ending_of(it).is_some()))
+    }
+
     fn on_roster(node: &Node, state: &State) {
         let mut book = lock(&node.peers.book);
-        book.learn_from_others(state.roster.holders.values().map(|it| it.process));
-        book.prune(&state.roster);
+        book.follow(&state.roster);
+        node.host.rpc.set_members(state.roster.ips());
         node.search.on_roster(&state.roster);
         let memory = state.without_rows();
         node.host.disk.write_behind(vec![fact("memory", &memory), fact("book", &*book)], drop);
@@ -269,6 +288,7 @@ impl Watcher {
 
     fn on_listed(&self, node: &Node, number: u16, disk: DiskId) {
         let host = &node.host;
+        host.was_admitted.store(true, Relaxed);
         if !std::mem::replace(&mut lock(&self.heard).was_admitted, true) {
             tracing::info!("in the cluster as gateway {number}, at {}", node.peers.me.address);
         }
@@ -296,7 +316,7 @@ impl Watcher {
 
     fn standing(&self, node: &Node) -> Standing {
         let voters = node.search.voters().disks;
-        let Heard { is_settled, has_lost_raft, .. } = *lock(&self.heard);
+        let is_settled = lock(&self.heard).is_settled;
         Standing {
             is_settled: is_settled || node.host.mailbox.open().standing.is_settled,
             has_cluster: node.peers.cluster.is_some(),
@@ -305,7 +325,7 @@ impl Watcher {
             is_voter: voters.contains(&node.peers.me.disk),
             voters: voters.len(),
             voters_heard: voters.iter().filter(|&&it| self.hears_voter(it)).count(),
-            can_vote: node.host.disk.is_working() && !has_lost_raft,
+            can_vote: self.can_vote(node),
         }
     }
 
@@ -359,7 +379,10 @@ impl Watcher {
                 Vec::from_iter(node.search.voters().disks.into_iter().filter(|&it| !self.hears_voter(it)).map(name));
             let (voters, silent, has_most) = (now.voters, silent.join(", "), 2 * silent.len() < now.voters);
             let cause = match has_most {
-                true => format!("Most of its {voters} voters answer: look for a cut between them, or a lack of CPU"),
+                true => format!(
+                    "Most of its {voters} voters answer: look for a cut between them or a lack of CPU, and in `moorline \
+                     cluster status` for voters that cannot vote"
+                ),
                 false => format!(
                     "It needs most of its {voters} voters, and these do not answer: {silent}. Start them. If their \
                      disks are lost, use `moorline cluster recover`"

@@ -3,18 +3,16 @@
 //!
 //! That thread must not log or wake a tokio task, since both write to descriptors that it does not have.
 
-use super::{Contents, Write, fact};
+use super::{Contents, FILE, Starts, Write, fact};
 use crate::lock;
 use crate::state::{Count, PROMISE};
 use redb::TableError::TableDoesNotExist;
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition};
-use std::path::Path;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use std::{fs, io};
 
-pub const FILE: &str = "cluster.redb";
 /// Of everything in the file. Each value is in postcard's form, so no field may be added without raising this.
 const FORMAT: u32 = 1;
 pub const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
@@ -33,14 +31,19 @@ impl File {
     /// Counts this start.
     pub fn open(
         open: impl FnOnce() -> io::Result<Arc<Database>> + Send + 'static,
+        set_aside: impl Fn() -> io::Result<()> + Send + 'static,
     ) -> io::Result<(Self, Contents, Count)> {
-        let ((jobs, queue), (done, outcomes), (opened, opening)) = (channel(), channel(), channel());
+        let ((jobs, queue), (done, outcomes), (opened, opening)) = (channel::<Vec<Write>>(), channel(), channel());
         moorline_io::spawn_without_descriptors("cluster-disk", move || {
             let serve = || -> io::Result<()> {
                 let database = open()?;
                 let (contents, mut promises) = begin(&database)?;
                 opened.send(Ok((contents, promises))).ok();
                 for writes in queue {
+                    if writes.iter().any(|it| matches!(it, Write::SetAside)) {
+                        // A gateway that must not vote with this log cannot wait for room to keep it.
+                        set_aside().ok();
+                    }
                     let outcome = commit(&database, writes, promises).map_err(io::Error::other);
                     done.send(outcome.inspect(|&count| promises = count)).ok();
                 }
@@ -69,37 +72,17 @@ impl Drop for File {
     }
 }
 
-/// The file's lock keeps a second process out, and proves to the cluster that the one before has ended.
-pub fn open_in(directory: &Path) -> io::Result<Database> {
-    let mut builder = fs::DirBuilder::new();
-    #[cfg(unix)]
-    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder.recursive(true).create(directory)?;
-    // redb otherwise trusts a file that was closed, and a changed byte in an entry would give this voter another plan.
-    let opened =
-        Database::builder().set_cache_size(4 << 20).set_check_integrity_on_open(true).create(directory.join(FILE));
-    let database = opened.map_err(|error| match error {
-        DatabaseError::DatabaseAlreadyOpen => io::Error::other("another gateway uses it, and each needs its own"),
-        DatabaseError::Storage(StorageError::Corrupted(cause)) => {
-            io::Error::other(format!("{FILE} is damaged ({cause}). Without it, the gateway joins as an empty disk"))
-        }
-        error => io::Error::other(error),
-    })?;
-    // A new file's name must survive a power cut too, and so must a new directory's.
-    let directory = directory.canonicalize()?;
-    fs::File::open(&directory)?.sync_all()?;
-    directory.parent().and_then(|parent| fs::File::open(parent).ok()?.sync_all().ok());
-    Ok(database)
-}
-
 fn begin(database: &Database) -> io::Result<(Contents, Count)> {
-    let contents = read(database).map_err(io::Error::other)?;
+    let mut contents = read(database).map_err(io::Error::other)?;
     if let Some(other) = contents.fact::<u32>("format")?.filter(|&it| it != FORMAT) {
         let cause = format!("{FILE} is of version {other}, from a later release. This one reads {FORMAT}");
         return Err(io::Error::other(cause));
     }
     let start = contents.fact::<Count>("promises")?.unwrap_or(0) + 1;
-    Ok((contents, commit(database, vec![fact("format", &FORMAT)], start).map_err(io::Error::other)?))
+    let starts = contents.fact::<Starts>("starts")?.unwrap_or_default().with(start);
+    contents.facts.insert("starts".into(), crate::encode(&starts));
+    let writes = vec![fact("format", &FORMAT), fact("starts", &starts)];
+    Ok((contents, commit(database, writes, start).map_err(io::Error::other)?))
 }
 
 fn read(database: &Database) -> Result<Contents, redb::Error> {
@@ -119,7 +102,9 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
 }
 
 fn commit(database: &Database, writes: Vec<Write>, mut promises: Count) -> Result<Count, redb::Error> {
-    let transaction = database.begin_write()?;
+    let mut transaction = database.begin_write()?;
+    // After a crash redb otherwise takes damage to the last commit for a torn write, and goes back to the one before.
+    transaction.set_two_phase_commit(writes.iter().any(|it| matches!(it, Write::Promise)));
     {
         let (mut log, mut facts) = (transaction.open_table(LOG)?, transaction.open_table(FACTS)?);
         for write in writes {
@@ -129,6 +114,7 @@ fn commit(database: &Database, writes: Vec<Write>, mut promises: Count) -> Resul
                 Write::Entry(index, bytes) => _ = log.insert(index, &*bytes)?,
                 Write::DropEntries(range) => log.retain_in(range, |_, _| false)?,
                 Write::Promise => promises += PROMISE,
+                Write::SetAside => {}
             }
         }
         facts.insert("promises", &*crate::encode(&promises))?;

@@ -1,10 +1,13 @@
 //! The state directory's one file. Writes are synced in order, off the control thread, so a slow disk stops no beat.
 
+mod directory;
 mod file;
+mod starts;
 
+pub use directory::{FILE, SET_ASIDE, open_in, set_aside_in};
 #[cfg(test)]
 pub use file::{FACTS, LOG};
-pub use file::{FILE, open_in};
+pub use starts::Starts;
 
 use crate::lock;
 use crate::state::Count;
@@ -18,8 +21,8 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-/// A voter whose sync takes this long gives up its vote.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// A voter whose write takes this long gives up its vote. A promise takes two syncs.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
 
 pub enum Write {
     Fact(&'static str, Vec<u8>),
@@ -28,6 +31,8 @@ pub enum Write {
     DropEntries(Range<u64>),
     /// Others will rely on this write, so it counts in [`Disk::promises`].
     Promise,
+    /// Keeps a copy of the file as it was before these writes.
+    SetAside,
 }
 
 pub fn fact(name: &'static str, value: &impl Serialize) -> Write {
@@ -80,12 +85,13 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 impl Disk {
-    /// Blocks while `open` runs on the file's thread. Tests make each sync take `sync_delay` more.
+    /// Blocks while `open` runs on the file's thread, as `set_aside` does later. Tests make each sync take `sync_delay` more.
     pub fn open(
         open: impl FnOnce() -> io::Result<Arc<redb::Database>> + Send + 'static,
+        set_aside: impl Fn() -> io::Result<()> + Send + 'static,
         sync_delay: impl Fn() -> Duration + Send + 'static,
     ) -> io::Result<(Self, Contents)> {
-        let ((file, contents, promises), (jobs, queue)) = (File::open(open)?, mpsc::unbounded_channel());
+        let ((file, contents, promises), (jobs, queue)) = (File::open(open, set_aside)?, mpsc::unbounded_channel());
         let progress = Arc::new(Progress { file, promises: promises.into(), busy_since: Mutex::default() });
         tokio::spawn(write_in_order(queue, progress.clone(), sync_delay));
         Ok((Self { jobs, progress }, contents))

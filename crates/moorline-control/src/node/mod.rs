@@ -6,16 +6,17 @@ pub use host::Host;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use host::Identity;
 
-use crate::message::{Answer, Beat, Led, Question, Request, Stamp};
+use crate::message::{Answer, Ballot, Beat, Led, Question, Request, Stamp};
 use crate::peers::{Peers, Turn};
 use crate::raft::{Group, Store};
 use crate::search::Search;
 use crate::sightings::{Sightings, TICK};
 use crate::state::{Process, State};
 use crate::watcher::Watcher;
-use crate::{admission, encode, leader, lock, orders};
+use crate::{admission, encode, leader, lock, orders, vetting};
 use futures_util::future::OptionFuture;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
@@ -66,7 +67,8 @@ impl Node {
                 return self.watcher.give_up_vote(&error);
             }
             if !is_disk_trusted {
-                self.search.vet_disk(&self).await;
+                vetting::vet(&self).await;
+                self.host.disk.write_behind(vec![self.host.adopt_place(self.peers.me.address)], drop);
             }
             match Group::start(self.peers.clone(), self.store.clone()).await {
                 Ok(group) => leader::govern(&self, self.group.get_or_init(|| group)).await,
@@ -121,6 +123,21 @@ impl Node {
         if known.version() > 0 { known } else { lock(&self.host.memory).clone() }
     }
 
+    pub fn ballot(&self) -> Ballot {
+        let is_in_doubt = self.group.get().is_none() && vetting::doubt(self).is_some();
+        Ballot { can_vote: self.watcher.can_vote(self) && !is_in_doubt, logged: self.store.voters() }
+    }
+
+    pub async fn ask_ballot(&self, address: SocketAddr, limit: Duration) -> Option<(Process, Ballot)> {
+        let (stamp, answer) = self.peers.ask_address(address, Question::Ballot, limit).await?;
+        Some((stamp.process, if let Answer::Ballot(ballot) = answer { ballot } else { Ballot::UNKNOWN }))
+    }
+
+    /// Whether its plans may be ones that no other voter has seen.
+    fn has_led_alone(&self) -> bool {
+        lock(&self.term_read).is_some() && self.latest().roster.voters == [self.peers.me.disk]
+    }
+
     async fn tick(&self) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -157,7 +174,7 @@ impl Node {
         {
             self.search.on_invitation(stamp.process.address);
         }
-        let is_search = stamp.cluster.is_none() && matches!(question, Question::Hello { .. });
+        let is_search = stamp.cluster.is_none() && matches!(question, Question::Hello { .. } | Question::Past(_));
         if let (Err(refusal), false) = (self.peers.check(stamp).await, is_search) {
             return Some(refusal);
         }
@@ -173,11 +190,15 @@ impl Node {
                 self.known.send_if_modified(|known| known.merge(news));
                 Answer::News(self.known.borrow().version())
             }
+            // Or a leader that can commit nothing would keep a recovery away.
+            Question::Raft(_) if !self.host.disk.is_working() => return None,
             Question::Raft(call) => Answer::Raft(self.group.get()?.serve(call).await?),
             Question::Remove(number) => Answer::Removed(leader::remove(self, number).await),
             Question::Memory => {
                 Answer::Memory { state: self.latest().without_rows(), has_leader: self.watcher.had_leader_lately() }
             }
+            Question::Ballot => Answer::Ballot(self.ballot()),
+            Question::Past(count) => Answer::Past(self.host.starts.run_at(count)),
         })
     }
 

@@ -8,7 +8,7 @@ mod store;
 mod tests;
 
 pub use network::{Call, Reply};
-pub use store::{Store, erasure, founding};
+pub use store::{Logged, Store, erasure, founding};
 
 use crate::peers::Peers;
 use crate::state::{Command, DiskId, State, Step};

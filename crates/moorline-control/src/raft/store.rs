@@ -8,6 +8,7 @@ use crate::state::{DiskId, State};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotMetaOf, StoredMembershipOf, VoteOf};
 use openraft::{EntryPayload, LogId, LogState, Membership, RaftLogReader, Vote};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeBounds;
@@ -15,6 +16,20 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 pub type Saved = (SnapshotMetaOf<Types>, State);
+
+/// The newest voters that a disk has heard of, committed or not.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Logged {
+    pub index: u64,
+    /// One, or the old and the new while they change.
+    pub sets: Vec<Vec<DiskId>>,
+}
+
+impl Logged {
+    pub fn newest(&self) -> &[DiskId] {
+        self.sets.last().map_or(&[], Vec::as_slice)
+    }
+}
 
 #[derive(Clone)]
 pub struct Store(Arc<Mutex<Contents>>, Arc<Mutex<Pace>>);
@@ -61,8 +76,7 @@ impl Store {
         lock(&self.1)
     }
 
-    /// The newest voters that this disk has heard of, committed or not, and the index that named them.
-    pub fn voters(&self) -> Option<(u64, Vec<DiskId>)> {
+    pub fn voters(&self) -> Option<Logged> {
         let contents = lock(&self.0);
         let logged = contents.entries.iter().rev().find_map(|(&index, entry)| match &entry.payload {
             EntryPayload::Membership(membership) => Some((index, membership)),
@@ -71,7 +85,10 @@ impl Store {
         let stored = contents.snapshot.as_ref().map(|it| &it.0.last_membership);
         let stored = stored.and_then(|it| Some((it.log_id().as_ref()?.index, it.membership())));
         let (index, membership) = logged.into_iter().chain(stored).max_by_key(|it| it.0)?;
-        Some((index, membership.get_joint_config().last()?.iter().copied().collect()))
+        Some(Logged {
+            index,
+            sets: membership.get_joint_config().iter().map(|it| it.iter().copied().collect()).collect(),
+        })
     }
 
     pub fn snapshot(&self) -> Option<Saved> {

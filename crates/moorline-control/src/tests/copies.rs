@@ -3,6 +3,7 @@
 use super::world::{World, copy_disk, empty_disk};
 use moorline_core::cluster::Expulsion;
 use moorline_log::State;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use redb::Database;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -103,9 +104,7 @@ fn a_copy_does_not_replace_an_original_that_pauses_for_a_moment() {
     assert_eq!(world.process(twin).expulsion, Some(Expulsion::NumberInUse));
 }
 
-/// It cannot be told from a disk that has moved: see journal/limits-of-control.md.
 #[test]
-#[should_panic(expected = "two processes are listed with one number")]
 fn a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number() {
     let mut world = World::cluster(1);
     let twin = world.add();
@@ -116,4 +115,59 @@ fn a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number() {
     world.run(5000);
     let is_listed = |it| world.process(it).plan.as_ref().is_some_and(|plan| plan.member(world.id(it)).is_some());
     assert!(!(is_listed(0) && is_listed(twin)), "two processes are listed with one number");
+}
+
+/// `CONTROL_SEEDS=100..200` plays others.
+#[test]
+fn machines_that_boot_from_an_image_of_a_running_gateway_never_harm_it() {
+    for seed in super::seeds(0..12) {
+        let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::cluster(1));
+        world.run(600);
+        let (id, logs, machines) = (world.id(0), world.logs(), [world.add(), world.add(), world.add()]);
+        let copies = &machines[..random.random_range(1..=3)];
+        copies.iter().for_each(|&it| world.machines[it].disk = copy_disk(&world.machines[0].disk, empty_disk()));
+        world.net.set_conditions(0.3, 0);
+        for machine in machines {
+            world.start(machine);
+            world.run(random.random_range(0..100));
+        }
+        world.run(500);
+        world.net.set_conditions(0.0, 0);
+        world.until(15_000, "the copies are refused", |world| copies.iter().all(|&it| world.process(it).has_ended()));
+        world.settle(5000);
+        assert!(world.state_of(id) == Some(State::Up) && world.logs() == logs, "seed {seed}");
+    }
+}
+
+/// Each start of a sole voter is an election, so its count of promises passes any.
+#[test]
+fn a_backup_that_has_led_alone_behind_a_cut_gives_way_to_the_cluster_that_went_on() {
+    for is_backup_of_a_running_process in [false, true] {
+        let mut world = World::cluster(1);
+        let backup = copy_disk(&world.machines[0].disk, empty_disk());
+        if !is_backup_of_a_running_process {
+            world.start(0);
+        }
+        world.grow(2);
+        world.run(1000);
+        world.kill(0);
+        world.run(2000);
+        let ids = [1, 2].map(|it| world.id(it));
+        (world.has_one_order, world.machines[0].disk) = (false, backup);
+        world.cut(&[0], &[1, 2]);
+        for _ in 0..12 {
+            world.start(0);
+            world.run(1500);
+        }
+        assert!(world.standing(0).is_leader);
+        world.heal();
+        world.run(5000);
+        assert_eq!(world.running(), [1, 2]);
+        world.plans.retain(|&version, _| {
+            version <= world.machines[1].process.as_ref().unwrap().plan.as_ref().unwrap().version
+        });
+        world.start(0);
+        world.settle(10_000);
+        assert!(ids.iter().all(|&id| world.state_of(id) == Some(State::Up)));
+    }
 }

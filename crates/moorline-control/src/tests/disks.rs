@@ -234,3 +234,25 @@ fn nor_do_they_while_all_that_know_better_are_away() {
         "the last admission is forgotten"
     );
 }
+
+/// Its last configuration is joint, and ends in this voter alone.
+#[test]
+fn a_sound_log_is_kept_through_crashes_in_a_change_of_voters() {
+    for crash_ms in (200..400).step_by(20) {
+        let mut world = World::cluster(3);
+        let (stays, leavers) = (world.leader(), world.others(&[world.leader()]));
+        world.machines.iter().for_each(|it| it.sync_ms.store(40, Relaxed));
+        leavers.iter().for_each(|&it| world.begin_leaving(it));
+        world.run(crash_ms);
+        leavers.iter().for_each(|&it| world.kill(it));
+        world.run(2500);
+        let disk = world.disk_id(stays);
+        leavers.iter().for_each(|&it| world.start(it));
+        world
+            .until(10_000, "one is admitted", |world| leavers.iter().any(|&it| world.state_of(world.id(it)).is_some()));
+        world.run(90);
+        world.start(stays);
+        world.settle(10_000);
+        assert_eq!(world.disk_id(stays), disk);
+    }
+}

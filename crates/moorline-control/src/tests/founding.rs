@@ -153,3 +153,18 @@ fn the_founder_chooses_the_count_of_shards() {
     world.settle(3000);
     assert_eq!(world.plan().rows.len(), 48);
 }
+
+#[test]
+fn nor_do_they_while_the_first_one_writes_to_a_slow_disk() {
+    for gap_ms in [300, 50, 6, 0] {
+        let mut world = started(3);
+        world.has_one_order = false;
+        world.machines.iter().for_each(|it| it.sync_ms.store(1000, std::sync::atomic::Ordering::Relaxed));
+        world.run(200);
+        let first = world.begin_order(0, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await);
+        world.run(gap_ms);
+        let second = world.order(1, async |it| it.init(FIRST_NUMBER, moorline_log::SHARDS).await);
+        let first = world.finish_order(first);
+        assert!(first.is_ok() != second.is_ok(), "{gap_ms} ms apart: {first:?} and {second:?}");
+    }
+}

@@ -1,6 +1,7 @@
 //! Whole clusters in one process, on a virtual network and virtual clocks. [`world::World`] checks the rules of
 //! `Control` at every step of every test.
 
+mod addresses;
 mod chaos;
 mod copies;
 mod damage;
@@ -12,7 +13,9 @@ mod leaving;
 pub mod net;
 mod numbers;
 mod operators;
+mod provenance;
 mod readiness;
+mod recovery;
 mod sockets;
 mod stored;
 pub mod world;

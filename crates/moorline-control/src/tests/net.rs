@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use tokio::io::ReadBuf;
@@ -121,9 +121,22 @@ impl Network for Socket {
         Poll::Ready(datagram.from)
     }
 
+    fn source_toward(&self, to: SocketAddr) -> Option<IpAddr> {
+        Some(if to.ip().is_loopback() {
+            to.ip()
+        } else {
+            self.0.wires().renumbered.get(&self.1).unwrap_or(&self.1).ip()
+        })
+    }
+
+    fn has_ip(&self, ip: IpAddr) -> bool {
+        self.source_toward(self.1) == Some(ip)
+    }
+
     fn resolve<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
         let found = name.parse().ok().map(|it| vec![it]).or_else(|| self.0.wires().names.get(name).cloned());
-        let delay = std::time::Duration::from_millis(self.0.wires().look_up_ms);
+        let is_numeric = name.parse::<SocketAddr>().is_ok();
+        let delay = std::time::Duration::from_millis(if is_numeric { 0 } else { self.0.wires().look_up_ms });
         Box::pin(async move {
             tokio::time::sleep(delay).await;
             found.ok_or_else(|| io::ErrorKind::NotFound.into())

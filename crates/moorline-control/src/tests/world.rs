@@ -5,6 +5,7 @@ use crate::disk::{Contents, Disk, FACTS, LOG};
 use crate::mailbox::{Mailbox, Port};
 use crate::node::Host;
 use crate::operator::{Error, FIRST_NUMBER, Operator, Status};
+use crate::provenance::Place;
 use crate::transport::Rpc;
 use crate::{Settings, Standing};
 use moorline_core::Instant;
@@ -42,7 +43,7 @@ pub fn open(
     sync_delay: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<(Disk, Contents)> {
     let database = database.clone();
-    Disk::open(|| Ok(database), sync_delay)
+    Disk::open(|| Ok(database), || Ok(()), sync_delay)
 }
 
 pub fn copy_disk(from: &Database, to: Arc<Database>) -> Arc<Database> {
@@ -68,6 +69,8 @@ pub struct Machine {
     pub advertised: Option<SocketAddr>,
     pub keyring: Keyring,
     pub disk: Arc<Database>,
+    /// Unless a test changes it, a disk is copied block by block, and every machine has one ID.
+    pub place: Place,
     pub sync_ms: Arc<AtomicU64>,
     pub process: Option<Process>,
 }
@@ -187,6 +190,7 @@ impl World {
             advertised: None,
             keyring,
             disk: empty_disk(),
+            place: Place { boot: index.to_string(), ..Place::default() },
             sync_ms: Arc::default(),
             process: None,
         });
@@ -215,7 +219,7 @@ impl World {
 
     pub fn start(&mut self, machine: usize) {
         self.kill(machine);
-        let Machine { settings, advertised, keyring, disk, sync_ms, process } = &mut self.machines[machine];
+        let Machine { settings, advertised, keyring, disk, place, sync_ms, process } = &mut self.machines[machine];
         let (runtime, mailbox, sync_ms) = (runtime(), Arc::<Mailbox>::default(), sync_ms.clone());
         let entered = runtime.enter();
         let sync_delay = move || match sync_ms.load(Relaxed) {
@@ -225,7 +229,7 @@ impl World {
         let disk = open(disk, sync_delay).unwrap();
         let rpc = Rpc::new(self.net.bind(settings.address), keys(keyring));
         let settings = Settings { address: advertised.unwrap_or(settings.address), ..settings.clone() };
-        let task = tokio::spawn(Host::start(settings, rpc, disk, mailbox.clone()).unwrap());
+        let task = tokio::spawn(Host::start(settings, rpc, disk, place.clone(), mailbox.clone()).unwrap());
         drop(entered);
         let (plan, expulsion, is_leaving, renewed_ms, paused_at, report_at, asked) = Default::default();
         *process = Some(Process {
@@ -340,12 +344,18 @@ impl World {
         self.order(machine, async |it| it.status().await).unwrap()
     }
 
+    fn identity(&self, machine: usize) -> Option<crate::node::Identity> {
+        let facts = self.machines[machine].disk.begin_read().unwrap().open_table(FACTS).unwrap();
+        facts.get("identity").unwrap().map(|it| postcard::from_bytes(it.value()).unwrap())
+    }
+
     /// Of the cluster that the machine's disk is in.
     pub fn cluster_id(&self, machine: usize) -> u64 {
-        let facts = self.machines[machine].disk.begin_read().unwrap().open_table(FACTS).unwrap();
-        let stored = facts.get("identity").unwrap();
-        let identity = stored.map(|it| postcard::from_bytes::<crate::node::Identity>(it.value()).unwrap());
-        identity.and_then(|it| it.cluster).map_or(0, |it| it.id)
+        self.identity(machine).and_then(|it| it.cluster).map_or(0, |it| it.id)
+    }
+
+    pub fn disk_id(&self, machine: usize) -> u64 {
+        self.identity(machine).expect("it has joined").disk
     }
 
     pub fn remove(&mut self, machine: usize, number: u16) -> Result<(), Error> {

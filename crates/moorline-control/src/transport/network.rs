@@ -1,12 +1,12 @@
 //! All that this crate needs of a network. Tests put a virtual one here.
 
-use super::datagram::Tag;
+use super::filter::Filter;
 use crate::lock;
 use futures_util::future::BoxFuture;
 use moorline_io::{ControlSockets, Relay};
 use socket2::SockRef;
 use std::io::{self, ErrorKind::WouldBlock};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Mutex;
 use std::task::{Context, Poll, Waker};
 use tokio::io::ReadBuf;
@@ -18,8 +18,13 @@ pub trait Network: Send + Sync + 'static {
 
     fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<SocketAddr>;
 
-    /// Datagrams with other tags need not be received.
-    fn admit_only(&self, _tags: &[Tag]) {}
+    /// Other datagrams need not be received.
+    fn admit_only(&self, _: &Filter) {}
+
+    /// The IP that this host would send from. Nothing is sent.
+    fn source_toward(&self, to: SocketAddr) -> Option<IpAddr>;
+
+    fn has_ip(&self, ip: IpAddr) -> bool;
 
     /// The addresses of a `HOST:PORT` that can be reached from here.
     fn resolve<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>>;
@@ -108,24 +113,24 @@ impl Network for Udp {
         Poll::Pending
     }
 
-    /// Anybody can reach the port, and a flood that filled this socket would make the gateway look dead.
     #[cfg(target_os = "linux")]
-    fn admit_only(&self, tags: &[Tag]) {
-        use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
-        const UDP_HEADER_LEN: usize = 8;
+    fn admit_only(&self, filter: &Filter) {
         let (own, None) = (SockRef::from(&self.port.sockets[0]), &self.port.relay) else { return };
-        let instruction = |code: u32, skip: usize, value| socket2::SockFilter::new(code as u16, skip as u8, 0, value);
-        let offset = UDP_HEADER_LEN + moorline_core::keys::CONTROL_PREFIX.len();
-        let mut program = vec![instruction(BPF_LD | BPF_W | BPF_ABS, 0, offset as u32)];
-        for (index, &tag) in tags.iter().enumerate() {
-            program.push(instruction(BPF_JMP | BPF_JEQ, tags.len() - index, u32::from_be_bytes(tag)));
-        }
-        program.extend([instruction(BPF_RET, 0, 0), instruction(BPF_RET, 0, u32::MAX)]);
-        if let Err(error) = own.attach_filter(&program) {
+        if let Err(error) = own.attach_filter(&filter.program()) {
             // An earlier filter would drop what a new secret signs.
             own.detach_filter().ok();
             tracing::warn!(%error, "the kernel refused a socket filter, so a flood can crowd out the cluster's beats");
         }
+    }
+
+    fn source_toward(&self, to: SocketAddr) -> Option<IpAddr> {
+        let any: IpAddr = if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = std::net::UdpSocket::bind((any, 0)).ok()?;
+        socket.connect(to).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
+    }
+
+    fn has_ip(&self, ip: IpAddr) -> bool {
+        !std::net::UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
     }
 
     fn resolve<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {

@@ -6,12 +6,13 @@
 
 use super::Network;
 use super::datagram::{BODY_MAX, DATAGRAM_MAX, Header, Keys, Kind, Token, VERSION};
+use super::filter::Filter;
 use super::pieces::{self, Pieces};
 use crate::lock;
 use moorline_core::keys::FleetKeys;
 use std::collections::{HashMap, VecDeque, hash_map::Entry};
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::ReadBuf;
@@ -76,6 +77,7 @@ struct Exchanges {
 pub struct Rpc {
     pub network: Box<dyn Network>,
     keys: Mutex<Keys>,
+    filter: Mutex<Filter>,
     process: u64,
     began: Instant,
     exchanges: Mutex<Exchanges>,
@@ -93,16 +95,37 @@ impl Drop for Open<'_> {
 impl Rpc {
     pub fn new(network: impl Network, keys: Arc<FleetKeys>) -> Self {
         let keys = Keys::new(keys);
-        network.admit_only(&keys.tags());
-        let (network, keys) = (Box::new(network), Mutex::new(keys));
-        Self { network, keys, process: rand::random(), began: Instant::now(), exchanges: Mutex::default() }
+        let filter = Filter::new(keys.tags());
+        network.admit_only(&filter);
+        let (network, keys, filter) = (Box::new(network), Mutex::new(keys), Mutex::new(filter));
+        Self { network, keys, filter, process: rand::random(), began: Instant::now(), exchanges: Mutex::default() }
     }
 
     pub fn set_keys(&self, fleet: Arc<FleetKeys>) {
         let mut keys = lock(&self.keys);
         if !keys.are_of(&fleet) {
             *keys = Keys::new(fleet);
-            self.network.admit_only(&keys.tags());
+            self.change_filter(|it| std::mem::replace(&mut it.tags, keys.tags()) != it.tags);
+        }
+    }
+
+    /// Their datagrams are received through any flood from elsewhere.
+    pub fn set_members(&self, members: impl Iterator<Item = IpAddr>) {
+        self.change_filter(|it| {
+            it.members = members.map(|ip| ip.to_canonical()).collect();
+            it.sample_bits > 0
+        });
+    }
+
+    /// To be called at each beat, since a flood's end brings no datagram.
+    pub fn review_filter(&self) {
+        self.change_filter(Filter::review);
+    }
+
+    fn change_filter(&self, change: impl FnOnce(&mut Filter) -> bool) {
+        let filter = &mut *lock(&self.filter);
+        if change(filter) {
+            self.network.admit_only(filter);
         }
     }
 
@@ -175,6 +198,7 @@ impl Rpc {
         loop {
             let mut buffer = ReadBuf::new(&mut space);
             let address = poll_fn(|context| self.network.poll_receive(context, &mut buffer)).await;
+            self.change_filter(|it| it.on_datagram(address.ip()));
             let Some((header, body)) = lock(&self.keys).open(buffer.filled()) else { continue };
             if header.kind != Kind::Question {
                 self.on_reply(header, body);

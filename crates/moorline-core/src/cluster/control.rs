@@ -25,6 +25,12 @@ pub trait Control: Send {
     /// Whether most voters have lately answered this process. A fault is then repaired, however long an election takes.
     fn hears_most_voters(&self) -> bool;
 
+    /// Whether the process before this one had its number, on the same disk and at the same address. Otherwise another
+    /// gateway may have the number, and would reset this one's phones, so it takes none until it is admitted.
+    fn is_plain_restart(&self) -> bool {
+        true
+    }
+
     /// This process has shut down, and has no connection and no copy. It is to leave the plan, if that can be done soon.
     fn leave(&mut self);
 
@@ -56,6 +62,20 @@ pub enum Expulsion {
     /// It was never admitted.
     #[error("a running gateway of the cluster already has this one's number")]
     NumberInUse,
+    /// It had none, and all are in use or resting.
+    #[error(
+        "the cluster has no number left to give: remove gateways that have ended for good, or give this one an unused \
+         number below the cluster's first"
+    )]
+    NoNumberLeft,
+    /// It has acted on plans that its cluster has discarded.
+    #[error(
+        "the cluster has been recovered from an earlier state, or this gateway has run on an old disk, so it must start again"
+    )]
+    Superseded,
+    /// The other gateways cannot reach it at the address that it was admitted with.
+    #[error("this gateway's address has changed, so it must start again")]
+    AddressChanged,
     /// It would never hear of its removal. The log has the cause.
     #[error(
         "this gateway cannot follow its cluster any more, since its state directory or its control thread has failed"

@@ -128,6 +128,11 @@ impl Cluster {
         lock(&self.0.controlled.plan).is_none()
     }
 
+    /// Whether a gateway that has this one's number could reset its phones.
+    pub(crate) fn is_number_in_doubt(&self) -> bool {
+        self.awaits_admission() && !lock(&self.0.controlled.control).0.is_plain_restart()
+    }
+
     pub(super) fn wake_membership(&self) {
         self.0.controlled.bell.wake_by_ref();
     }

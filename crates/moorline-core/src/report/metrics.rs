@@ -78,7 +78,7 @@ metrics! {
     HandshakeFailedLocal "handshake_failures_total{cause=\"local\"}" "Handshakes ended by a panic, an abort or a shutdown here.",
     HandshakesRefused "handshakes_refused_total" "Incoming connections refused.",
     HandshakesShed "handshakes_shed_total" "Incoming connections that were refused because their turn came too late.",
-    InitialsPutOff "initials_put_off_total" "Initials left unanswered in the rush after a restart, or while the uplink loses packets, for their clients to repeat.",
+    InitialsPutOff "initials_put_off_total" "Initials left unanswered in the rush after a restart, before a cluster has admitted the gateway, or while the uplink loses packets, for their clients to repeat.",
     RefusedDraining "refusals_total{cause=\"draining\"}" "Initials refused after a stop or in a drain.",
     RefusedForConnections "refusals_total{cause=\"connections\"}" "Initials refused at the most connections allowed.",
     RefusedForMemory "refusals_total{cause=\"memory\"}" "Initials refused for the memory budget.",

@@ -25,7 +25,7 @@ pub struct Join {
 }
 
 impl Join {
-    /// Each seed is another gateway's `HOST:PORT`. A name may stand for many, and is looked up again and again. One that
+    /// Each seed is another gateway's `HOST:PORT`, or several with commas between them. A name may stand for many, and is looked up again and again. One that
     /// answers is enough, and all gateways may have the same seeds.
     pub fn seeds(seeds: impl IntoIterator<Item = impl ToString>) -> Self {
         let seeds = seeds.into_iter().map(|seed| seed.to_string()).collect();
@@ -61,6 +61,8 @@ impl ServerBuilder {
     ///
     /// Without a [number](Self::gateway_id), the cluster gives one to the state directory. **The first start then blocks
     /// until it has**, so [`init`] must be called from another thread or process. Later starts never wait.
+    ///
+    /// A server answers no dial until it is admitted, unless it has restarted on its own directory and at its old address.
     ///
     /// With portable sockets, or one that you supply, the workers pass Raft's messages on, so a stuck or flooded worker makes
     /// its gateway look dead.

@@ -34,17 +34,23 @@ impl Site {
 }
 
 #[test]
-fn a_server_serves_before_its_cluster_is_founded_and_is_ready_only_after() {
+fn a_server_with_a_number_takes_phones_and_is_ready_only_once_it_is_admitted() {
     let site = Site::new();
     let server = site.gateway("a").gateway_id(1).serve(site.seed, echo).unwrap();
     let client = client().bind(ANY_PORT).unwrap();
-    pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
+    let (seed, count) = (site.seed, |metric| server.endpoint().total(metric));
+    let dial = std::thread::spawn(move || pollster::block_on(client.connect(seed, "localhost")).map(drop));
+    eventually(|| dial.is_finished() || count(crate::Metric::InitialsPutOff) > 0);
+    assert!(!dial.is_finished() && count(crate::Metric::Connections) == 0);
     assert!(!server.health().is_ready() && !server.cluster_monitor().unwrap().standing().has_cluster);
 
     cluster::init(site.seed, &site.keyring, cluster::FIRST_NUMBER, cluster::SHARDS).unwrap();
     let unnumbered = site.gateway("b").serve(ANY_PORT, echo).unwrap();
     eventually(|| server.health().is_ready() && unnumbered.health().is_ready());
     eventually(|| server.cluster_members() == Some(vec![1, cluster::FIRST_NUMBER]));
+    // On a slow disk the first dial may have timed out.
+    let client = super::support::client().bind(ANY_PORT).unwrap();
+    pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
 
     // Its port and its directory are free once it has shut down.
     let address = unnumbered.local_addr();

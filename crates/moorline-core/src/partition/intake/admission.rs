@@ -205,6 +205,9 @@ impl Partition {
     }
 
     fn puts_off(&mut self, destination: &[u8]) -> bool {
+        if self.endpoint.is_accepting() && self.endpoint.cluster().is_some_and(|it| it.is_number_in_doubt()) {
+            return true;
+        }
         let (is_rush, may_be_outage) = (self.expects_rush(), self.intake.uplink.may_be_outage(self.cx.now));
         if !is_rush && !may_be_outage {
             self.intake.put_off.clear();
