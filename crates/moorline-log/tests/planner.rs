@@ -322,3 +322,26 @@ fn an_overload_keeps_no_log_within_one_zone() {
     cluster.run(SECOND);
     assert!(cluster.plan.rows.iter().all(|row| row.copies.iter().any(|id| id.number >= 3)));
 }
+
+#[test]
+fn the_last_that_is_heard_waits_for_a_silent_copy_if_the_leaver_has_already_ended() {
+    let mut cluster = Cluster::new(3);
+    cluster.finish(1..2);
+    cluster.run(SECOND);
+    cluster.silent = vec![1, 2];
+    cluster.run(10 * SECOND);
+    assert_eq!([0, 1, 2].map(|number| cluster.load(number)), [60, 0, 60]);
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_gateway_that_has_been_silent_since_before_its_logs() {
+    let mut cluster = Cluster::new(3);
+    // As a recovery leaves it.
+    cluster.plan.rows.fill(Row::default());
+    cluster.plan.members.values_mut().for_each(|member| member.state = State::Silent);
+    (cluster.silent, cluster.planner) = (vec![2], Planner::new(2));
+    cluster.run(SECOND);
+    cluster.finish(0..2);
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| row.is_sealed));
+}

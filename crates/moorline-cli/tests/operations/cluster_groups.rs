@@ -94,6 +94,7 @@ fn so_it_does_for_logs_that_a_silent_sibling_may_need_and_asks_systemd_to_wait()
     let mut leaver = Gateway::start(command);
     await_ready(&leaver);
     pause(&silent);
+    cluster.await_status(0, |it| it["shards_by_copies_up"][2] == 64);
     leaver.signal(Signal::TERM);
     // The third comes 5 s after the overtime.
     let notifications = std::iter::repeat_with(|| {

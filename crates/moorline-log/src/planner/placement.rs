@@ -85,7 +85,9 @@ impl<'a> Placement<'a> {
             1 if count(Fitness::Benched) > 0 => 1,
             _ => 2,
         };
-        let least = least.min(count(Fitness::LeavingAndBenched));
+        // With nobody to recruit, those that are heard go on. But one goes on alone only in a cluster of two, or beside the gone.
+        let awaits_second = plan.members.len() > 2 && census.size > 1;
+        let least = least.min(count(Fitness::LeavingAndBenched).max(if awaits_second { 2 } else { 0 }));
         let worst = [Fitness::Sound, Fitness::Benched, Fitness::Leaving].into_iter().find(|&it| count(it) >= least);
         let (worst, wanted) = (worst.unwrap_or(Fitness::LeavingAndBenched), count(Fitness::Sound).clamp(least, COPIES));
         let gateway = |(&id, &fitness): (&Id, _)| {

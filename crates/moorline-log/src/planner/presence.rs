@@ -31,6 +31,8 @@ struct Seen {
     silence: Option<Micros>,
     /// When this planner first saw that it had finished.
     finished_at: Option<Micros>,
+    /// It has been silent since a time with no logs, as after a recovery, so it needs none of them.
+    is_older_than_logs: bool,
 }
 
 #[derive(Default)]
@@ -43,14 +45,22 @@ impl Presence {
     pub fn update(&mut self, plan: &Plan, sightings: &BTreeMap<Id, &Sighting>, now: Micros) {
         self.now = now;
         self.members.retain(|&id, _| plan.member(id).is_some());
+        let has_no_logs = plan.rows.iter().all(|row| row.log == 0);
         for &Member { id, state, .. } in plan.members.values() {
-            let seen = self.members.entry(id).or_insert(Seen { state, since: now, silence: None, finished_at: None });
+            let seen = self.members.entry(id).or_insert(Seen {
+                state,
+                since: now,
+                silence: None,
+                finished_at: None,
+                is_older_than_logs: false,
+            });
             if seen.state != state {
                 (seen.state, seen.since) = (state, now);
             }
             let sighting = sightings.get(&id);
             seen.silence = sighting.map(|it| it.silence_us);
             seen.finished_at = sighting.filter(|it| it.report.is_finished).map(|_| seen.finished_at.unwrap_or(now));
+            seen.is_older_than_logs = state != State::Up && (seen.is_older_than_logs || has_no_logs);
         }
     }
 
@@ -75,7 +85,8 @@ impl Presence {
     pub fn census(&self, plan: &Plan) -> Census {
         let (heard, silent): (Vec<&Member>, Vec<&Member>) =
             plan.members.values().partition(|it| self.state_of(it) == State::Up);
-        let gone = BTreeSet::from_iter(silent.iter().filter(|it| self.silence(it) >= GONE_AFTER).map(|it| it.id));
+        let is_gone = |it: &&&Member| self.silence(it) >= GONE_AFTER || self.members[&it.id].is_older_than_logs;
+        let gone = BTreeSet::from_iter(silent.iter().filter(is_gone).map(|it| it.id));
         let finished_at = |member: &Member| self.members[&member.id].finished_at;
         let all_heard_within = heard.iter().map(|it| self.silence(it)).max().unwrap_or(0);
         let counts = |member: &&Member| match finished_at(member) {
