@@ -121,13 +121,15 @@ impl Leader {
         let mut owed = copy.machine.owed.iter().filter_map(|source| copy.machine.gateways.get(source));
         let is_held = owed.any(|it| it.reader.as_ref().is_some_and(|reader| reader.holds_back(&it.feed, cx.now)));
         let committed = acked.unwrap_or(copy.log.end()).max(copy.commit);
-        let mut has_more = !is_held && copy.apply(committed, cx.now, cx.space);
+        let limit = self.limit(committed, cx.now);
+        let mut has_more = !is_held && copy.apply(limit, cx.now, cx.space);
         for (id, attempt, _) in self.renewals.extract_if(.., |it| it.2 <= committed) {
             cx.send(id, &Frame::Renewed { attempt });
         }
         for follower in &mut self.followers {
             has_more |= follower.send(copy, self.epoch, false, cx);
         }
+        has_more |= self.limit(committed, cx.now) > limit;
         copy.log.forget_before(self.followers.iter().map(|it| it.acked).fold(copy.applied, u64::min));
         copy.machine.owed.retain(|source| {
             let Some(gateway) = copy.machine.gateways.get_mut(source) else { return false };
@@ -137,6 +139,11 @@ impl Leader {
             reader.is_owed
         });
         has_more
+    }
+
+    /// How much of what is `committed` may be applied, so that the recruit catches up.
+    fn limit(&self, committed: u64, now: Micros) -> u64 {
+        self.followers.iter().filter_map(|it| it.limit(now)).fold(committed, u64::min)
     }
 
     /// Whether the recruit has all that is committed, and will have all that is committed in this epoch.

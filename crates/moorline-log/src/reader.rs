@@ -9,7 +9,7 @@ use serde_bytes::Bytes;
 
 /// A shard waits for a reader that is this far behind and still reading. So a flood slows its publishers, and does not
 /// pile up until a healthy gateway has a gap. Ordinary traffic never gets this far.
-const BEHIND_MAX: u64 = 4 << 20;
+pub(crate) const BEHIND_MAX: u64 = 4 << 20;
 
 pub(crate) struct Reader {
     pub id: Id,

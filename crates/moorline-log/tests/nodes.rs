@@ -677,3 +677,45 @@ fn a_leader_sees_for_itself_whether_its_snapshot_moves() {
         assert_eq!((report.copying_from.is_empty(), report.late.is_empty()), (is_stuck, !is_stuck));
     }
 }
+
+/// For 10 ms the first node publishes up to 200 KB, and the second's link takes `link_len` bytes. Returns how many were confirmed.
+fn flood(cluster: &mut Cluster, link_len: usize) -> usize {
+    cluster.now += SECOND / 100;
+    while cluster.nodes[0].unconfirmed() < 10 {
+        submit(&mut cluster.nodes[0], ROOM, 1, Act::Say, 20_000);
+    }
+    let (mut taken, now) = (Vec::new(), cluster.now);
+    for _ in 0..4 {
+        flush(&mut cluster.nodes[0], now, &mut cluster.heard[0]);
+        cluster.nodes[0].drain(|_, bytes| {
+            let len = bytes.len().min(link_len - taken.len());
+            taken.extend(&bytes[..len]);
+            len
+        });
+    }
+    if link_len > 0 {
+        cluster.nodes[1].receive(id(0), &taken);
+        cluster.pass(1, 0);
+    }
+    std::mem::take(&mut cluster.heard[0]).len()
+}
+
+#[test]
+fn a_recruit_behind_a_slow_link_gains_on_a_flood_which_goes_on_meanwhile() {
+    // It may have been dead for a while, with no majority to drop it.
+    for stuck_steps in [0, 150] {
+        let mut cluster = Cluster::new(2, 1, &[0]);
+        cluster.nodes[0].set_settings(0);
+        cluster.place(1, &[0], Some(1), &[0, 1]);
+        flood(&mut cluster, 30_000);
+        for step in 0..stuck_steps + 1500 {
+            let confirmed = (0..5).map(|_| flood(&mut cluster, if step < stuck_steps { 0 } else { 30_000 }));
+            assert!(confirmed.sum::<usize>() > 0 || step < stuck_steps, "the room stood still at step {step}");
+            assert!(cluster.nodes[0].bytes_held() < 64 << 20, "the log is kept for it at step {step}");
+            if step >= stuck_steps && cluster.is_recruit_ready(0) {
+                break;
+            }
+        }
+        assert!(cluster.is_recruit_ready(0));
+    }
+}
