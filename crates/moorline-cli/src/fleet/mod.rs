@@ -4,11 +4,10 @@ pub mod counters;
 mod founding;
 
 use crate::phones::conductor::{News, Outage, catch_interrupts};
-use crate::phones::results::stats::Group;
 use crate::phones::results::{Record, Results};
 use crate::phones::rng::Rng;
 use crate::phones::session::{Opponents, Script, Tuning, log_progress};
-use crate::phones::supervisor::{Placement, Supervisor};
+use crate::phones::supervisor::{LOG_MOVES, Placement, Supervisor};
 use crate::phones::workload::{Action, Event, Workload};
 use crate::phones::world::World;
 use anyhow::{Context, Result, ensure};
@@ -163,13 +162,6 @@ impl Fleet {
         broken.extend(
             unread.first().map(|error| format!("{} gateways' metrics were unreadable: {error:#}", unread.len())),
         );
-        let causes = ["idle_timeout_after_lost_move", "stateless_reset_after_lost_move"];
-        let ended: u64 = causes.into_iter().map(|cause| results.stats.of(Group::ExpectedEnd, cause)).sum();
-        if ended > counters.total(Metric::ClusterMovesLost) {
-            broken.push(format!(
-                "{ended} phones of living gateways timed out or were reset, which is more than the moves that were lost"
-            ));
-        }
         for (metric, name) in [(Metric::AuditRepairs, "audit repairs"), (Metric::Panics, "panics")] {
             broken.extend(
                 Some(counters.total(metric)).filter(|&count| count > 0).map(|count| format!("{name}: {count}")),
@@ -185,10 +177,15 @@ impl Fleet {
         std::fs::write(&list, lines.collect::<String>())?;
         // Metrics take the same number in TCP. One that the kernel chose could go to a client while its gateway is down.
         let addresses: Vec<_> = supervisor.gateways.iter().map(|gateway| gateway.address).collect();
+        let mut log = "warn".to_owned();
+        if self.tuning.balances() {
+            log = format!("{log},{LOG_MOVES}");
+            supervisor.watch_moves();
+        }
         for (id, metrics) in addresses.iter().enumerate() {
             let mut words: Vec<OsString> = vec![program.clone().into()];
             // Pinned, they would all choose the same first CPUs.
-            words.extend(["gateway", "--log", "warn", "--no-pin", "--id", &id.to_string()].map(Into::into));
+            words.extend(["gateway", "--log", &log, "--no-pin", "--id", &id.to_string()].map(Into::into));
             words.extend(["--metrics".into(), metrics.to_string().into()]);
             words.extend(["--state-dir".into(), supervisor.path(&format!("state-{id}")).into()]);
             if self.tuning.cluster {

@@ -8,6 +8,7 @@ use super::failover::{Matches, Roaming};
 use super::network::addresses::{Addresses, Lease};
 use super::network::balancer::Balancer;
 use super::results::stats::Stats;
+use super::supervisor::Move;
 use super::target::Target;
 use super::workload::{Action, Workload};
 use crate::harbor::unix_ns;
@@ -175,6 +176,14 @@ impl World {
             && let Some(target) = self.targets.iter().find(|target| target.address == route.remote)
         {
             addresses.note_send(local, target.restarted.load(Relaxed), now);
+        }
+    }
+
+    pub fn note_move(&self, Move { at, phone, to }: Move) {
+        if let (Some(balancer), Some(addresses), IpAddr::V4(phone)) = (&self.balancer, &self.addresses, phone.ip())
+            && let Some(role) = addresses.role_at(phone)
+        {
+            balancer.on_move(role, at, to);
         }
     }
 

@@ -24,12 +24,8 @@ struct Flow {
     /// The gateway that last sent to the phone, and since when that one has.
     replier: AtomicUsize,
     since: AtomicU64,
-    /// The same, or one that may have adopted the connection and was killed before it could reply.
-    holder: AtomicUsize,
-    /// The gateway that was given the phone's last packet.
-    chosen: AtomicUsize,
-    /// When a gateway was last killed to which the connection may have been moving, or 0.
-    target_killed: AtomicU64,
+    /// When a gateway last logged that it had sent the connection away, and to which.
+    last_move: Mutex<Option<(Micros, usize)>>,
 }
 
 struct Backend {
@@ -49,24 +45,20 @@ impl Balancer {
     }
 
     /// A gateway that comes or goes moves only its own share of the phones' addresses.
-    pub fn choose(&self, now: Micros, phone: Ipv4Addr, role: Option<usize>) -> SocketAddr {
+    pub fn choose(&self, now: Micros, phone: Ipv4Addr) -> SocketAddr {
         let count = self.backends.len() as u64;
         let mut drawn = (0..32).map(|draw| (derive(&[phone.to_bits().into(), draw]) % count) as usize);
         let gateway = drawn.find(|&it| self.backends[it].used_from.load(Relaxed) <= now).unwrap_or(0);
-        if let Some(role) = role {
-            self.flows[role].chosen.store(gateway, Relaxed);
-        }
         self.backends[gateway].address
     }
 
     /// Returns the address that the phone sees.
     pub fn on_reply(&self, now: Micros, from: SocketAddr, role: Option<usize>) -> SocketAddr {
         let Some(&gateway) = self.by_address.get(&from) else { return from };
-        if let Some(Flow { replier, since, holder, .. }) = role.map(|role| &self.flows[role]) {
-            holder.store(gateway, Relaxed);
-            if replier.swap(gateway, Relaxed) != gateway {
-                since.store(now, Relaxed);
-            }
+        if let Some(Flow { replier, since, .. }) = role.map(|role| &self.flows[role])
+            && replier.swap(gateway, Relaxed) != gateway
+        {
+            since.store(now, Relaxed);
         }
         self.backends[0].address
     }
@@ -75,19 +67,14 @@ impl Balancer {
         self.backends[gateway].used_from.store(NEVER, Relaxed);
     }
 
-    /// A connection follows its packets, so it may have just moved to that gateway. Another's next reply shows that it had not.
-    /// One on a gateway that leaves may have been sent to any other.
+    /// The gateways' logs are read in no order.
+    pub fn on_move(&self, role: usize, at: Micros, to: usize) {
+        let mut last = self.flows[role].last_move.lock();
+        *last = (*last).max(Some((at, to)));
+    }
+
     pub fn on_killed(&self, gateway: usize, now: Micros) {
         self.backends[gateway].history.lock().kill(now);
-        for flow in &self.flows {
-            let is_chosen = flow.chosen.load(Relaxed) == gateway;
-            if is_chosen {
-                flow.holder.store(gateway, Relaxed);
-            }
-            if is_chosen || self.backends[flow.replier.load(Relaxed)].used_from.load(Relaxed) == NEVER {
-                flow.target_killed.store(now, Relaxed);
-            }
-        }
     }
 
     pub fn on_started(&self, gateway: usize, now: Micros) {
@@ -96,14 +83,17 @@ impl Balancer {
         history.lock().kills.iter_mut().for_each(|kill| kill.end = kill.end.min(now));
     }
 
-    pub fn target_killed(&self, role: usize, since: Micros) -> Option<Micros> {
-        Some(self.flows[role].target_killed.load(Relaxed)).filter(|&killed| killed > since)
-    }
-
-    /// When the process was killed that had the connection which this role began at `answered`.
-    pub fn orphaned(&self, role: usize, answered: Micros) -> Option<Micros> {
-        let Flow { holder, since, .. } = &self.flows[role];
-        self.backends[holder.load(Relaxed)].history.lock().killed_since(answered.max(since.load(Relaxed)))
+    /// When the process was killed that had the connection which this role began at `answered`: the one that last sent to
+    /// it, or the one that it was last moved to. Its phone must have heard nothing after `silent_since`.
+    ///
+    /// A target can die before its first packet. The reset then comes from the living gateway that issued the ID.
+    pub fn orphaned(&self, role: usize, answered: Micros, silent_since: Micros) -> Option<Micros> {
+        let Flow { replier, since, last_move } = &self.flows[role];
+        let killed = |gateway: usize, since| self.backends[gateway].history.lock().killed_since(since);
+        killed(replier.load(Relaxed), answered.max(since.load(Relaxed))).or_else(|| {
+            let (at, to) = last_move.lock().filter(|&(at, _)| at > answered)?;
+            killed(to, at).filter(|&killed| silent_since < killed)
+        })
     }
 }
 
@@ -111,48 +101,55 @@ impl Balancer {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_phone_whose_packets_went_to_a_killed_gateway_is_its_orphan_until_another_replies() {
-        let addresses = [1, 2].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    /// Gateway 0 has sent to the one phone since 10.
+    fn three_gateways() -> (Balancer, [SocketAddr; 3]) {
+        let addresses = [1, 2, 3].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         let balancer = Balancer::new(&addresses, 1);
         balancer.on_reply(10, addresses[0], Some(0));
-        balancer.remove(0);
-        assert_eq!(balancer.choose(20, Ipv4Addr::LOCALHOST, Some(0)), addresses[1]);
-        balancer.on_killed(1, 30);
-        assert_eq!(balancer.orphaned(0, 5), Some(30));
-        // It was sent before the kill, and is read after.
-        balancer.on_reply(40, addresses[1], Some(0));
-        assert_eq!(balancer.orphaned(0, 5), Some(30));
-        balancer.on_reply(50, addresses[0], Some(0));
-        assert_eq!(balancer.orphaned(0, 5), None);
+        (balancer, addresses)
     }
 
     #[test]
-    fn a_kill_can_lose_only_the_moves_of_phones_that_were_sent_to_it_or_whose_gateway_leaves() {
-        let addresses = [1, 2, 3].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-        let balancer = Balancer::new(&addresses, 3);
-        for (role, (replier, chosen)) in [(0, 0), (0, 2), (1, 0)].into_iter().enumerate() {
-            balancer.on_reply(10, addresses[replier], Some(role));
-            balancer.flows[role].chosen.store(chosen, Relaxed);
+    fn a_phone_that_moved_to_a_killed_gateway_is_its_orphan_whoever_sends_the_reset() {
+        let (balancer, addresses) = three_gateways();
+        balancer.on_move(0, 20, 1);
+        balancer.on_killed(1, 30);
+        balancer.on_started(1, 40);
+        balancer.on_reply(50, addresses[0], Some(0));
+        assert_eq!(balancer.orphaned(0, 5, 10), Some(30));
+        assert_eq!(balancer.orphaned(0, 5, 50), None, "it has heard a living gateway");
+        assert_eq!(balancer.orphaned(0, 25, 25), None, "the role's next connection");
+    }
+
+    #[test]
+    fn a_phone_whose_packets_only_went_to_a_killed_gateway_is_not() {
+        let (balancer, addresses) = three_gateways();
+        balancer.remove(0);
+        balancer.remove(2);
+        assert_eq!(balancer.choose(20, Ipv4Addr::LOCALHOST), addresses[1]);
+        balancer.on_killed(1, 30);
+        assert_eq!(balancer.orphaned(0, 5, 10), None);
+    }
+
+    #[test]
+    fn nor_is_one_whose_move_was_refused_or_went_elsewhere() {
+        for living in [0, 2] {
+            let (balancer, _) = three_gateways();
+            balancer.on_move(0, 25, living);
+            balancer.on_move(0, 20, 1);
+            balancer.on_killed(1, 30);
+            assert_eq!(balancer.orphaned(0, 5, 10), None);
         }
-        balancer.remove(1);
-        balancer.on_killed(2, 30);
-        assert_eq!([0, 1, 2].map(|role| balancer.target_killed(role, 5)), [None, Some(30), Some(30)]);
-        assert_eq!(balancer.target_killed(1, 40), None, "the role's next connection");
     }
 
     #[test]
     fn an_orphan_stays_one_if_the_gateway_that_next_gets_its_packets_is_killed_too() {
-        let addresses = [1, 2].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-        let balancer = Balancer::new(&addresses, 1);
-        balancer.on_reply(10, addresses[0], Some(0));
-        balancer.remove(0);
+        let (balancer, addresses) = three_gateways();
         balancer.on_killed(0, 15);
-        assert_eq!(balancer.choose(20, Ipv4Addr::LOCALHOST, Some(0)), addresses[1]);
         balancer.on_killed(1, 30);
         balancer.on_started(0, 40);
         // The next process's stateless reset.
         balancer.on_reply(50, addresses[0], Some(0));
-        assert_eq!(balancer.orphaned(0, 5), Some(15));
+        assert_eq!(balancer.orphaned(0, 5, 10), Some(15));
     }
 }

@@ -52,7 +52,7 @@ impl Phone {
             }
             (_, Some(_)) => return self.close(connection),
             (Standing::Paid | Standing::Unpaid, None) => NEVER,
-            (Standing::Playing, None) if self.is_paid() => {
+            (Standing::Playing, None) if self.is_paid(connection) => {
                 self.mark_drained();
                 NEVER
             }
@@ -68,10 +68,10 @@ impl Phone {
         self.close_if_teardown_is_answered(connection);
     }
 
-    fn is_paid(&self) -> bool {
+    fn is_paid(&self, connection: &Turn<'_>) -> bool {
         let cutoff = self.world.cutoff();
         let is_owed = self.reads() && self.streams.iter().any(|stream| stream.owed(cutoff).is_some());
-        self.is_confirmed() && !is_owed && self.orphaned().is_none()
+        self.is_confirmed() && !is_owed && self.orphaned(connection).is_none()
     }
 
     fn judge_debts(&self, connection: &Turn<'_>) {
@@ -79,7 +79,7 @@ impl Phone {
         if !self.is_confirmed() {
             return;
         }
-        if let Some(killed) = self.orphaned() {
+        if let Some(killed) = self.orphaned(connection) {
             if now > killed + HANG_LIMIT {
                 self.report(connection, Group::Hung, "after_kill".into(), "got neither a reset nor a timeout");
             }

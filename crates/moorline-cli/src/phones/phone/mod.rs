@@ -154,9 +154,13 @@ impl Phone {
     }
 
     /// When its gateway was killed.
-    fn orphaned(&self) -> Option<Micros> {
+    fn orphaned(&self, connection: &Turn<'_>) -> Option<Micros> {
         match &self.world.balancer {
-            Some(balancer) => balancer.orphaned(self.role, self.answered),
+            Some(balancer) => {
+                // What was on its way at a kill is heard after it.
+                let late = connection.since_heard().as_micros() as Micros + SECOND + self.part.network.round_trip();
+                balancer.orphaned(self.role, self.answered, connection.now().0.saturating_sub(late))
+            }
             None => self.target().history.lock().killed_since(self.answered),
         }
     }
@@ -296,16 +300,10 @@ impl Phone {
         }
     }
 
-    fn had_cause_to_fail_over(&self) -> bool {
+    fn had_cause_to_fail_over(&self, connection: &Turn<'_>) -> bool {
         let was_paused = self.target().history.lock().was_out_since(self.answered);
-        self.world.setting.failover && (self.orphaned().is_some() || was_paused || self.world.setting.expect_outages)
-    }
-
-    /// Whether it may have been on its way to a gateway that was killed, and has heard nothing since.
-    fn may_have_lost_a_move(&self, connection: &Turn<'_>) -> bool {
-        let heard = connection.now().0.saturating_sub(connection.since_heard().as_micros() as Micros);
-        let killed = self.world.balancer.as_ref().and_then(|it| it.target_killed(self.role, self.answered));
-        killed.is_some_and(|killed| heard < killed + SECOND + self.part.network.round_trip())
+        self.world.setting.failover
+            && (self.orphaned(connection).is_some() || was_paused || self.world.setting.expect_outages)
     }
 
     /// Decides whether the workload accounts for the end of a confirmed connection.
@@ -319,17 +317,15 @@ impl Phone {
             cut.end - cut.start >= KEEP_ALIVE && self.started < cut.end && now < cut.end + HANG_LIMIT
         };
         let was_cut_long = is_long(&self.dark()) || self.target().history.lock().pauses.iter().any(is_long);
-        let excuse = match self.orphaned() {
+        let excuse = match self.orphaned(connection) {
             _ if failover::is_replacing(self.world, self.role) => {
-                let outcome = if self.had_cause_to_fail_over() { "replaced" } else { "replaced_needlessly" };
+                let outcome = if self.had_cause_to_fail_over(connection) { "replaced" } else { "replaced_needlessly" };
                 return self.count(connection, Group::Failover, outcome);
             }
             Some(killed) if now > killed + HANG_LIMIT => {
                 return self.report(connection, Group::Hung, "after_kill".into(), error);
             }
             Some(_) if silent => "after_kill",
-            // The fleet also demands that the gateways have counted as many.
-            None if silent && self.may_have_lost_a_move(connection) => "after_lost_move",
             None if (silent || was_given_up) && was_cut_long => "after_long_outage",
             _ if self.world.setting.expect_outages && could_be_an_outage(error) => "after_outside_outage",
             _ => return self.report(connection, Group::UnexpectedClose, cause(error), error),

@@ -1,7 +1,7 @@
 //! One gateway's processes: one at a time, and more during a take-over.
 
 use super::port::Port;
-use super::{Cpus, Usage};
+use super::{Cpus, Move, Usage, moves};
 use crate::phones::clock::{self, Micros, NEVER};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process_group, set_parent_process_death_signal};
@@ -14,6 +14,7 @@ use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::Sender;
 
 /// How each of a gateway's processes is started.
 pub struct Launch {
@@ -22,6 +23,7 @@ pub struct Launch {
     pub workers: usize,
     pub cpus: Option<Cpus>,
     pub wire: Option<PathBuf>,
+    pub moves: Option<Sender<Move>>,
 }
 
 impl Launch {
@@ -41,7 +43,12 @@ impl Launch {
                 cpus.as_ref().map_or(Ok(()), Cpus::enter)
             });
         }
-        command.spawn().with_context(|| format!("cannot start {:?}", self.program))
+        command.stderr(if self.moves.is_some() { Stdio::piped() } else { Stdio::inherit() });
+        let mut child = command.spawn().with_context(|| format!("cannot start {:?}", self.program))?;
+        if let Some((log, sender)) = child.stderr.take().zip(self.moves.clone()) {
+            std::thread::spawn(move || moves::sift(log, &sender));
+        }
+        Ok(child)
     }
 }
 

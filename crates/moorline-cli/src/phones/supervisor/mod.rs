@@ -3,11 +3,13 @@
 
 mod cpus;
 mod gateway;
+mod moves;
 mod port;
 mod usage;
 
 pub use cpus::Cpus;
 pub use gateway::Gateway;
+pub use moves::{LOG_MOVES, Move};
 pub use usage::Usage;
 
 use crate::cert::write_self_signed;
@@ -18,6 +20,7 @@ use port::Port;
 use std::ffi::OsString;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use tempfile::TempDir;
 
 /// The two ends of the wire that `testbed/bench/comparison/wire.py` lays.
@@ -43,6 +46,7 @@ pub struct Placement {
 
 pub struct Supervisor {
     pub gateways: Vec<Gateway>,
+    moves: Option<(Sender<Move>, Receiver<Move>)>,
     cpus: Option<Cpus>,
     wire: Option<PathBuf>,
     /// Declared last, so that it is removed only once the gateways have ended.
@@ -71,6 +75,7 @@ impl Supervisor {
         };
         Ok(Self {
             gateways: (0..count).map(reserve).collect::<Result<_>>()?,
+            moves: None,
             cpus: placement.gateway_cpus,
             wire: placement.wire.clone(),
             files,
@@ -90,8 +95,25 @@ impl Supervisor {
         for (flag, name) in [("--cert", "cert.pem"), ("--key", "key.pem"), ("--secret-file", "secret")] {
             arguments.extend([flag.into(), self.path(name).into()]);
         }
-        let launch = Launch { program: program.clone(), arguments, workers, cpus: self.cpus, wire: self.wire.clone() };
-        self.gateways[index].launch(launch)
+        let (wire, moves) = (self.wire.clone(), self.moves.as_ref().map(|(sender, _)| sender.clone()));
+        self.gateways[index].launch(Launch {
+            program: program.clone(),
+            arguments,
+            workers,
+            cpus: self.cpus,
+            wire,
+            moves,
+        })
+    }
+
+    /// Reads the logs of the gateways that are launched from now on, which must be given [`LOG_MOVES`].
+    pub fn watch_moves(&mut self) {
+        self.moves = Some(channel());
+    }
+
+    /// Those that were logged since the last call.
+    pub fn take_moves(&self) -> impl Iterator<Item = Move> {
+        self.moves.iter().flat_map(|(_, receiver)| receiver.try_iter())
     }
 
     /// Describes a gateway that has ended by itself, if there is one.

@@ -10,6 +10,7 @@ use crate::{
     Code, ConnectionError, Handler, Incoming, Instant, MILLISECOND, Metric, Micros, Partition, StreamId, Turn, micros,
 };
 use rand::RngCore;
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
 
@@ -42,6 +43,11 @@ impl Handler for Nobody {
     fn on_data(&mut self, _: &mut Turn<'_>, _: StreamId, _: &[u8], _: bool) -> usize {
         0
     }
+}
+
+/// `moorline fleet` reads these lines, to learn which phones have died with a gateway that never sent to them.
+fn log_move(remote: SocketAddr, to: u16) {
+    tracing::debug!(target: "moorline_core::moves", %remote, to, "a connection moves");
 }
 
 impl Partition {
@@ -147,6 +153,7 @@ impl Partition {
         if names.last().is_none_or(|last| last.below < below) {
             names.push(OldName { name, below, left: self.name_lifetime() });
         }
+        let (remote, _) = connection.client()?;
         let allowance = self.connections.stated_allowance(position);
         let (application, connection) = (&application[..], &saved[..]);
         let record = Record {
@@ -176,6 +183,7 @@ impl Partition {
         drop(ledger);
 
         self.cx.metrics.count(Metric::ClusterMovesSent);
+        log_move(remote, link.gateway());
         for mut it in self.connections.give_up(&mut self.cx, position, is_sealed) {
             let datagram = Incoming { bytes: &mut it.bytes, route: it.route, ecn: it.ecn };
             self.cx.metrics.count(cluster.relay(name, link.gateway(), record.moves, &datagram));
@@ -222,6 +230,7 @@ impl Partition {
             let error = Code::INTERNAL_ERROR.because("the connection could not be restored after a refused move");
             return self.make_last_calls(departure, ConnectionError::Failed(error));
         };
+        connection.client().inspect(|&(remote, _)| log_move(remote, cluster.id().number));
         moves.ledger().note_arrival(cluster, connection.key, self.arrival_of(&record));
         self.lodge(connection, record.allowance);
     }
