@@ -71,7 +71,7 @@ impl Ferry {
             metrics: Metrics::default(),
             drain: watch::Sender::new(None),
             dismissals: Semaphore::new(0),
-            is_gateway_ready: AtomicBool::new(true),
+            is_gateway_ready: AtomicBool::new(false),
         })))
     }
 

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 const PATIENCE: Duration = Duration::from_millis(300);
 
 impl Ferry {
-    /// Whether a balancer should send newcomers here: the ferry does not drain, and its gateway neither leaves nor has
-    /// closed its port. Each call asks the gateway. Silence for 300 ms may be only load, so the last answer then stands.
+    /// Whether a balancer should send newcomers here: the ferry does not drain, and its gateway has said that it is ready,
+    /// and neither leaves nor has closed its port. Each call asks the gateway. Silence for 300 ms may be only load, so the last answer then stands.
     pub async fn is_ready(&self) -> bool {
         if self.is_draining() {
             return false;

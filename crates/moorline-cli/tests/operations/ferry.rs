@@ -74,6 +74,15 @@ fn a_ferry_is_not_ready_while_its_gateway_leaves_or_is_gone() {
 }
 
 #[test]
+fn nor_is_it_before_its_gateway_has_first_answered() {
+    let (_site, gateway, ferry) = start("");
+    gateway.signal(Signal::STOP);
+    assert_eq!(status(&ferry, "/readyz"), 503);
+    gateway.signal(Signal::CONT);
+    assert_eq!(status(&ferry, "/readyz"), 200);
+}
+
+#[test]
 fn phones_on_tcp_are_a_population_of_their_own() {
     let (site, gateway, ferry) = start("");
     let streams = "streams = [{ kind = 'echo', hz = 5 }, { kind = 'room', hz = 2, room_size = [4, 4] }]";
