@@ -10,11 +10,17 @@ impl Connection {
     #[cold]
     pub(super) fn on_nothing_taken(&mut self, cx: &mut Context, stream: StreamId) {
         let Some(full) = self.streams.full_window(stream).filter(|_| self.is_open()) else { return };
-        if self.is_paused(cx, stream) {
+        // An echo has left what it could not send. A send that was refused earlier says nothing about these bytes.
+        let awaits_writable = self.streams.awaits_writable(stream);
+        if awaits_writable && cx.refused_send == Some(stream) || self.is_paused(cx, stream) {
             return self.streams.note_pause(stream);
         }
         if full.is_own && self.streams.widen(stream) {
             return;
+        }
+        // An offer follows `on_writable`, so it may yet read on.
+        if awaits_writable {
+            return self.streams.note_pause(stream);
         }
         // Once, since a peer can cause it at will.
         static WARNED: std::sync::Once = std::sync::Once::new();
@@ -29,8 +35,11 @@ impl Connection {
         }
         // The connection's credit returns when any of its readers goes on.
         let is_stuck = full.is_own
-            || !(self.streams.holding_credit().into_iter())
-                .any(|other| self.streams.has_more_to_offer(other) || self.is_paused(cx, other));
+            || !self.streams.holding_credit().into_iter().any(|other| {
+                self.streams.has_more_to_offer(other)
+                    || self.streams.awaits_writable(other)
+                    || self.is_paused(cx, other)
+            });
         if is_stuck && !self.streams.awaits_send_end(stream) {
             cx.metrics.count(Metric::StreamOverflows);
             let (remote, unread) = (self.cold.path.route.remote, self.streams.unread(stream).0.len());
@@ -72,7 +81,7 @@ impl Connection {
 
     /// Whether the stream will be read on without more bytes from the peer.
     fn is_paused(&mut self, cx: &mut Context, stream: StreamId) -> bool {
-        self.streams.will_resume(stream)
+        self.streams.withholds_credit(stream)
             || self
                 .call_handler(cx, |handler, connection, cx| handler.has_paused(connection, cx, stream))
                 .unwrap_or(true)

@@ -142,3 +142,50 @@ fn an_echo_whose_peer_does_not_read_is_reported_once_and_neither_grows_nor_ends(
     world.resume(&server, stream);
     world.expect_whole(5 * SECOND, &server, stream, 1000 * KIB);
 }
+
+/// Sends on each stream for as long as the peer takes it, whatever it reads.
+struct Feeding<H>(H);
+
+impl<H: Handler> Handler for Feeding<H> {
+    fn on_stream_opened(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        self.on_writable(turn, stream);
+    }
+
+    fn on_writable(&mut self, turn: &mut Turn<'_>, stream: StreamId) {
+        while turn.send(stream, &[0; 10 * KIB]) == Ok(10 * KIB) {}
+    }
+
+    fn on_data(&mut self, turn: &mut Turn<'_>, stream: StreamId, data: &[u8], fin: bool) -> usize {
+        self.0.on_data(turn, stream, data, fin)
+    }
+}
+
+#[test]
+fn a_whole_message_arrives_while_its_readers_own_half_waits_to_send() {
+    for len in [40_000, 1000 * KIB] {
+        let mut world = World::pair(|_| {});
+        let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+        let client = world.dial_through(CLIENT, dial, Feeding);
+        world.quieten();
+        let server = world[SERVER].accepted().pop().unwrap();
+        (client.log().message_len, server.log().paused) = (len, true);
+        let stream = world.turn(&server, |turn| turn.open_stream(Bidirectional).unwrap());
+        world.write(&server, stream, pattern(len), true);
+        world.expect_whole(5 * SECOND, &client, stream, len);
+    }
+}
+
+#[test]
+fn a_reader_that_waits_to_send_is_not_stopped_at_the_widest_window() {
+    let mut world = World::pair(|config| config.transport.stream_window_max = 100 << 10);
+    let dial = Dial::new(world.client_tls(), world[SERVER].address, NAME);
+    let client = world.dial_through(CLIENT, dial, Feeding);
+    world.quieten();
+    let server = world[SERVER].accepted().pop().unwrap();
+    (client.log().paused, server.log().paused) = (true, true);
+    let stream = world.turn(&server, |turn| turn.open_stream(Bidirectional).unwrap());
+    world.write(&server, stream, pattern(1000 * KIB), true);
+    world.run_for(120 * SECOND);
+    world.resume(&client, stream);
+    world.expect_whole(5 * SECOND, &client, stream, 1000 * KIB);
+}

@@ -55,9 +55,13 @@ impl Streams {
         self.get(id).is_some_and(|stream| stream.send.is_finishing())
     }
 
-    /// Whether the handler waits for `on_writable`, which an offer follows, or has credit of its own to return.
-    pub fn will_resume(&self, id: StreamId) -> bool {
-        self.get(id).is_some_and(|stream| stream.awaits_writable() || stream.receive.withholds_credit())
+    pub fn awaits_writable(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(Stream::awaits_writable)
+    }
+
+    /// Whether the handler has credit of its own to return.
+    pub fn withholds_credit(&self, id: StreamId) -> bool {
+        self.get(id).is_some_and(|stream| stream.receive.withholds_credit())
     }
 
     pub fn note_pause(&mut self, id: StreamId) {
