@@ -47,7 +47,8 @@ pub struct LateMarks {
     pub(super) released: AtomicU64,
     /// Behind the last member's finish, or close. A writer need not set it.
     pub(super) finished: AtomicU64,
-    /// It is 1 while the writer's application may have more to store or relay. A writer need not set it.
+    /// It is 1 while the writer's application may have more to store or relay, and 2 once it has lost only what no group
+    /// awaits. A writer need not set it.
     pub(super) is_at_work: AtomicU64,
 }
 
@@ -55,6 +56,11 @@ impl LateMarks {
     /// Whether the old process has yet to complete its hand-over. If it has ended so, it may have lost data.
     pub fn is_at_work(&self) -> bool {
         self.is_at_work.load(SeqCst) != 0
+    }
+
+    /// Whether it may have messages that it has yet to publish.
+    pub fn may_owe_members(&self) -> bool {
+        self.is_at_work.load(SeqCst) == 1
     }
 }
 

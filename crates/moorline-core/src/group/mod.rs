@@ -260,6 +260,12 @@ impl Group {
         wakers.into_iter().for_each(std::task::Waker::wake);
     }
 
+    /// Messages may have been lost on their way here, so no member's stream may go on.
+    pub(crate) fn lose_members(&self) {
+        let listeners = self.change(|roster, _| Vec::from_iter(roster.listeners()));
+        listeners.into_iter().for_each(|(connection, stream)| self.tell(connection, Seating::Lost.of(stream)));
+    }
+
     /// A connection that has ended refuses the operation, and a subscription in it ends too.
     pub(crate) fn tell(&self, connection: Key, operation: Operation) {
         _ = self.0.endpoint.push(connection, operation);

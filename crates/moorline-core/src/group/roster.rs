@@ -239,6 +239,11 @@ impl Roster {
         (self.log.cursors() - self.abandoned) as usize
     }
 
+    /// The streams that are still given messages.
+    pub fn listeners(&self) -> impl Iterator<Item = (Key, StreamId)> {
+        self.entries.iter().filter(|entry| entry.cursor.is_some()).map(|entry| (entry.connection, entry.stream))
+    }
+
     pub fn others(&self) -> Others {
         self.crowd.as_ref().map(|crowd| crowd.others).unwrap_or_default()
     }

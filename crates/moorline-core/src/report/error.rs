@@ -221,8 +221,8 @@ pub enum SendError {
         "a group that spans a cluster needs `join_with`, whose greeting may be empty. For a group of one gateway, call `local_group`"
     )]
     NoGreeting,
-    /// A group that spans the cluster has lost its log, or this gateway cannot reach it, so the stream was reset. What its member published
-    /// may not have arrived. Joining again with another stream can work at once.
+    /// A group that spans the cluster has lost its log, this gateway cannot reach it, or a replaced process has died too soon,
+    /// so the stream was reset. What its member published may not have arrived. Joining again with another stream can work at once.
     #[error("the group's messages can no longer be given without a gap")]
     GroupLost,
     /// The connection has ended or is closing.

@@ -14,7 +14,7 @@ mod terms;
 pub use crate::connection::Consent;
 pub use crate::endpoint::{Late, LateLog, LateMarks};
 pub use crate::partition::worker::Owed;
-pub use amendment::{offer_amendment, refuse_amendment};
+pub use amendment::{ask_for_amendment, offer_amendment, refuse_amendment};
 pub use handles::{Handles, HandlesStream, Unread};
 pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};
@@ -30,6 +30,9 @@ pub const VERSION: u32 = 4;
 
 /// All that this release reads and writes.
 pub const VERSIONS: RangeInclusive<u32> = 4..=VERSION;
+
+/// What a [wrapper](crate::Service::is_wrapper) saves ahead of its application's bytes begins with this.
+pub const WRAPPED: [u8; 5] = *b"\xf7rom\x01";
 
 /// A freeze is abandoned if one of its steps takes this long, as when the successor or the application hangs.
 pub const STEP_MAX: Duration = Duration::from_millis(100);
@@ -47,6 +50,11 @@ pub enum Unfit {
     /// The connections would not survive a setting.
     #[error("{0}")]
     Setting(String),
+}
+
+/// For a server whose predecessor has died with messages that it may have had yet to publish, to any group.
+pub fn reset_members(endpoint: &crate::Endpoint) {
+    (0..crate::Endpoint::GROUP_PARTS).flat_map(|part| endpoint.groups_in(part)).for_each(|group| group.lose_members());
 }
 
 impl From<bytes::TryGetError> for Unfit {

@@ -38,6 +38,10 @@ impl Handler for Alone {
         turn.abort(CODE_AGAIN, "no login has passed in time");
     }
 
+    fn changes_between_turns(&self) -> bool {
+        false
+    }
+
     fn save(&self, _: &mut Vec<u8>) -> bool {
         true
     }

@@ -8,14 +8,11 @@ use bytes::Bytes;
 use moorline::{
     ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, Service, StreamId, Turn,
 };
-use moorline_core::take_over::Consent;
+use moorline_core::take_over::{Consent, WRAPPED};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::any::Any;
 use std::sync::Arc;
-
-/// Follows the mark in what is saved. The next release must read this form.
-const SAVED_VERSION: u8 = 1;
 
 /// What an application's [`Handler::on_message`] is given when its connection's login has passed. It does not come again
 /// after a move or a take-over, so save what you need of it.
@@ -57,8 +54,8 @@ impl Sorter {
         saved: &[u8],
         restore: impl FnOnce(&mut Turn<'_>, &[u8]) -> Option<Box<dyn Handler>>,
     ) -> Option<Box<dyn Handler>> {
-        let ((unsorted, session), rest) = match saved.strip_prefix(&MARK) {
-            Some(own) => postcard::take_from_bytes::<(_, Option<_>)>(own.strip_prefix(&[SAVED_VERSION])?).ok()?,
+        let ((unsorted, session), rest) = match saved.strip_prefix(&WRAPPED) {
+            Some(own) => postcard::take_from_bytes::<(_, Option<_>)>(own).ok()?,
             None => (Default::default(), saved),
         };
         let (inner, mut login_note) = LoginNote::offer(turn, |turn| restore(turn, rest));
@@ -210,7 +207,7 @@ impl Handler for Sorter {
         let has_untold = !self.unsorted.is_empty() && !self.shared.ignores_openings;
         if self.session.is_some() || has_untold || out[start..].starts_with(&MARK) {
             let own = (&self.unsorted, self.session.as_ref().map(|session| session.save()));
-            let own = postcard::to_extend(&own, [&MARK[..], &[SAVED_VERSION]].concat());
+            let own = postcard::to_extend(&own, WRAPPED.to_vec());
             out.splice(start..start, own.expect("a vector takes any bytes"));
         }
         is_saved
@@ -227,6 +224,10 @@ impl Handler for Sorter {
     /// Two gateways may both act on a session, since the ledger fences one of them.
     fn saves_state(&self) -> bool {
         self.inner.saves_state()
+    }
+
+    fn changes_between_turns(&self) -> bool {
+        self.inner.changes_between_turns()
     }
 
     fn moves_unread(&self) -> bool {

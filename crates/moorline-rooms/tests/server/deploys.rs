@@ -208,6 +208,19 @@ mod take_overs {
     }
 
     #[tokio::test(flavor = "multi_thread")]
+    async fn a_server_without_rooms_is_not_given_a_sessions_state_as_its_own() {
+        let scene = Scene::new();
+        let serve =
+            |builder: ServerBuilder, at| tokio::task::block_in_place(|| builder.serve(at, Echo::default()).unwrap());
+        let first = serve(scene.rooms().beside(replaceable(&scene)), ANY_PORT);
+        let session = scene.session(first.local_addr(), "ada");
+        let connection = soon(session.connection()).await.unwrap();
+        assert_eq!(ask(&connection, b"!").await, b"ada!");
+        let _second = serve(replaceable(&scene), first.local_addr());
+        assert!(soon(connection.closed()).await.to_string().contains("the server was replaced"));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
     async fn streams_with_no_first_byte_pass_to_a_server_with_rooms_and_to_one_without() {
         let scene = Scene::new();
         let with_rooms = || scene.rooms().ignoring_openings().beside(replaceable(&scene));

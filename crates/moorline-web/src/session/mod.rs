@@ -208,6 +208,10 @@ impl Handler for Session {
         application.consent_to_move(turn, is_urgent)
     }
 
+    fn changes_between_turns(&self) -> bool {
+        matches!(&self.stage, Stage::Open(application) if application.changes_between_turns())
+    }
+
     fn saves_state(&self) -> bool {
         matches!(&self.stage, Stage::Open(application) if application.saves_state())
     }

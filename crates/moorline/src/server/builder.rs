@@ -86,8 +86,8 @@ type Wrapper = Box<dyn FnOnce(Arc<dyn Service>) -> Arc<dyn Service> + Send + Syn
 pub struct HandedOver {
     /// The successor's process ID, unless it is in another PID namespace.
     pub pid: Option<u32>,
-    /// False if something that this process still had to send may not have arrived: the successor ended first, or a
-    /// dial, or a stream or connection that was dialled, has failed. The log says what.
+    /// False if something that this process still had to send may not have arrived: the successor ended first, an
+    /// [amendment](crate::Service::amendment) is missing, or a dial, or a stream or connection that was dialled, has failed. The log says what.
     pub is_complete: bool,
 }
 

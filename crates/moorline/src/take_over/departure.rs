@@ -10,11 +10,12 @@ use crate::server::Hooks;
 use crate::succession::Succession;
 use crate::{HandedOver, Service};
 use moorline_core::Endpoint;
-use moorline_core::take_over::Late;
+use moorline_core::take_over::{Late, ask_for_amendment};
 use moorline_io::Line;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -33,13 +34,15 @@ pub(super) struct Departure {
     listener: Vec<u8>,
     dials: Dials,
     last_calls: Receiver<()>,
+    /// The service has passed a state, and last calls came after it.
+    may_need_amendment: Arc<AtomicBool>,
 }
 
 impl Departure {
     /// `dismiss` has the workers make their last calls, and hangs up once they have.
-    pub fn begin(old: &Predecessor, line: &Line, dismiss: impl FnOnce() -> Receiver<()>) -> Self {
+    pub fn begin(old: &Predecessor, line: &Line, dismiss: impl FnOnce(Arc<AtomicBool>) -> Receiver<()>) -> Self {
         old.succession.set_departing(true);
-        let dials = Dials::at_commit();
+        let (dials, may_need_amendment) = (Dials::at_commit(), Arc::<AtomicBool>::default());
         Self {
             endpoint: old.endpoint.clone(),
             service: old.service.clone(),
@@ -47,7 +50,8 @@ impl Departure {
             pid: Some(line.peer_pid()).filter(|&pid| pid != 0),
             listener: line.name().to_vec(),
             dials,
-            last_calls: dismiss(),
+            last_calls: dismiss(may_need_amendment.clone()),
+            may_need_amendment,
         }
     }
 
@@ -58,7 +62,7 @@ impl Departure {
         leave_hints();
         self.await_application();
         let is_complete = self.deliver();
-        is_complete.then(|| self.late().complete());
+        self.late().end_work(is_complete);
         self.succession.set_departing(false);
         // Not sooner, since a program on the handles may exit when its `accept` ends.
         self.succession.annex().inspect(|_| self.endpoint.stop_accepting());
@@ -104,8 +108,12 @@ impl Departure {
     }
 
     fn send_amendment(&self) -> io::Result<()> {
-        let amendment = catch_unwind(AssertUnwindSafe(|| self.service.amendment()));
+        let amendment = catch_unwind(AssertUnwindSafe(|| ask_for_amendment(&*self.service)));
         let amendment = amendment.map_err(|_| io::Error::other("it panicked as it saved them"))?;
+        if amendment.is_none() && self.may_need_amendment.load(SeqCst) {
+            return Err(io::Error::other("handlers had last calls after `Service::pause`, and it has no `amendment`"));
+        }
+        let amendment = amendment.unwrap_or_default();
         let mut outcome = Ok(true);
         if !amendment.is_empty() {
             self.wait_for("the successor to take its amendment", |this| {

@@ -6,6 +6,7 @@ use super::{late, patiently, unparker};
 use crate::succession::Succession;
 use crate::sync::lock;
 use moorline_core::Endpoint;
+use moorline_core::take_over::reset_members;
 use moorline_core::take_over::{LateLog, Unfit};
 use moorline_io::{Line, LineListener, Message};
 use std::os::fd::AsFd;
@@ -68,7 +69,11 @@ impl Reception {
                 if *lock(&is_over) {
                     return;
                 }
-                ended.into_iter().filter(|log| log.marks().is_at_work()).for_each(|_log| succession.tell_of_loss());
+                for log in ended.iter().filter(|log| log.marks().is_at_work()) {
+                    log.marks().may_owe_members().then(|| reset_members(&endpoint));
+                    succession.tell_of_loss();
+                }
+                drop(ended);
                 thread::park_timeout(READ_LOGS_EVERY);
             }
         };

@@ -103,11 +103,7 @@ impl Process {
     }
 
     pub(super) async fn join(&self, client: &Client) -> (Connection, SendStream, RecvStream) {
-        let phone = client.connect(self.server.local_addr(), "localhost").await.unwrap();
-        let (mut send, mut recv) = phone.open_bi().await.unwrap();
-        send.send_all(&[PASSES]).await.unwrap();
-        patiently(recv.read_u8()).await.unwrap();
-        (phone, send, recv)
+        join_at(self.server.local_addr(), client).await
     }
 
     /// A phone whose words are confirmed, and wait for its handler's last call.
@@ -118,6 +114,14 @@ impl Process {
         patiently(send.delivered()).await.unwrap();
         (phone, recv)
     }
+}
+
+async fn join_at(address: SocketAddr, client: &Client) -> (Connection, SendStream, RecvStream) {
+    let phone = client.connect(address, "localhost").await.unwrap();
+    let (mut send, mut recv) = phone.open_bi().await.unwrap();
+    send.send_all(&[PASSES]).await.unwrap();
+    patiently(recv.read_u8()).await.unwrap();
+    (phone, send, recv)
 }
 
 pub(super) async fn hear(recv: &mut RecvStream, len: usize) -> Vec<u8> {
@@ -176,6 +180,46 @@ async fn a_hand_over_says_so_if_the_successor_has_no_amend() {
     let _phones = (old.join(&client).await, old.say_last(&client, b"last").await);
     let _new = server().take_over(true).serve(old.server.local_addr(), echo).unwrap();
     assert!(!old.await_hand_over().is_complete);
+}
+
+/// Passes a count that last calls go on to change, and has no `amendment`.
+struct Unamended(Chat);
+
+impl Service for Unamended {
+    fn accept(&self, connection: &mut Turn<'_>) -> Box<dyn Handler> {
+        self.0.accept(connection)
+    }
+
+    fn restore(&self, connection: &mut Turn<'_>, saved: &[u8]) -> Option<Box<dyn Handler>> {
+        self.0.restore(connection, saved)
+    }
+
+    fn pause(&self) -> Vec<u8> {
+        self.0.relayed.load(SeqCst).to_be_bytes().into()
+    }
+}
+
+#[tokio::test]
+async fn a_hand_over_says_so_if_last_calls_followed_a_pause_that_nothing_amends() {
+    // Another test's failed dial would make a hand-over incomplete too.
+    const IS_ALONE: &str = "MOORLINE_TEST_IS_ALONE";
+    if std::env::var_os(IS_ALONE).is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let outcome =
+            command.args([std::thread::current().name().unwrap(), "--exact"]).env(IS_ALONE, "").output().unwrap();
+        let said = String::from_utf8_lossy(&outcome.stdout);
+        return assert!(said.contains("1 passed"), "{said}");
+    }
+    for has_last_calls in [true, false] {
+        let (chat, (report, handed_over)) = (Chat::default(), mpsc::channel());
+        let builder = server().hand_over(move |outcome| _ = report.send(outcome));
+        let old = Process { server: builder.serve(ANY_PORT, Unamended(chat.clone())).unwrap(), chat, handed_over };
+        let client = client().bind(ANY_PORT).unwrap();
+        let _member = old.join(&client).await;
+        let _speaker = if has_last_calls { Some(old.say_last(&client, b"last").await) } else { None };
+        let _new = old.replace();
+        assert_eq!(old.await_hand_over().is_complete, !has_last_calls);
+    }
 }
 
 #[tokio::test]
@@ -273,12 +317,18 @@ fn a_successor_hears_if_a_replaced_process_is_killed_before_its_hand_over_is_com
         let (address, (tell, told)) = (said.next().unwrap().parse().unwrap(), mpsc::channel());
         let start = |number| {
             let (tell, builder) = (tell.clone(), server().take_over(true).hand_over(|_| {}));
-            builder.on_predecessor_lost(move || _ = tell.send(number)).serve(address, echo).unwrap()
+            builder.on_predecessor_lost(move || _ = tell.send(number)).serve(address, Chat::default()).unwrap()
         };
-        let _servers = Vec::from_iter((1..=deploys).map(start));
+        let servers = Vec::from_iter((1..=deploys).map(start));
+        let (runtime, client) = (tokio::runtime::Runtime::new().unwrap(), client().bind(ANY_PORT).unwrap());
+        let (_phone, _send, mut member) = runtime.block_on(join_at(address, &client));
         assert_eq!(said.next().unwrap(), if is_busy { "busy" } else { "done" });
         old.kill().and_then(|()| old.wait()).unwrap();
         let patience = Duration::from_millis(if is_busy { 60_000 } else { 500 });
         assert_eq!(told.recv_timeout(patience).ok(), is_busy.then_some(deploys));
+        // A member may have missed what that process had yet to publish.
+        servers[deploys - 1].endpoint().group(ROOM).publish(b"+").unwrap();
+        let heard = runtime.block_on(patiently(member.recv()));
+        assert_eq!(heard, if is_busy { Err(ReadError::Reset(3)) } else { Ok(Some("+".into())) });
     }
 }

@@ -7,6 +7,7 @@ mod gateway;
 mod late_endings;
 mod late_merge;
 mod left_behind;
+mod other_threads;
 mod phones;
 mod records;
 mod rooms;
