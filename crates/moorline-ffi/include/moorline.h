@@ -618,8 +618,9 @@ MoorlineStatus moorline_session_hurry(MoorlineSession session);
 MoorlineStatus moorline_session_close(MoorlineSession session, bool graceful);
 
 // Frees its rooms, requests and connections too. If it is still open, it closes gracefully for as long as its client
-// lives, and nobody is told how that went. It can ask for no token then, so without a fixed one, what has yet to be sent
-// is lost unless it is logged in and stays so. Close it first, and poll until SESSION_ENDED.
+// lives, and logs in with its last token if it has to. Nobody is told how that went: to learn it, close it first, and poll
+// until SESSION_ENDED. If it has never been given a token, its messages cannot be sent, which is UNDELIVERED. It is freed
+// all the same.
 MoorlineStatus moorline_session_free(MoorlineSession session);
 
 // They can be read from the CONNECTED event until the connection is freed.

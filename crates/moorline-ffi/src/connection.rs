@@ -356,12 +356,16 @@ pub unsafe extern "C" fn moorline_connection_close(
     call(|registry| {
         // SAFETY: the header's rule for pointers.
         let reason = unsafe { edge::text(reason) }?.unwrap_or_default();
-        // The connection may have ended since the last poll, and its failover would then never hear of this close.
-        if let ConnectionEntry { stage: Stage::Live, dialler: Some((failover, _)), .. } =
+        // The connection may have ended since the last poll, and its dialler would then never hear of this close.
+        if let ConnectionEntry { stage: Stage::Live, dialler: Some((dialler, _)), ref established, .. } =
             *registry.connection(connection)?
-            && let Ok(failover) = registry.failover(failover)
         {
-            failover.leave();
+            let known = established.clone();
+            match registry.get(dialler) {
+                Some(Object::Failover(failover)) => failover.leave(),
+                Some(Object::Session(session)) => session.leave(known, graceful, code, reason),
+                _ => {}
+            }
         }
         let connection = registry.connection(connection)?;
         // The handshake may be done although the host has yet to hear of that.

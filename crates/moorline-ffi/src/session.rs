@@ -52,27 +52,43 @@ impl SessionConfig {
     }
 }
 
-/// The newest connection that waits for a token. An older one has ended.
 #[derive(Default)]
 struct Logins {
-    /// With whether the host has been told.
-    newest: Mutex<Option<(Login, bool)>>,
+    state: Mutex<LoginState>,
     waker: AtomicWaker,
 }
 
+#[derive(Default)]
+struct LoginState {
+    /// The newest connection that waits for a token, with whether the host has been told. An older one has ended.
+    newest: Option<(Login, bool)>,
+    last_token: Option<Bytes>,
+    /// The host cannot be asked any more, so the last token serves for the close.
+    is_freed: bool,
+}
+
 impl Logins {
-    fn newest(&self) -> MutexGuard<'_, Option<(Login, bool)>> {
-        self.newest.lock().unwrap_or_else(PoisonError::into_inner)
+    fn state(&self) -> MutexGuard<'_, LoginState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn add(&self, login: Login) {
-        *self.newest() = Some((login, false));
+        self.state().newest = Some((login, false));
+        self.answer_if_freed();
         self.waker.wake();
+    }
+
+    fn answer_if_freed(&self) {
+        let mut state = self.state();
+        let token = state.last_token.clone().filter(|_| state.is_freed);
+        let answer = token.and_then(|token| Some((state.newest.take()?.0, token)));
+        drop(state);
+        answer.into_iter().for_each(|(login, token)| login.send(token));
     }
 
     fn announces(&self, waker: &Waker) -> bool {
         self.waker.register(waker);
-        self.newest().as_mut().is_some_and(|(_, is_told)| !std::mem::replace(is_told, true))
+        self.state().newest.as_mut().is_some_and(|(_, is_told)| !std::mem::replace(is_told, true))
     }
 }
 
@@ -119,6 +135,16 @@ pub struct SessionEntry {
 }
 
 impl SessionEntry {
+    /// The host has closed the connection that it knows, so one that has taken its place goes too.
+    pub fn leave(&self, known: Option<moorline::Connection>, graceful: bool, code: u64, reason: &str) {
+        let Some(failover) = self.session.failover() else { return };
+        failover.stop();
+        let has_ended = known.is_some_and(|known| known.close_reason().is_some());
+        if let Some(connection) = failover.connection().filter(|_| has_ended) {
+            _ = if graceful { connection.close(code, reason) } else { connection.abort(code, reason) };
+        }
+    }
+
     pub fn next_event(registry: &mut Registry, handle: Session) -> Option<Event> {
         let event = Self::next_live_event(registry, handle).or_else(|| Self::next_final_event(registry, handle))?;
         registry.session(handle).ok()?.waker.wake_by_ref();
@@ -146,7 +172,7 @@ impl SessionEntry {
             }
             News::LoggedIn(_) => {}
             News::Ended(end, delivery) => {
-                *entry.logins.newest() = None;
+                entry.logins.state().newest = None;
                 entry.ending = Some((end, delivery));
                 return None;
             }
@@ -206,7 +232,9 @@ pub unsafe extern "C" fn moorline_session_new(
             moorline_rooms::Session::builder(move |login| logins.add(login))
         } else {
             // SAFETY: the header's rule for pointers.
-            moorline_rooms::Session::builder(unsafe { copy_token(config.token, config.token_length) }?)
+            let token = unsafe { copy_token(config.token, config.token_length) }?;
+            logins.state().last_token = Some(token.clone());
+            moorline_rooms::Session::builder(token)
         };
         let session = builder.config(settings).dial(entry.client.endpoint(), dials).map_err(ConnectError::from)?;
         let woken = entry.woken.clone();
@@ -233,7 +261,10 @@ pub unsafe extern "C" fn moorline_session_log_in(session: Session, token: *const
     call(|registry| {
         // SAFETY: the header's rule for pointers.
         let token = unsafe { copy_token(token, length) }?;
-        let (login, _) = registry.session(session)?.logins.newest().take().ok_or(WOULD_BLOCK)?;
+        let mut logins = registry.session(session)?.logins.state();
+        logins.last_token = Some(token.clone());
+        let (login, _) = logins.newest.take().ok_or(WOULD_BLOCK)?;
+        drop(logins);
         login.send(token);
         Ok(())
     })
@@ -289,13 +320,18 @@ pub extern "C" fn moorline_session_close(session: Session, graceful: bool) -> St
 }
 
 /// Frees its rooms, requests and connections too. If it is still open, it closes gracefully for as long as its client
-/// lives, and nobody is told how that went. It can ask for no token then, so without a fixed one, what has yet to be sent
-/// is lost unless it is logged in and stays so. Close it first, and poll until SESSION_ENDED.
+/// lives, and logs in with its last token if it has to. Nobody is told how that went: to learn it, close it first, and poll
+/// until SESSION_ENDED. If it has never been given a token, its messages cannot be sent, which is UNDELIVERED. It is freed
+/// all the same.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorline_session_free(session: Session) -> Status {
     call(|registry| {
-        registry.session(session)?;
+        let entry = registry.session(session)?;
+        entry.logins.state().is_freed = true;
+        entry.logins.answer_if_freed();
+        let is_stranded = entry.logins.state().last_token.is_none() && entry.session.ended().now_or_never().is_none();
+        let delivery = if is_stranded { entry.session.abort() } else { Ok(()) };
         registry.remove(session);
-        Ok(())
+        outcome(End::Closed, delivery)
     })
 }

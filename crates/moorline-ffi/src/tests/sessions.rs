@@ -1,4 +1,4 @@
-//! Sessions with no gateway. `check` plays them against scripted and real ones.
+//! Sessions with no gateway, or one that only takes logins. `check` plays them against scripted and real ones.
 
 use super::*;
 use crate::request::*;
@@ -170,4 +170,64 @@ fn a_session_says_why_it_is_not_logged_in() {
         std::thread::sleep(Duration::from_millis(1));
     }
     assert!(last_error().starts_with(it.address.to_str().unwrap()), "{}", last_error());
+}
+
+#[test]
+fn freeing_a_session_that_can_never_log_in_says_what_is_lost() {
+    let fixed = SessionConfig { token: b"Ada".as_ptr(), token_length: 3, ..session_config() };
+    let cases = [(session_config(), 0, Status::Ok), (session_config(), 3, Status::Undelivered), (fixed, 3, Status::Ok)];
+    for (config, messages, status) in cases {
+        let it = Stranded::new(&config);
+        let room = it.join(7, null());
+        (0..messages).for_each(|_| assert_eq!(publish(room, b"ahoy"), Status::Ok));
+        assert_eq!(moorline_session_free(it.session), status);
+        assert!(status == Status::Ok || last_error().contains("3 were never sent"), "{}", last_error());
+        assert_eq!(moorline_session_free(it.session), Status::BadHandle);
+    }
+}
+
+/// A session that is asked for its tokens, and whose first login has passed. Returns the gateway's end of its connection too.
+fn logged_in(scene: &Scene, client: u64, config: &SessionConfig) -> (u64, moorline::Connection) {
+    let (address, mut session) = (CString::new(scene.listener.local_addr().to_string()).unwrap(), 0);
+    let status = unsafe { moorline_session_new(client, address.as_ptr(), c"localhost".as_ptr(), config, &mut session) };
+    assert_eq!(status, Status::Ok);
+    if config.token.is_null() {
+        wait_for(client, EventKind::TokenWanted);
+        assert_eq!(unsafe { moorline_session_log_in(session, b"Ada".as_ptr(), 3) }, Status::Ok);
+    }
+    (session, accept_login(scene))
+}
+
+fn accept_login(scene: &Scene) -> moorline::Connection {
+    block_on(async {
+        let peer = scene.listener.accept().await.unwrap();
+        let (mut send, mut recv) = peer.accept_bi().await.unwrap();
+        assert!(recv.recv_to_end(100).await.unwrap().ends_with(b"Ada"));
+        send.send_last(&[0][..]).await.unwrap();
+        peer
+    })
+}
+
+#[test]
+fn a_freed_session_logs_in_with_its_last_token_to_deliver_its_messages() {
+    let scene = Scene::new();
+    let (client, mut room) = (new_client(&scene.config()), 0);
+    let (session, peer) = logged_in(&scene, client, &session_config());
+    assert_eq!(unsafe { moorline_room_join(session, 7, null(), &mut room) }, Status::Ok);
+    assert_eq!([publish(room, b"ahoy"), moorline_session_free(session)], [Status::Ok; 2]);
+    peer.abort(0, "");
+    accept_login(&scene);
+}
+
+#[test]
+fn closing_a_connection_that_has_been_replaced_since_the_last_poll_ends_the_session() {
+    let scene = Scene::new();
+    let client = new_client(&scene.config());
+    let config = SessionConfig { gives_connections: 1, token: b"Ada".as_ptr(), token_length: 3, ..session_config() };
+    let (_, peer) = logged_in(&scene, client, &config);
+    let known = wait_for(client, EventKind::Connected).connection;
+    peer.abort(0, "");
+    let _next = accept_login(&scene);
+    assert_eq!(unsafe { moorline_connection_close(known, true, 0, null()) }, Status::Ok);
+    wait_for(client, EventKind::SessionEnded);
 }

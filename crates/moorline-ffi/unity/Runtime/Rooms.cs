@@ -89,7 +89,7 @@ namespace Moorline.Rooms
         /// <summary>If graceful, leaves every room, and waits for all fates and answers. SessionEnded is Ok only if all is accounted for.</summary>
         public void Close(bool graceful = true) => Check(moorline_session_close(Handle, graceful ? (byte)1 : (byte)0));
 
-        /// <summary>Frees it, and its rooms, requests and connections. If it is still open, it closes in the background, where it can ask for no token and may lose messages. So Close it first.</summary>
+        /// <summary>Frees it, and its rooms, requests and connections. If it is still open, it closes in the background, with its last token, and nobody is told how that went. So Close it first.</summary>
         public void Dispose() => moorline_session_free(Handle);
     }
 
