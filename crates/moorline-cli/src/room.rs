@@ -1,19 +1,22 @@
 //! `moorline room`: standard input's lines go to a room, and its messages come out as lines.
 
+mod terminal;
+
 use crate::dialling::Dialling;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use moorline::{Client, ConnectionError};
 use moorline_rooms::wire::{MESSAGE_MAX, PLAYER_MAX};
 use moorline_rooms::{End, Event, Fate, GapCause, PublishError, Room, Session, SessionConfig, Start};
-use std::convert::Infallible;
 use std::fmt::Write;
 use std::process::ExitCode;
 use std::time::Duration;
-use tokio::io::{self, AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use terminal::{Input, Output};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// How long standard output may take after the last signal, and the connection after the room's end.
+const LAST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "It exits with 0 only if the room has confirmed every line, and no message was missed.\n\
@@ -62,7 +65,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(arguments.take_part(&session, &room));
-    // A read of standard input cannot be cancelled, so do not wait for it.
+    // A wait for standard input or output cannot be cancelled.
     runtime.shutdown_background();
     outcome.map(|()| ExitCode::SUCCESS)
 }
@@ -81,33 +84,42 @@ impl Arguments {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mut stop = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
         let (mut tally, mut skipped, mut trouble) = (Tally::default(), 0, None);
+        let (mut input, mut output, entered) = (Input::new(), Output::new(), Notify::new());
         let speak = async {
             let say_all = async {
-                trouble = publish_lines(room, &mut skipped).await.err();
+                trouble = publish_lines(room, &mut input, &mut skipped).await.err();
                 if self.stay && trouble.is_none() {
                     std::future::pending().await
                 }
             };
             let is_stopped = tokio::select! { () = say_all => false, () = stop() => true };
             if !is_stopped {
-                // To leave at once would skip messages if standard output is slow.
-                tokio::select! { () = room.decided() => {}, () = stop() => {} }
+                // To leave at once would cancel the join, or skip messages if standard output is slow.
+                let settled = async { (entered.notified().await, room.decided().await) };
+                tokio::select! { _ = settled => {}, () = stop() => {} }
             }
             room.leave();
             stop().await;
             _ = session.abort();
-            std::future::pending::<Infallible>().await
+            sleep(LAST_WAIT).await;
         };
         let end = tokio::select! {
-            end = self.print_events(session, room, &mut tally) => end?,
-            never = speak => match never {},
+            end = self.print_events(session, room, &entered, &mut output, &mut tally) => end?,
+            () = speak => Some(anyhow!("stopped while standard output was blocked, so messages were missed")),
         };
+        while let Some(event) = room.try_next() {
+            if let Event::Fate { fate, message, .. } = event {
+                tally.count(fate, &message);
+            }
+        }
         // Every fate has been counted, so only the connection is left to end.
-        _ = tokio::time::timeout(Duration::from_secs(1), session.close()).await;
+        _ = tokio::time::timeout(LAST_WAIT, session.close()).await;
 
         let Tally { confirmed, refused, unsent, unknown, gaps } = tally;
         let unsent = unsent + skipped;
-        let mut faults = Vec::from_iter(trouble.into_iter().chain(end).map(|error| format!("{error:#}")));
+        let errors = [trouble, output.failure, end].into_iter().flatten();
+        let mut faults = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+        faults.extend(input.has_more().then(|| "the rest of standard input was not sent".into()));
         if refused + unsent + unknown > 0 {
             let counts = format!("{confirmed} confirmed, {refused} refused, {unsent} not sent, {unknown} unknown");
             faults.push(format!("not every line was confirmed: {counts}"));
@@ -118,14 +130,26 @@ impl Arguments {
     }
 
     /// Returns why the room has ended, unless that was asked for here.
-    async fn print_events(&self, session: &Session, room: &Room, tally: &mut Tally) -> Result<Option<anyhow::Error>> {
-        let (mut stdout, mut lines, mut timed_out) = (io::stdout(), String::new(), None);
+    async fn print_events(
+        &self,
+        session: &Session,
+        room: &Room,
+        entered: &Notify,
+        output: &mut Output,
+        tally: &mut Tally,
+    ) -> Result<Option<anyhow::Error>> {
+        let (mut lines, mut timed_out) = (String::new(), None);
+        let mut print = async |lines: &mut String| {
+            if !output.write(&std::mem::take(lines)).await {
+                room.leave();
+            }
+        };
         let (mut patience, mut has_entered) = (Some((Instant::now(), self.timeout)), false);
         loop {
             let event = match room.try_next() {
                 Some(event) => event,
                 None => {
-                    print(&mut stdout, &mut lines).await?;
+                    print(&mut lines).await;
                     let wait = patience.map_or(Duration::MAX, |(since, limit)| limit.saturating_sub(since.elapsed()));
                     tokio::select! {
                         biased;
@@ -145,6 +169,7 @@ impl Arguments {
                 }
                 Event::Entered { players } => {
                     (patience, has_entered) = (None, true);
+                    entered.notify_one();
                     let names = Vec::from_iter(players.iter().map(|name| as_text(name)));
                     let with = if names.is_empty() { String::new() } else { format!(", with {}", names.join(", ")) };
                     tracing::info!("in room {}{with}", self.room);
@@ -165,13 +190,13 @@ impl Arguments {
                 }
                 Event::Fate { fate, message, .. } => tally.count(fate, &message),
                 Event::Ended(end) => {
-                    print(&mut stdout, &mut lines).await?;
+                    print(&mut lines).await;
                     return Ok(timed_out.or_else(|| self.explain_end(end, has_entered)));
                 }
                 _ => {}
             }
             if lines.len() >= MESSAGE_MAX {
-                print(&mut stdout, &mut lines).await?;
+                print(&mut lines).await;
             }
         }
     }
@@ -219,23 +244,10 @@ fn describe(cause: GapCause) -> &'static str {
     }
 }
 
-async fn print(stdout: &mut io::Stdout, lines: &mut String) -> Result<()> {
-    if !lines.is_empty() {
-        let lines = std::mem::take(lines);
-        stdout
-            .write_all(lines.as_bytes())
-            .await
-            .and(stdout.flush().await)
-            .context("cannot write to standard output")?;
-    }
-    Ok(())
-}
-
 /// `skipped` counts the lines that were read and that the room has not taken.
-async fn publish_lines(room: &Room, skipped: &mut u64) -> Result<()> {
-    let mut stdin = BufReader::new(io::stdin());
+async fn publish_lines(room: &Room, input: &mut Input, skipped: &mut u64) -> Result<()> {
     for number in 1u64.. {
-        let Some(line) = read_line(&mut stdin, number == 1).await.context("cannot read standard input")? else { break };
+        let Some(line) = input.line(number == 1).await.context("cannot read standard input")? else { break };
         *skipped += 1;
         match room.publish_or_wait(line).await {
             Ok(_) => *skipped -= 1,
@@ -245,23 +257,6 @@ async fn publish_lines(room: &Room, skipped: &mut u64) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Of a line that is too long for a message, it keeps only enough to be too long.
-async fn read_line(input: &mut (impl AsyncBufRead + Unpin), is_first: bool) -> io::Result<Option<Vec<u8>>> {
-    const LEN_MAX: u64 = (BYTE_ORDER_MARK.len() + MESSAGE_MAX + "\r\n".len()) as u64;
-    let mut line = Vec::new();
-    let mut is_cut = async |into: &mut Vec<u8>| {
-        io::Result::Ok(
-            (&mut *input).take(LEN_MAX).read_until(b'\n', into).await? as u64 == LEN_MAX && !into.ends_with(b"\n"),
-        )
-    };
-    if is_cut(&mut line).await? {
-        while is_cut(&mut Vec::new()).await? {}
-    }
-    let line = line.strip_prefix(BYTE_ORDER_MARK).filter(|_| is_first).unwrap_or(&line);
-    let text = line.strip_suffix(b"\n").map_or(line, |text| text.strip_suffix(b"\r").unwrap_or(text));
-    Ok((!line.is_empty()).then(|| text.to_vec()))
 }
 
 /// Escapes whatever could begin a line, drive a terminal or reorder what is shown, and what is not UTF-8.
@@ -290,17 +285,5 @@ mod tests {
         assert_eq!(as_text("naïve \"🐙\"\tC:\\x".as_bytes()), "naïve \"🐙\"\tC:\\x");
         assert_eq!(as_text(b"a\nAda: b\r\x1b[2J\xff"), r"a\nAda: b\r\u{1b}[2J\xff");
         assert_eq!(as_text("\u{9b}\u{202e}".as_bytes()), r"\u{9b}\u{202e}");
-    }
-
-    #[tokio::test]
-    async fn lines_are_read_as_editors_save_them() {
-        let (longest, longer) = ("x".repeat(MESSAGE_MAX), "y".repeat(3 * MESSAGE_MAX));
-        let input = format!("\u{feff}one\r\n\n{longest}\r\n{longer}\nlast");
-        let (mut input, mut lines) = (input.as_bytes(), Vec::new());
-        while let Some(line) = read_line(&mut input, lines.is_empty()).await.unwrap() {
-            lines.push(String::from_utf8(line).unwrap());
-        }
-        assert!(lines.remove(3).len() > MESSAGE_MAX);
-        assert_eq!(lines, ["one", "", &longest, "last"]);
     }
 }

@@ -127,6 +127,50 @@ fn a_player_that_is_stopped_before_the_room_has_answered_its_leave_fails() {
 }
 
 #[test]
+fn lines_that_a_signal_overtakes_are_heard_or_fail_the_command() {
+    let site = Site::new();
+    let gateway = site.gateway("");
+    let _keeps_history = Player::enter(&site, "Cy", &[&gateway]);
+    for number in 0..10 {
+        let name = format!("Ada{number}");
+        let mut ada = Player::enter(&site, &name, &[&gateway]);
+        let signal = |ada: &Player, signal| kill_process(Pid::from_child(&ada.child), signal).unwrap();
+        signal(&ada, Signal::STOP);
+        ada.say("last words");
+        [Signal::TERM, Signal::CONT].into_iter().for_each(|it| signal(&ada, it));
+        let (status, log) = ada.finish();
+        let history = site.succeed(&format!("{} --history", words("Bo", &[&gateway])));
+        let is_told = status == Some(1) && log.contains("not sent");
+        assert!(history.contains(&format!("{name}: last words")) || is_told, "{status:?}: {log}");
+    }
+}
+
+#[test]
+fn a_player_whose_output_is_blocked_can_be_stopped_and_one_whose_output_is_closed_leaves() {
+    let site = Site::new();
+    let gateway = site.gateway("");
+    let mut ada = Player::enter(&site, "Ada", &[&gateway]);
+    let await_note = |ada: &Player, note| _ = patience::receive(&ada.log, PATIENCE, note).find(|it| it.contains(note));
+    let listen = |name| site.command(&format!("{} --stay", words(name, &[&gateway]))).spawn().unwrap();
+    let mut blocked = listen("Bo");
+    await_note(&ada, "Bo has joined");
+    let mut closed = listen("Cy");
+    await_note(&ada, "Cy has joined");
+    drop(closed.stdout.take());
+    (0..4).for_each(|_| ada.say(&"x".repeat(60_000)));
+    assert_eq!(patience::exit(&mut closed, PATIENCE, "the player with no reader").code(), Some(1));
+    let (status, log) = ada.finish();
+    assert!(status == Some(0) && log.contains("Cy has left"), "{log}");
+    let deadline = Instant::now() + PATIENCE;
+    while blocked.try_wait().unwrap().is_none() {
+        assert!(Instant::now() < deadline, "it does not stop");
+        kill_process(Pid::from_child(&blocked), Signal::TERM).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!(blocked.wait().unwrap().code(), Some(1));
+}
+
+#[test]
 fn a_failure_to_enter_is_explained() {
     let (site, nobody) = (Site::new(), patience::free_address());
     let log = site.fail(&format!("room 7 --player Ada --ca cert.pem --server {nobody} --timeout 300ms"));
