@@ -76,7 +76,7 @@ pub fn deploy(world: &mut World, old: HostId, configure: fn(&mut EndpointSetup))
         .and_then(|()| sorter.release(&mut shares))
         .and_then(|()| sorter.finish())
         .unwrap();
-    (0..2).for_each(|index| world.on_worker(old, index, |worker, _, clock| worker.hand_over(clock.now(), &[])));
+    (0..2).for_each(|index| _ = world.on_worker(old, index, |worker, _, clock| worker.hand_over(clock.now(), &[])));
     world.kill(old);
     world[new].endpoint.begin_accepting();
     let unused = world.new_address();
