@@ -172,6 +172,7 @@ impl Shards {
                 Input::Plan(plan) => {
                     stripe.rooms.keep_shards(plan.rows.len() as u16);
                     stripe.node.adopt(&plan, now.0);
+                    stripe.note_lineages(&plan);
                     has_plan = true;
                 }
                 Input::Link(peer, link) => {

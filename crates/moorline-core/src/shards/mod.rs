@@ -76,6 +76,7 @@ struct Slot {
 /// What a new stripe is given.
 struct Setup<'a> {
     endpoint: &'a Endpoint,
+    id: Id,
     shard_count: u16,
     by_connection: &'a Arc<Directory>,
     share: Share,
@@ -87,7 +88,7 @@ impl Shards {
         let shard_count = if id.is_some() { SHARDS_MAX } else { LONE_SHARDS };
         let (mut rng, by_connection) = (StdRng::from_seed(seed), Arc::default());
         let share = Share::new(endpoint.config().memory_budget);
-        let setup = Setup { endpoint, shard_count, by_connection: &by_connection, share };
+        let setup = Setup { endpoint, id: id.unwrap_or_default(), shard_count, by_connection: &by_connection, share };
         let slot = |index| {
             let part = part(index, shard_count);
             let node = match id {

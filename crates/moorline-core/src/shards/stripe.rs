@@ -3,6 +3,7 @@
 //! Seats submit commands here. `feed` applies the answers, `line` and `lag` make publishers wait, and `upkeep` has the timers.
 
 mod backlog;
+mod doubts;
 mod feed;
 mod lag;
 mod limits;
@@ -70,6 +71,7 @@ struct Shard {
     /// After a long pause this is 2, and 1 while the first probe since then is on its way.
     catching_up: u8,
     is_stranded: bool,
+    lineage: doubts::Lineage,
 }
 
 /// A command that has had no answer.
@@ -95,6 +97,7 @@ impl Deferred {
 
 pub(super) struct Stripe {
     pub node: Node<Ledger>,
+    id: Id,
     pub rooms: Rooms,
     pub limits: limits::Limits,
     /// As its inbox has told them.
@@ -138,6 +141,8 @@ pub(super) struct Rooms {
     pub postponed: BTreeSet<SeatIndex>,
     /// The rooms that have a line, a backlog or a lag, or are held.
     crowded: BTreeSet<RoomId>,
+    /// Raw groups that have had a message in doubt since the last flush.
+    doubted: BTreeSet<RoomId>,
     /// Starts at random, so that no two processes are likely to use one number.
     unique: u64,
     /// A token, and since when it or an older one has been the oldest.
@@ -164,7 +169,8 @@ impl Rooms {
     pub fn keep_shards(&mut self, count: u16) {
         if std::mem::replace(&mut self.shard_count, count) != count {
             let kept = self.shards[..usize::from(count) / STRIPES].iter();
-            let kept = kept.map(|it| Shard { is_stranded: it.is_stranded, ..Shard::default() }).collect();
+            let kept =
+                kept.map(|it| Shard { is_stranded: it.is_stranded, lineage: it.lineage, ..Shard::default() }).collect();
             for (id, room) in std::mem::replace(&mut self.shards, kept).into_iter().flat_map(|it| it.rooms) {
                 self.shard(id).rooms.insert(id, room);
             }
@@ -278,6 +284,7 @@ impl Stripe {
             lingering: Vec::new(),
             postponed: BTreeSet::new(),
             crowded: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             unique,
             oldest_since: (u64::MAX, Instant::default()),
             bad_links: Vec::new(),
@@ -291,6 +298,7 @@ impl Stripe {
         };
         Self {
             node,
+            id: shared.id,
             rooms,
             limits: Default::default(),
             links: BTreeMap::new(),

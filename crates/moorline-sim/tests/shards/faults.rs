@@ -1,6 +1,7 @@
 //! Faults of a room's copies, among phones that talk, judged by the seeds' checker.
 
 mod splits;
+mod stopped_clock;
 mod stops;
 
 use moorline_core::{Metric, Micros, Publisher, SendError};

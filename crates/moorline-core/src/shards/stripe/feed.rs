@@ -20,6 +20,9 @@ impl Stripe {
             self.submit_queued();
             self.detach_lost_turns();
             self.node.flush(now.0, &mut |event| self.rooms.on_event(event));
+            if !self.rooms.doubted.is_empty() {
+                self.close_doubted_rooms();
+            }
             if self.rooms.to_detach.is_empty() && self.rooms.to_submit.is_empty() && self.rooms.to_resend.is_empty() {
                 return;
             }
@@ -58,10 +61,12 @@ impl Rooms {
                 self.to_resend.push((room, own.token, own.command.to_vec()));
             }
             LogEvent::Unanswered { room, own, is_logged } => {
+                let is_in_doubt = is_logged.is_none() && matches!(room, RoomId::Group(_));
                 let is_logged = is_logged == Some(true);
                 #[cfg(feature = "test-hooks")]
                 is_logged.then(|| self.show_logged(room, own.command));
                 if let Some(pending) = self.take_pending(room, own.token) {
+                    self.doubted.extend((is_in_doubt && matches!(pending.kind, Kind::Post(..))).then_some(room));
                     self.lose(pending.seat, Loss::Broken);
                     self.settle(pending, is_logged);
                 }

@@ -20,10 +20,7 @@ impl Rooms {
         let lag = Lag { least: room.group.least_lag().unwrap_or(0), is_full: room.is_backed_up };
         if room.needs_report() || lag != Lag::default() {
             room.owes_lag = lag != Lag::default();
-            let mut command = Vec::new();
-            Command::Lag(lag).encode(&mut command);
-            self.to_submit.push((id, self.next_token, command));
-            self.next_token += 1;
+            self.submit_unawaited(id, Command::Lag(lag));
         }
     }
 
