@@ -37,6 +37,9 @@ pub(crate) trait Spanning: Send + Sync {
     /// Whether the application holds a member of the connection.
     fn has_member(&self, connection: Key) -> bool;
 
+    /// `None` unless the stream has a seat. Its connection is then told of each confirmation or loss.
+    fn logging_of(&self, connection: Key, stream: StreamId) -> Option<crate::connection::Logging>;
+
     /// The connection begins to close, so its members get what has been published so far, and no more. If it `can_wait`,
     /// that includes what other gateways have had confirmed. Returns the streams that are owed something, and that no
     /// local group feeds yet.

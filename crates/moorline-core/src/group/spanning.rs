@@ -25,6 +25,8 @@ pub(crate) enum Seating {
     Lost,
     /// A message of its own was lost, which its peer learns from a stop.
     Muted,
+    /// The log has all of its own.
+    Logged,
 }
 
 impl Seating {
@@ -43,7 +45,9 @@ impl Seating {
             Self::Joined { by_writer } => _ = connection.streams.join_group(stream, by_writer),
             Self::Seated(_, subscription) => _ = subscription.supply(connection, cx),
             Self::Ended { fin, .. } => connection.streams.leave_group(stream, fin),
+            Self::Logged => connection.on_logged(stream),
             Self::Muted => {
+                connection.refuse_receipt(cx, stream);
                 if connection.streams.stop_reader(stream, connection.config.group_lost_code) {
                     connection.notify(cx, Event::ReadFailed(stream, ReadError::GroupLost));
                 }

@@ -3,7 +3,7 @@
 
 use super::seat::{Feed, Handle, Kind, Raw, Seat};
 use super::{Shards, Stripe};
-use crate::connection::Key;
+use crate::connection::{Key, Logging};
 use crate::endpoint::{Operation, SeatIndex, Spanning};
 use crate::{Full, Group, SendError, StreamId};
 use moorline_log::RoomId;
@@ -161,6 +161,25 @@ impl Spanning for Shards {
 
     fn has_member(&self, connection: Key) -> bool {
         self.any_member_of(connection, |stripe, index| stripe.seat(index).handle == Handle::Held)
+    }
+
+    fn logging_of(&self, connection: Key, stream: StreamId) -> Option<Logging> {
+        let mut worst = None;
+        self.for_members_of(connection, |stripe, index, own| {
+            if own != stream {
+                return;
+            }
+            let (has_room, seat) = (stripe.has_room(index), stripe.seat(index));
+            let (is_confirmed, raw) = (seat.unconfirmed == 0, seat.as_raw());
+            raw.owes_receipt = true;
+            worst = worst.max(Some(match (raw.has_lost_message, is_confirmed, has_room) {
+                (true, ..) => Logging::Failed,
+                (_, false, _) => Logging::UnderWay,
+                (.., false) => Logging::Blocked,
+                _ => Logging::Done,
+            }));
+        });
+        worst
     }
 
     fn end_feeds(&self, connection: Key, can_wait: bool) -> Vec<StreamId> {

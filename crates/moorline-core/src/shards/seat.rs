@@ -89,6 +89,8 @@ pub(super) struct Raw {
     pub came_unconfirmed: bool,
     /// A message was given up, and its publisher has not been told.
     pub has_lost_message: bool,
+    /// Its peer has finished the stream, and the ACK of that may wait for the log.
+    pub owes_receipt: bool,
 }
 
 pub(super) struct Player {
@@ -260,8 +262,13 @@ impl Seat {
     /// A raw member's peer learns of it from a stop. A publisher with no stream asks instead.
     pub fn lose_message(&mut self, group: &Group) {
         self.as_raw().has_lost_message = true;
-        if self.handle != Handle::Gone {
-            self.tell(group, |stream| Seating::Muted.of(stream));
+        self.tell(group, |stream| Seating::Muted.of(stream));
+    }
+
+    /// One of its messages is in the log.
+    pub fn note_logged(&self, group: &Group) {
+        if self.unconfirmed == 0 && matches!(self.role, Role::Raw(Raw { owes_receipt: true, .. })) {
+            self.tell(group, |stream| Seating::Logged.of(stream));
         }
     }
 }

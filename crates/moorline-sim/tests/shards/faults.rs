@@ -1,5 +1,6 @@
 //! Faults of a room's copies, among phones that talk, judged by the seeds' checker.
 
+mod receipts;
 mod splits;
 mod stopped_clock;
 mod stops;

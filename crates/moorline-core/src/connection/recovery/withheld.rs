@@ -11,6 +11,7 @@ use crate::{Ecn, Instant, StreamId};
 const PACKETS_MAX: usize = 64;
 
 /// What tells the peer that a stream's data is discarded.
+#[derive(Clone, Copy)]
 pub(crate) enum Warning {
     /// A MAX_STREAM_DATA of 0. Only for a peer that heeds warnings, whose close then confirms nothing.
     Notice,

@@ -238,7 +238,9 @@ impl Rooms {
         let was_owed = seat.is_last_holder(&kind);
         match kind {
             Kind::Post(_, on_done) => {
-                if !is_logged {
+                if is_logged {
+                    seat.note_logged(&room.group);
+                } else {
                     seat.lose_message(&room.group);
                 }
                 self.figures.messages_lost += u64::from(!is_logged);

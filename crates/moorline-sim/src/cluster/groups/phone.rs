@@ -141,6 +141,7 @@ impl Handler for Phone {
     fn on_send_ended(&mut self, _: &mut Turn<'_>, stream: StreamId, outcome: Result<(), SendError>) {
         if let Some(stay) = self.stays.get(&stream) {
             self.journal.open().parties[stay.party].is_stopped = outcome == Err(SendError::Stopped(CODE_LOST));
+            outcome.into_iter().for_each(|()| self.journal.open().note_delivered(stay.party));
         }
     }
 

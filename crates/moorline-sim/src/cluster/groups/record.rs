@@ -192,6 +192,15 @@ impl Record {
         self.parties[party].heard.push(id);
     }
 
+    /// The ACK of a member's FIN is a receipt, if the member was in its room before it finished.
+    pub(super) fn note_delivered(&mut self, party: usize) {
+        let party = &mut self.parties[party];
+        if party.greeted_at.is_some() && party.greeted_at < party.finished_at {
+            party.accepted.iter_mut().for_each(|message| message.is_confirmed = true);
+            self.reach("a member had a receipt");
+        }
+    }
+
     pub(super) fn note_ending(&mut self, party: usize, ending: Ending) {
         self.parties[party].ending.get_or_insert(ending);
         self.parties[party].accepted.iter_mut().for_each(|message| message.is_confirmed |= ending == Ending::Fin);
