@@ -69,7 +69,8 @@ pub struct Room {
 
 /// One stay of a member in a [`Room`]. Dropping it resets its stream, and begins the member's grace.
 ///
-/// It does not pass to another gateway or process. Reset the stream there, so that the member joins again.
+/// It does not pass to another gateway or process. End the stream there, so that the member joins again, and
+/// [keep its seat](Room::keep_seat) meanwhile.
 pub struct Seat {
     /// These two spare each message a look at the room's group, which is seldom in the cache.
     shards: Shards,
@@ -154,6 +155,11 @@ impl Room {
     /// A seat with no stream, as a game server has. Its `listener` hears the entries.
     pub fn take_seat(&self, join: Join<'_>, listener: Box<dyn Listener>) -> Seat {
         self.seat(Inner::player(None, listener), Command::Join(join))
+    }
+
+    /// Keeps the member of that stay present, until this is dropped or the member joins again. It hears nothing.
+    pub fn keep_seat(&self, stay: Stay<'_>) -> Seat {
+        self.seat(Inner::keeper(), Command::Keep(0, stay))
     }
 
     fn seat(&self, seat: Inner, join: Command<'_>) -> Seat {

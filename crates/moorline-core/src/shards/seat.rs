@@ -138,6 +138,10 @@ impl Seat {
         Self::new(stream, Role::Player(player), Feed::Awaited(Vec::new()))
     }
 
+    pub fn keeper() -> Self {
+        Self::new(None, Role::Player(Player { listener: None, said: 0, decided: 0, asked: 0 }), Feed::None)
+    }
+
     fn new(stream: Option<(Key, StreamId)>, role: Role, feed: Feed) -> Self {
         let (room, turn, handle) = (RoomId::Group(0), Turn::None, Handle::Held);
         Self { room, stream, role, feed, turn, handle, pending: 0, unconfirmed: 0, waiters: None, is_let_in: false }

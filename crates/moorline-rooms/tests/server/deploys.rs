@@ -251,13 +251,17 @@ mod take_overs {
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn a_player_whose_gateway_was_replaced_while_it_was_away_still_leaves() {
+    async fn a_player_that_sleeps_through_take_overs_leaves_only_when_its_connection_ends() {
         let scene = Scene::new();
         let old = start(&scene, ANY_PORT);
         let phone = scene.stock_phone(old.local_addr(), "bo").await;
-        let _never_joined_again = Frames::joined(&phone, STRICT, 1).await;
-        let _new = start(&scene, old.local_addr());
+        let never_joined_again = Frames::joined(&phone, STRICT, 1).await;
+        let _next = [(); 2].map(|()| start(&scene, old.local_addr()));
+        // A grace ends within a second.
+        tokio::time::sleep(Duration::from_millis(2500)).await;
         let ada = scene.session(old.local_addr(), "ada").join_from(STRICT, Start::Oldest);
-        while next(&ada).await != "-bo" {}
+        expect(&ada, &["in with ", "+bo", "+ada"]).await;
+        drop((phone, never_joined_again));
+        expect(&ada, &["-bo"]).await;
     }
 }

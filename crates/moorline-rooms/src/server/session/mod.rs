@@ -1,6 +1,7 @@
 //! One connection's login, requests and seats.
 
 mod arrivals;
+mod kept;
 mod rate;
 mod saved;
 mod seated;
@@ -94,6 +95,7 @@ pub(super) struct Session {
     published: Rate,
     /// Those of [`Seated::contest`] whose streams are gone, the oldest first.
     contests: Vec<(u64, u64)>,
+    kept: Vec<kept::Kept>,
     /// From the end of a lone gateway's drain on.
     unsettled: Option<Box<settling::Unsettled>>,
 }
@@ -183,7 +185,13 @@ impl Session {
                 }
                 continue;
             }
-            match self.on_first_frame(shared, turn, at, frame)? {
+            let room = if let Up::Join(join) = &frame { Some(join.room) } else { None };
+            let step = self.on_first_frame(shared, turn, at, frame)?;
+            if matches!(step, Step::Become(Role::Seated(_)) | Step::Answer(_)) {
+                self.kept.retain(|kept| Some(kept.room) != room);
+                self.kept.shrink_to(2 * self.kept.len());
+            }
+            match step {
                 Step::Wait => return Ok(()),
                 Step::Become(role) => {
                     if matches!(role, Role::Seated(_)) {

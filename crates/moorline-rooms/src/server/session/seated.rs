@@ -96,6 +96,10 @@ impl Seated {
         self.room
     }
 
+    pub fn attempt(&self) -> u64 {
+        self.attempt
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.stage == Stage::Leaving
     }
