@@ -5,7 +5,7 @@ use moorline_core::rooms::{Format, Listener, Loss};
 use moorline_log::ledger::{self, End, Entry, Replayed, Start, Welcome};
 use smallvec::SmallVec;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Release};
 
 /// A member's name in a ledger begins with one of these, so that no player can take a game server's seat.
 const PLAYER: u8 = 0;
@@ -115,6 +115,8 @@ impl Format for Frames {
 #[derive(Default)]
 pub(super) struct News {
     pub is_welcomed: AtomicBool,
+    /// Its welcome's.
+    pub idle_ms: AtomicU32,
     /// Its seat has had its last call. This is set before the phone can hear of that.
     pub is_over: AtomicBool,
     pub is_cut_off: AtomicBool,
@@ -138,6 +140,7 @@ impl Listener for ForStream {
         } else {
             put_welcome(welcome, out)
         }
+        self.news.idle_ms.store(welcome.idle_ms, Release);
         self.news.is_welcomed.store(true, Release);
     }
 

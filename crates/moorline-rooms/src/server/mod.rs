@@ -43,7 +43,7 @@ pub struct Limits {
     pub joins_per_second: u32,
     /// How many bytes a second it may publish, after a first second's worth. Each message counts with its sender's name and
     /// 64 more, and a refused one as at least 2 KiB. Past it the phone is slowed, and loses nothing. 256 KiB, with which one
-    /// player cannot push the last 10 s out of a room's history.
+    /// player cannot push the last 10 s out of a room's history, even by dialling again.
     pub bytes_per_second: u32,
 }
 

@@ -98,6 +98,19 @@ async fn a_player_past_its_rate_is_slowed_in_all_of_its_rooms_together_and_loses
 }
 
 #[tokio::test]
+async fn a_player_earns_no_new_burst_in_a_room_by_dialling_again() {
+    let (scene, server) = limited(|limits| limits.bytes_per_second = 100_000);
+    let began = std::time::Instant::now();
+    for attempt in 1..=6 {
+        let phone = scene.stock_phone(server.local_addr(), "ada").await;
+        let mut stream = Frames::joined(&phone, PLAIN, attempt).await;
+        stream.put(&[publish(&[0; 50_000]), Up::Ask]).await;
+        assert_eq!(stream.next().await.unwrap(), "Own");
+    }
+    assert!(began.elapsed() > Duration::from_millis(1900), "300,000 bytes took {:?}", began.elapsed());
+}
+
+#[tokio::test]
 async fn one_room_too_many_is_refused_and_a_leave_makes_space() {
     let (scene, server) = limited(|limits| limits.rooms = 2);
     let session = scene.session(server.local_addr(), "ada");

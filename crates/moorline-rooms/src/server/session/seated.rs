@@ -50,12 +50,18 @@ pub(super) struct Seated {
     is_welcomed: bool,
     is_named: bool,
     stage: Stage,
+    /// The player's in this room, which a new connection does not renew.
+    rate: Rate,
     /// A message has come since the last ASK, and has paid for the next.
     may_ask: bool,
     /// On the message that waits for room, so that the application judges it once.
     verdict: Option<Box<Verdict>>,
     /// Only while frames wait.
     arrivals: Option<Box<Arrivals>>,
+}
+
+fn cost_of(player: &[u8], message: &[u8]) -> u64 {
+    (message.len() + player.len()) as u64 + MESSAGE_COST
 }
 
 impl Seated {
@@ -89,7 +95,20 @@ impl Seated {
         let seat = turn.take_seat_by(stream, &turn.room(room, &Frames), join, listener);
         turn.set_lasting(stream, true);
         let (is_welcomed, stage, may_ask, verdict, arrivals) = Default::default();
-        Some(Self { seat: seat.ok()?, room, attempt, news, is_welcomed, is_named, stage, may_ask, verdict, arrivals })
+        let rate = Rate::since(turn.now());
+        Some(Self {
+            seat: seat.ok()?,
+            room,
+            attempt,
+            news,
+            is_welcomed,
+            is_named,
+            stage,
+            rate,
+            may_ask,
+            verdict,
+            arrivals,
+        })
     }
 
     pub fn room(&self) -> u64 {
@@ -185,7 +204,10 @@ impl Seated {
         rate: &mut Rate,
         frame: Up<'_>,
     ) -> Result<Outcome, Broken> {
-        self.is_welcomed = self.is_welcomed || self.news.is_welcomed.load(Acquire);
+        if !self.is_welcomed && self.is_welcomed() {
+            self.is_welcomed = true;
+            self.rate.inherit(self.news.idle_ms.load(Acquire));
+        }
         let (now, per_second) = (turn.now(), limits.bytes_per_second);
         match frame {
             _ if !self.is_welcomed => return Err(Broken("a frame came before WELCOME")),
@@ -196,13 +218,15 @@ impl Seated {
             }
             // Also when the connection ends, since the phone keeps what has had no verdict.
             Up::Publish { .. } | Up::Ask if !rate.allows(now, per_second, per_second.into()) => {
-                self.seat.postpone_reading();
-                return Ok(Outcome::Waits);
+                return Ok(self.postpone());
+            }
+            Up::Publish { message, .. } if !self.rate.affords(now, per_second, cost_of(player, message)) => {
+                return Ok(self.postpone());
             }
             Up::Publish { lifetime_ms, message } => {
                 let left_ms = lifetime_ms.map(|ms| u64::from(ms).saturating_sub(self.waited_ms(turn)) as u32);
                 let Ok(cost) = self.publish(&**hooks, player, message, left_ms) else { return Ok(Outcome::Waits) };
-                rate.charge(now, per_second, cost);
+                [rate, &mut self.rate].into_iter().for_each(|rate| rate.charge(now, per_second, cost));
             }
             Up::Ask => {
                 rate.charge(now, per_second, MESSAGE_COST);
@@ -217,6 +241,11 @@ impl Seated {
         Ok(Outcome::Taken)
     }
 
+    fn postpone(&self) -> Outcome {
+        self.seat.postpone_reading();
+        Outcome::Waits
+    }
+
     /// Returns what the message counts for.
     fn publish(
         &mut self,
@@ -226,7 +255,7 @@ impl Seated {
         lifetime_ms: Option<u32>,
     ) -> Result<u64, Full> {
         let verdict = self.verdict.take().map_or_else(|| hooks.on_publish(player, self.room, message), |it| *it);
-        let cost = (message.len() + player.len()) as u64 + MESSAGE_COST;
+        let cost = cost_of(player, message);
         let from = if self.is_named { &player[..] } else { &[] };
         let say = |message| self.seat.say(&frames::signed(from, message), frames::lifetime(lifetime_ms), None);
         let outcome = match &verdict {
