@@ -1,4 +1,4 @@
-//! A raw member takes the ACK of its FIN for a receipt, so that ACK waits for the room's log (journal/receipts-for-raw-members.md).
+//! A raw member takes the ACK of its FIN for a receipt, so that ACK waits for the room's log.
 //!
 //! **The invariant: a member's FIN is acknowledged only once its messages are logged, or behind a stop.**
 //!
@@ -31,7 +31,7 @@ impl Connection {
     pub(super) fn on_fin(&mut self, cx: &Context, stream: StreamId) {
         if self.space.received.receipt(stream).is_none() {
             // Discarded data has its own stop.
-            if self.streams.is_untold(stream, !self.is_open()) || cx.host.logging_of(self.key, stream).is_none() {
+            if cx.host.logging_of(self.key, stream).is_none() || self.streams.is_untold(stream, !self.is_open()) {
                 return;
             }
             self.space.received.add_receipt(Receipt { stream, since: cx.now, stage: Stage::AwaitsReader });
