@@ -195,6 +195,7 @@ export class Member {
 
   /** Gives up what a leaving member need not wait for. Call it at {@link skipsAt}, and after any change. */
   poll(now: number): void {
+    if (this.#stage === "awaitsWelcome") this.#uplink.onJoined(now);
     if (this.isLeaving && !this.#seat) this.#expire(now);
     this.#endIfCancelled();
     if (!this.isLeaving || this.isReading || this.ended) return;

@@ -11,6 +11,11 @@ export class Uplink {
   /** The quickest answer so far. */
   #roundTrip = ROUND_TRIP_MAX;
 
+  /** The stream's JOIN has been written. Its WELCOME is the only answer that cannot have waited behind messages. */
+  onJoined(now: number): void {
+    this.#sample ??= { until: 0, at: now };
+  }
+
   /** A brief message of `length` bytes has been written. */
   onWritten(length: number): void {
     this.#unsampled += length;

@@ -295,6 +295,8 @@ test("brief messages expire in the page when the uplink is too slow for them, an
   for (const rate of [16_000, 200_000]) {
     const scene = await World.entered();
     const publish = () => scene.room.publish(String(scene.world.time).padEnd(1000), { lifetime: 200 });
+    // So that even the first ASK waits behind a queue.
+    if (rate === 16_000) scene.room.publish(String(scene.world.time).padEnd(16_000));
     const ages = await uplink(scene, rate, () => void (publish(), events(scene.room)));
     assert(Math.max(...ages) < 2000, `one was ${Math.max(...ages)} ms old`);
     assert(ages.length >= (rate === 16_000 ? 400 : 1000), `${ages.length} arrived`);
@@ -305,6 +307,6 @@ test("long messages on a slow uplink are not taken for a gateway that does not a
   const scene = await World.entered();
   for (let count = 0; count < 2; count++) scene.room.publish("0".padEnd(60_000));
   scene.room.hurry();
-  assert.equal((await uplink(scene, 16_000, () => undefined)).length, 2);
+  assert.equal((await uplink(scene, 9000, () => undefined)).length, 2);
   assert(!scene.link.isClosed);
 });
