@@ -1,5 +1,7 @@
 # One ledger for each room
 
+[One seat for each call of `join`](one-seat-for-a-join.md) and [history by length](history-by-length.md) have later changes.
+
 ## The problem
 
 [Rooms that resume](resuming-rooms.md) need state beside their log: who may publish, how many of a player's messages the log has, who is present, and what

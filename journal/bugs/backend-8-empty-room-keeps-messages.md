@@ -1,0 +1,13 @@
+# backend-8: the next match heard a closed room's messages
+
+**Found by** a model that tested a game's backend.
+
+**How it showed.** A player joined a used room number from `Start::Oldest`, and heard the last match and a post to the empty room.
+
+**Cause.** Ended seats keep their room, and its history was open to every new seat.
+
+**Fix.** A room whose seats have all ended takes no post. The next seat sets an index before which no new seat hears. The history stays for the ended seats, whose players may be in a tunnel as the match ends.
+
+**Test.** `the_next_match_hears_nothing_of_the_last_and_an_empty_room_keeps_no_post` in the ledger's `tests/seats.rs`, which failed before.
+
+**Cost.** The last player to leave a room gets a gap if it joins again from its stored position.

@@ -1,0 +1,13 @@
+# seats-10: a denied resume made a message unknown
+
+**Found by** a model that tested sessions and their seats.
+
+**How it showed.** A message was heard, its confirmation waited, and `admit` denied the next resume. Its fate was `Unknown`, and the player stayed present for its grace.
+
+**Cause.** The denial never reached the log, so END came in place of WELCOME.
+
+**Fix.** A denied JOIN that may have a seat goes through the log, and ends that seat. A resume gets WELCOME, its own entries, NOTHING for the others', and END with the reason.
+
+**Test.** `a_denied_resume_learns_its_fates_hears_nobody_else_and_leaves_the_room` in `moorline-rooms/tests/server/seats.rs`.
+
+**Cost.** Such a denial waits for the room's log.
