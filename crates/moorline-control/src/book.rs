@@ -27,6 +27,9 @@ pub struct Book {
     /// The runs of the latest roster.
     #[serde(skip)]
     listed: BTreeSet<u64>,
+    /// Runs that began later than one which has spoken since. Hearsay would otherwise bring them back for ever.
+    #[serde(skip)]
+    outlived: BTreeSet<u64>,
 }
 
 impl Book {
@@ -41,6 +44,7 @@ impl Book {
         let is_outranked = promises / PROMISE < known.promises / PROMISE || self.listed.contains(&known.process.run);
         let is_current = process.start > known.promises || !is_outranked;
         if is_current {
+            self.outlived.extend((process.start <= known.promises).then_some(known.process.run));
             *known = Entry { process, promises };
         }
         is_current
@@ -56,6 +60,9 @@ impl Book {
     /// Hearsay proves no descent, so where one is to be proved it gives only the address.
     pub fn learn_from_others(&mut self, processes: impl IntoIterator<Item = Process>) {
         for process in processes {
+            if self.outlived.contains(&process.run) && !self.listed.contains(&process.run) {
+                continue;
+            }
             let must_prove = self.ancestor_to_prove(process).is_some();
             let known = self.entries.entry(process.disk).or_insert(Entry { process, promises: process.start });
             if must_prove {
@@ -68,9 +75,8 @@ impl Book {
 
     pub fn follow(&mut self, roster: &Roster) {
         let holders = || roster.holders.values().map(|it| it.process);
-        self.listed.clear();
+        self.listed = holders().map(|it| it.run).collect();
         self.learn_from_others(holders());
-        self.listed.extend(holders().map(|it| it.run));
         if self.entries.len() > roster.holders.len() + roster.ended.len() + STRAYS_MAX {
             self.entries.retain(|&disk, _| roster.number_of(disk).is_some() || roster.voters.contains(&disk));
         }

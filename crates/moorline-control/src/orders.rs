@@ -4,7 +4,7 @@ use crate::message::{Answer, Order, Outcome, Question};
 use crate::node::Node;
 use crate::operator::{Gateway, Refusal, Status};
 use crate::peers::Turn;
-use crate::state::{ClusterId, Holder, State};
+use crate::state::{ClusterId, Holder, State, are_copies};
 use crate::{leader, recovery};
 use futures_util::future::join_all;
 use moorline_log::State::{Silent, Up};
@@ -43,11 +43,14 @@ async fn status(node: &Node) -> Option<Status> {
     let is_current = node.known.borrow().version() > 0;
     let leader = node.watcher.last_leader().filter(|_| is_current).and_then(|it| roster.number_of(it));
     let call = async |(&number, Holder { process, .. }): (&u16, &Holder)| {
-        if process.disk == node.peers.me.disk {
-            return Some((number, (node.peers.me, node.ballot())));
-        }
         let address = node.peers.find(process.disk).unwrap_or(*process).address;
-        Some((number, node.ask_ballot(address, ROLL_CALL_LIMIT).await.filter(|it| it.0.disk == process.disk)?))
+        if address == node.peers.me.address {
+            return are_copies(process.disk, node.peers.me.disk).then(|| (number, (node.peers.me, node.ballot())));
+        }
+        Some((
+            number,
+            node.ask_ballot(address, ROLL_CALL_LIMIT).await.filter(|it| are_copies(it.0.disk, process.disk))?,
+        ))
     };
     let answers = join_all(roster.holders.iter().filter(|_| leader.is_none()).map(call)).await;
     let answers = BTreeMap::from_iter(answers.into_iter().flatten());
@@ -61,7 +64,7 @@ async fn status(node: &Node) -> Option<Status> {
             state => state,
         },
         is_voter: roster.voters.contains(&roster.holders[&number].process.disk)
-            && answers.get(&number).is_none_or(|it| it.1.can_vote),
+            && answers.get(&number).is_none_or(|it| it.1.can_vote && roster.voters.contains(&it.0.disk)),
         copies: plan.rows.iter().filter(|row| row.copies.contains(&member.id)).count(),
         leads: plan.rows.iter().filter(|row| row.leader() == Some(member.id)).count(),
     };

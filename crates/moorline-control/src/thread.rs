@@ -10,7 +10,7 @@ use moorline_core::cluster::Control;
 use moorline_core::keys::FleetKeys;
 use moorline_io::ControlSockets;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -34,6 +34,8 @@ pub struct Settings {
     pub number: Option<u16>,
     /// Where the others reach this gateway. With an unspecified IP, it is the one that the host uses toward a seed.
     pub address: SocketAddr,
+    /// Every gateway has these, so none is this one's address.
+    pub shared_addresses: Vec<IpAddr>,
     /// See [`moorline_log::Member::lease_s`].
     pub lease_s: u32,
 }

@@ -2,7 +2,7 @@
 
 use crate::raft::{Lead, VoterChange};
 use crate::sightings::{Sighting, Sightings};
-use crate::state::{DiskId, Ending, State};
+use crate::state::{DiskId, Ending, Holder, State};
 use moorline_log::{Micros, SILENT_AFTER};
 use std::collections::BTreeSet;
 
@@ -25,7 +25,7 @@ struct Candidate {
 }
 
 fn candidates(state: &State, sightings: &Sightings, voters: &BTreeSet<DiskId>) -> Vec<Candidate> {
-    let candidate = |(number, holder): (_, &crate::state::Holder)| {
+    let candidate = |(number, holder): (_, &Holder)| {
         let (disk, sighting) = (holder.process.disk, sightings.get(holder.process.run));
         let (beat, is_voter) = (sighting.map(|it| &it.beat), voters.contains(&disk));
         let is_heard = sighting.is_some_and(|it| it.direct_silence < SILENT_AFTER);
@@ -66,8 +66,14 @@ pub fn wanted(
         // Those that remain must be a majority without it.
         fit.retain(|it| it.is_heard);
     }
-    // When all are leaving, the last of them still need a plan.
+    // When all are leaving, the last of them still need a plan, until they have finished with no log left to close.
     let are_all_leaving = fit.iter().all(|it| it.is_leaving);
+    let has_finished = |it: &Holder| {
+        sightings.get(it.process.run).is_some_and(|it| it.beat.has_ended || it.beat.report.is_finished && it.is_heard())
+    };
+    if state.roster.holders.values().all(has_finished) {
+        return None;
+    }
     fit.retain(|it| !it.has_ended && (are_all_leaving || !it.is_leaving));
 
     let is_awaited = |disk: &&DiskId| {

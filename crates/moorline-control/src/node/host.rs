@@ -142,7 +142,7 @@ impl Host {
             tracing::warn!("the cluster has not recorded this gateway's exit, and will take it for a crash");
         };
         let living = async {
-            let address = address::choose(&self).await;
+            let address = address::choose(&self).await?;
             let store = self.look_at_disk(store, address, last_place).await?;
             tokio::select! {
                 outcome = self.live(store, address) => outcome,

@@ -39,3 +39,13 @@ fn a_seed_on_the_loopback_that_resolves_first_is_not_advertised() {
     on_wildcard(&mut world, machine);
     world.settle(1500);
 }
+
+/// Every gateway has it, so it would greet only itself, and an `init` there would found a second cluster.
+#[test]
+fn a_gateway_that_reaches_its_seeds_only_from_a_shared_address_exits() {
+    let mut world = World::new(0);
+    let machine = world.add();
+    world.machines[machine].settings.shared_addresses = vec![world.address(machine).ip()];
+    on_wildcard(&mut world, machine);
+    world.until(100, "it exits", |world| world.process(machine).has_ended());
+}

@@ -210,3 +210,22 @@ fn the_votes_reach_the_gateway_that_stays_although_it_was_paused_as_the_others_w
         world.settle(3000);
     }
 }
+
+/// It forwards packets for a while after its siblings have gone.
+#[test]
+fn a_gateway_that_lingers_in_a_stop_of_all_does_not_take_all_votes() {
+    for place in [0, 1] {
+        let mut world = World::cluster(3);
+        let last = world.voters()[place];
+        world.all().into_iter().for_each(|it| world.begin_leaving(it));
+        world.run(1000);
+        world.all().into_iter().for_each(|it| world.finish(it));
+        world.others(&[last]).into_iter().for_each(|it| world.leave(it));
+        world.run(1000);
+        world.leave(last);
+        world.until(1500, "all have left", |world| world.running().is_empty());
+        world.others(&[last]).into_iter().for_each(|it| world.start(it));
+        world
+            .until(5000, "they have a leader", |world| world.running().iter().all(|&it| world.standing(it).has_leader));
+    }
+}

@@ -140,3 +140,25 @@ fn without_a_leader_status_shows_who_answers() {
     assert_eq!(states, [State::Up, State::Silent, State::Silent]);
     assert_eq!((status.leader, status.shards_by_copies), (None, Some([0, 64, 0, 0])));
 }
+
+#[test]
+fn backups_of_different_times_show_as_gateways_that_cannot_vote_and_are_recovered() {
+    let mut world = World::cluster(3);
+    let backups = [0, 1, 2].map(|it| {
+        let backup = copy_disk(&world.machines[it].disk, empty_disk());
+        world.start(it);
+        world.settle(5000);
+        world.run(1000);
+        backup
+    });
+    world.all().into_iter().for_each(|it| world.kill(it));
+    for (machine, backup) in backups.into_iter().enumerate().rev() {
+        world.machines[machine].disk = backup;
+        world.start(machine);
+    }
+    world.run(6000);
+    let shown = Vec::from_iter(world.status(0).gateways.iter().map(|it| (it.state, it.is_voter)));
+    assert_eq!(shown, [(State::Up, false), (State::Up, false), (State::Up, true)]);
+    recover(&mut world, 0);
+    world.settle(10_000);
+}

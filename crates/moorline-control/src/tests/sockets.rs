@@ -18,7 +18,15 @@ fn start(
 ) -> io::Result<(ControlThread, Settings)> {
     let socket = UdpSocket::bind("127.0.0.1:0")?;
     let (state_dir, address) = (directory.into(), socket.local_addr()?);
-    let mut settings = Settings { state_dir, seeds: vec![], zone: "".into(), number: None, address, lease_s: 120 };
+    let mut settings = Settings {
+        state_dir,
+        seeds: vec![],
+        zone: "".into(),
+        number: None,
+        address,
+        shared_addresses: Vec::new(),
+        lease_s: 120,
+    };
     adjust(&mut settings);
     Ok((ControlThread::start(settings.clone(), socket.into(), keys(keyring))?, settings))
 }

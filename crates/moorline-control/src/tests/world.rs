@@ -83,6 +83,7 @@ pub struct Process {
     pub plan: Option<Arc<Plan>>,
     pub expulsion: Option<Expulsion>,
     pub is_leaving: bool,
+    is_finished: bool,
     /// When the latest renewal that came was asked for.
     pub renewed_ms: Option<u64>,
     paused_at: Option<u64>,
@@ -109,7 +110,13 @@ impl Process {
         let (Some(mut port), Some(plan)) = (self.port(), &self.plan) else { return };
         let rows = (0..).zip(&plan.rows).filter(|(_, row)| row.leader() == Some(port.0) && row.recruit.is_some());
         let ready = rows.map(|(shard, row)| (shard, row.epoch)).collect();
-        port.report(Report { version: plan.version, ready, is_leaving: self.is_leaving, ..Report::default() });
+        port.report(Report {
+            version: plan.version,
+            ready,
+            is_leaving: self.is_leaving,
+            is_finished: self.is_finished,
+            ..Report::default()
+        });
     }
 }
 
@@ -183,7 +190,15 @@ impl World {
     pub fn add(&mut self) -> usize {
         let (index, address) = (self.machines.len(), self.new_address());
         let (seeds, zone) = (vec![SEEDS.into()], format!("zone-{}", index % 3));
-        let settings = Settings { state_dir: "".into(), seeds, zone, number: None, address, lease_s: LEASE_S };
+        let settings = Settings {
+            state_dir: "".into(),
+            seeds,
+            zone,
+            number: None,
+            address,
+            shared_addresses: Vec::new(),
+            lease_s: LEASE_S,
+        };
         let keyring = self.keyring.clone();
         self.machines.push(Machine {
             settings,
@@ -239,6 +254,7 @@ impl World {
             plan,
             expulsion,
             is_leaving,
+            is_finished: false,
             renewed_ms,
             paused_at,
             report_at,
@@ -279,6 +295,11 @@ impl World {
     pub fn begin_leaving(&mut self, machine: usize) {
         self.process_mut(machine).is_leaving = true;
         self.process(machine).report();
+    }
+
+    pub fn finish(&mut self, machine: usize) {
+        self.process_mut(machine).is_finished = true;
+        self.begin_leaving(machine);
     }
 
     pub fn leave(&mut self, machine: usize) {
