@@ -5,13 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 fn stop(world: &mut World, machines: &[usize]) {
     let ids = Vec::from_iter(machines.iter().map(|&it| world.id(it)));
     machines.iter().for_each(|&it| world.begin_leaving(it));
-    // Beside the last gateway they keep a copy until they have finished, which these workers never say.
-    let staying = world.plan().members.len() - ids.len();
-    let has_moved = |row: &moorline_log::Row| match staying {
-        1 => row.copies.iter().any(|id| !ids.contains(id)),
-        _ => ids.iter().all(|&id| !row.names(id)),
-    };
-    world.until(20_000, "their copies have moved", |world| world.plan().rows.iter().all(has_moved));
+    if world.plan().members.len() == ids.len() + 1 {
+        // Beside the last gateway they keep their copies until they have finished.
+        machines.iter().for_each(|&it| world.finish(it));
+    }
+    let has_no_copies = |world: &World| world.plan().rows.iter().all(|row| ids.iter().all(|&id| !row.names(id)));
+    world.until(20_000, "their copies have moved", has_no_copies);
     machines.iter().for_each(|&it| world.leave(it));
     world.until(1500, "they have left", |world| machines.iter().all(|&it| world.process(it).has_ended()));
     world.run(20);
