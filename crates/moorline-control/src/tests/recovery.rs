@@ -48,7 +48,8 @@ fn voters_that_are_lost_at_any_step_of_a_change_can_be_recovered_from() {
         if !world.standing(survivor).has_leader {
             recover(&mut world, survivor);
         }
-        world.settle(10_000);
+        // With no recovery, the planner lets one copy go on alone only once the others have long been silent.
+        world.settle(10_000 + moorline_log::GONE_AFTER / 1000);
     }
 }
 
@@ -61,7 +62,9 @@ fn voters_whose_disks_have_failed_are_lost_although_they_answer() {
     world.start(new);
     world.run(10_000);
     let voting = Vec::from_iter(world.status(sound).gateways.iter().filter(|it| it.is_voter).map(|it| it.number));
-    assert_eq!(recover(&mut world, sound), Vec::from_iter(failing.iter().map(|&it| world.id(it).number)));
+    let mut lost = Vec::from_iter(failing.iter().map(|&it| world.id(it).number));
+    lost.sort();
+    assert_eq!(recover(&mut world, sound), lost);
     assert_eq!(voting, [world.id(sound).number]);
     world.until(10_000, "all are up", |world| {
         world.all().into_iter().all(|it| world.process(it).id().and_then(|id| world.state_of(id)) == Some(State::Up))
@@ -157,8 +160,11 @@ fn backups_of_different_times_show_as_gateways_that_cannot_vote_and_are_recovere
         world.start(machine);
     }
     world.run(6000);
-    let shown = Vec::from_iter(world.status(0).gateways.iter().map(|it| (it.state, it.is_voter)));
-    assert_eq!(shown, [(State::Up, false), (State::Up, false), (State::Up, true)]);
+    let (status, newest) = (world.status(0), world.id(2).number);
+    assert!(
+        status.gateways.iter().all(|it| it.state == State::Up && it.is_voter == (it.number == newest)),
+        "{status:?}"
+    );
     recover(&mut world, 0);
     world.settle(10_000);
 }

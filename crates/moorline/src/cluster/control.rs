@@ -77,7 +77,7 @@ impl Control {
             zone: join.zone.clone(),
             number: builder.gateway_id,
             address: join.address.unwrap_or(address),
-            shared_addresses: builder.shared_addresses.iter().copied().collect(),
+            shared_addresses: builder.shared_addresses.clone(),
             lease_s: lease.as_secs() as u32,
         };
         let keys = Arc::new(FleetKeys::new(keyring, &Identity::Numbered(0)));
