@@ -4,8 +4,8 @@ use crate::connection::Key;
 use crate::{Instant, Micros, SECOND};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A refusal restarts a connection's tasks. So it does not follow its packets for this long, and twice as long after each
-/// further one.
+/// A refusal restarts a connection's tasks. So for this long it neither follows its packets nor is offered to a gateway
+/// that has refused it, and twice as long after each further one.
 const FIRST_REST: Micros = 2 * SECOND;
 const LONGEST_REST: Micros = 300 * SECOND;
 

@@ -154,10 +154,13 @@ impl Partition {
             self.moving.has_had_place |= may_have_place && !sweep.has_gone_round && self.moving.wishes.is_empty();
             let next = slot.and_then(|slot| self.connections.get(slot));
             let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) else { continue };
+            let leaning = moves.ledger().leanings.of(key);
+            let other = targets.iter().map(|&(gateway, _)| gateway).find(|gateway| !leaning.refusers.contains(gateway));
+            if other.is_none() && self.cx.now < leaning.rests_until {
+                continue;
+            }
             self.moving.sweep.iter_mut().for_each(|it| it.pace.spend(self.cx.now, interval.min(it.interval_max)));
-            let refusers = moves.ledger().leanings.of(key).refusers;
-            let other = targets.iter().map(|&(gateway, _)| gateway).find(|gateway| !refusers.contains(gateway));
-            self.wish(key, other.filter(|_| !refusers.is_empty()), Cause::Evacuation);
+            self.wish(key, other.filter(|_| !leaning.refusers.is_empty()), Cause::Evacuation);
         }
     }
 }
