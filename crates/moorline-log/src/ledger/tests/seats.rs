@@ -173,7 +173,22 @@ fn known_issue_a_lost_log_forgets_a_kick_that_its_player_had_not_heard_of() {
     let resume = bench.again(3, "ada", 2);
     bench.run(B, Command::Kick(b"ada"));
     bench.lose_log();
-    assert!(bench.ask(A, Command::Join(resume)).ends_with("Kicked"), "the kicked player is back");
+    bench.run(A, Command::Join(resume));
+    assert!(!bench.ledger.has_members(), "the kicked player is back");
+}
+
+/// Nothing orders two epochs.
+#[test]
+#[should_panic(expected = "the later device is out")]
+fn known_issue_the_first_device_to_resume_wins_if_each_comes_from_another_log() {
+    let mut bench = Bench::pair();
+    let phone = bench.again(4, "ada", 2);
+    bench.lose_log();
+    bench.run(B, Command::Join(Join { instance: 2, ..first(3, "ada") }));
+    let tablet = Join { instance: 2, ..bench.again(5, "ada", 1) };
+    bench.lose_log();
+    bench.run(A, Command::Join(phone));
+    assert!(bench.ask(B, Command::Join(tablet)).starts_with("welcome"), "the later device is out");
 }
 
 const ADA: Stay<'static> = Stay { member: b"ada", instance: 1, attempt: 1 };
