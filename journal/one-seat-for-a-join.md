@@ -23,6 +23,9 @@ Beside that, three refusals were made outside the ledger or left no trace in it:
 Copies with different rules would diverge in silence, so the log's version is 2. A gateway that reads version 1 from a member that was admitted before it exits with the upgrade step.
 If that member came later it stays, or one stray process would end an upgraded cluster.
 
+On real processes, a new gateway among two of 0.3.0 exited after 0.2 s and was never ready. Three gateways went from 0.3.0 to this release, back and forth again on their state directories.
+A stray 0.3.0 in the upgraded cluster cost the rooms nothing, but reported ready. Five take-overs of a lone gateway between the two releases kept its room and a kick, with no gap.
+
 A take-over must pass back to 0.3.0, which refuses any other saved form. So the new state travels as the name of a last seat that has run out, which 0.3.0 forgets at its next tick.
 Going back loses the index that hides an earlier match, and the positions that order two devices. Kicks, closes and history pass.
 

@@ -8,4 +8,4 @@
 
 **Fix.** It lowers a length, so the longest histories yield first. [The design](../history-by-length.md) has the options and the cost.
 
-**Test.** `loud_rooms_yield_first_so_quiet_ones_keep_two_minutes` in `moorline-log/tests/history.rs` plays Harbor's rooms at a 64th of their number. Before the fix its first card game had a gap.
+**Test.** `loud_rooms_yield_first_so_quiet_ones_keep_two_minutes` in `moorline-log/tests/history.rs` plays Harbor's rooms at a 64th of their number. Before the fix its first card game had a gap. The tester's script, at an eighth of Harbor's bytes, now has no gap and holds at most 49 of 128 MiB.
