@@ -188,7 +188,8 @@ fn known_issue_the_first_device_to_resume_wins_if_each_comes_from_another_log() 
     let tablet = Join { instance: 2, ..bench.again(5, "ada", 1) };
     bench.lose_log();
     bench.run(A, Command::Join(phone));
-    assert!(bench.ask(B, Command::Join(tablet)).starts_with("welcome"), "the later device is out");
+    bench.run(B, Command::Join(tablet));
+    assert_eq!(Vec::from_iter(bench.ledger.seats.readers()), [B], "the later device is out");
 }
 
 const ADA: Stay<'static> = Stay { member: b"ada", instance: 1, attempt: 1 };
