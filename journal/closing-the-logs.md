@@ -35,6 +35,8 @@ Its members still get code 3, since their log has ended. A player's message is n
 
 Three, and five, simulated gateways beside a dead one now stop within 3 s, where they took their whole deadline of 30 s.
 
+Since then, [a stop waits 31 s for a silent gateway](stopping-beside-silence.md), and the rule below has become stricter.
+
 ## What is left
 
 Closing needs a majority of the voters. Without one, copies wait until their deadline. If all three copies of a log are leaving then, and some member has not said

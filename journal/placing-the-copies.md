@@ -5,6 +5,8 @@
 [All copies acknowledge](in-sync-copies.md), so a dead or slow one stops its shards until its rows change. The planner must drop it within half a second, and must not
 make an overload worse by moving copies. A wrong suspicion may cost work, but never a message. It is a pure function of the plan and the gateways' reports, so the simulators run the real one.
 
+Since this was written, [a copy is replaced before it is dropped](replacing-before-dropping.md).
+
 ## Decisions
 
 | Question | Options | Choice |

@@ -53,4 +53,5 @@ The worst of one kill is that of the Raft group's leader.
 ## Mistakes
 
 - The first form dropped ended copies at once in every case, so a log with one living copy confirmed alone. A scripted test caught it.
+- When five of six left, rows of three leavers looked whole, so the one that stayed got them only after the drain. A model that was mending the votes noticed it.
 - We kept a gateway with dead links as the second copy when the rest were leaving. That stopped every room, so a leaver now stands in for it.

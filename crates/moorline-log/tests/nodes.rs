@@ -719,3 +719,30 @@ fn a_recruit_behind_a_slow_link_gains_on_a_flood_which_goes_on_meanwhile() {
         assert!(cluster.is_recruit_ready(0));
     }
 }
+
+/// A quiet shard awaits the recruit at once, and its entries then queue behind the other shard's snapshot.
+#[test]
+#[should_panic(expected = "the quiet room waits")]
+fn known_issue_a_long_snapshot_on_a_slow_link_holds_up_other_shards_and_excuses_that() {
+    let mut cluster = Cluster::new(2, 2, &[0]);
+    for room in (0..2000).map(RoomId::Players).filter(|room| room.shard(2) != ROOM.shard(2)) {
+        submit(&mut cluster.nodes[0], room, 1, Act::Join, 0);
+        submit(&mut cluster.nodes[0], room, 2, Act::Say, 1000);
+    }
+    cluster.settle(&[0]);
+    cluster.place(1, &[0], Some(1), &[0, 1]);
+    let mut on_the_way = Vec::new();
+    for step in 0..50 {
+        if step == 20 {
+            cluster.heard[0].clear();
+            cluster.submit(0, 3, Act::Join);
+        }
+        cluster.now += SECOND / 10;
+        on_the_way.extend(cluster.take(0, 1));
+        let arrived = Vec::from_iter(on_the_way.drain(..on_the_way.len().min(8000)));
+        cluster.nodes[1].receive(id(0), &arrived);
+        cluster.pass(1, 0);
+    }
+    let is_excused = !cluster.nodes[0].report(cluster.now).copying_from.is_empty();
+    assert!(!cluster.heard[0].is_empty() || !is_excused, "the quiet room waits");
+}

@@ -345,3 +345,12 @@ fn a_stop_does_not_wait_for_a_gateway_that_has_been_silent_since_before_its_logs
     cluster.run(SECOND);
     assert!(cluster.plan.rows.iter().all(|row| row.is_sealed));
 }
+
+#[test]
+fn the_last_gateway_that_stays_gets_every_shard_before_the_others_have_finished() {
+    let mut cluster = Cluster::new(6);
+    cluster.reports[..5].iter_mut().for_each(|report| report.is_leaving = true);
+    cluster.run(SECOND);
+    assert_eq!((cluster.load(5), cluster.fewest_copies()), (60, 3));
+    assert_eq!(cluster.run(SECOND), 0);
+}

@@ -257,9 +257,13 @@ impl<'a> Placement<'a> {
         }
     }
 
-    /// A gateway that would do better than one of `copies`, by its zone or its load.
+    /// A gateway that would do better than one of `copies`, by its fitness, its zone or its load.
     fn better(&self, shard: u16, copies: &Copies) -> Option<Id> {
-        if self.worst != Fitness::Sound || copies.len() < COPIES {
+        // Leavers and slow gateways only stand in, so the few that are sound hold every shard.
+        if self.worst != Fitness::Sound {
+            return self.best(shard, copies, copies, RECRUITS_MAX).filter(|&id| self.fitness(id) == Fitness::Sound);
+        }
+        if copies.len() < COPIES {
             return None;
         }
         // One zone's loss would end such a log, so to move a copy out is a repair, which nothing puts off.
