@@ -44,15 +44,6 @@ pub enum Datapath {
     XdpBoth,
 }
 
-/// No type has this, so that a call of `ServerBuilder::cluster` fails to compile with the step to take.
-#[diagnostic::on_unimplemented(
-    message = "a cluster no longer runs on a list: call `join_cluster` and `state_dir`, and found it once with `moorline::cluster::init`",
-    label = "give these addresses to `Join::seeds`",
-    note = "`group` now spans the cluster, so call `local_group` for a group of one gateway",
-    note = "it cannot mix with a running cluster of 0.2.1: start a second one, and drain the first. CHANGELOG.md has the steps"
-)]
-pub trait GatewayList {}
-
 /// Sets up a [`Server`].
 #[must_use]
 pub struct ServerBuilder {
@@ -159,11 +150,6 @@ impl ServerBuilder {
     /// to them. It needs a keyring and a number, and is for a fleet that is no cluster.
     pub fn siblings(mut self, siblings: HashMap<u16, SocketAddr>) -> Self {
         self.siblings = Some(siblings);
-        self
-    }
-
-    #[doc(hidden)]
-    pub fn cluster(self, _: impl GatewayList) -> Self {
         self
     }
 
