@@ -4,9 +4,11 @@
 
 **Cause.** `Rooms` saves a session ahead of the application's bytes. A successor without it gave all of them to the application's `restore`.
 
-**Fix.** The one function through which every handler is restored refuses a state that begins with the rooms' five bytes, unless the service is theirs. The connection then stays behind, or its move is refused.
+**Fix.** The one function through which every handler is restored drops the handler if its state began with the rooms' five bytes and the rooms did not read it. The connection then stays behind, or its move is refused.
 
 A flag in the record was the tester's cure. It would miss a predecessor of 0.3.0, which sets none, and a move's record has no flags.
+
+The first cure asked the service whether it was the rooms'. A model that read it saw that an application may put a service of its own in front, which could not know to pass that question on.
 
 **Still so.** A successor of 0.3.0 without `Rooms` has the bug, whoever it replaces.
 

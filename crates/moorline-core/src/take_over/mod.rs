@@ -10,6 +10,7 @@ mod heritage;
 pub(crate) mod record;
 mod sorter;
 mod terms;
+mod wrapped;
 
 pub use crate::connection::Consent;
 pub use crate::endpoint::{Late, LateLog, LateMarks};
@@ -20,6 +21,8 @@ pub use heritage::Heritage;
 pub use record::{put_bytes, take_bytes};
 pub use sorter::Sorter;
 pub use terms::Terms;
+pub(crate) use wrapped::restore_whole;
+pub use wrapped::{WRAPPED, unwrap_state};
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -30,9 +33,6 @@ pub const VERSION: u32 = 4;
 
 /// All that this release reads and writes.
 pub const VERSIONS: RangeInclusive<u32> = 4..=VERSION;
-
-/// What a [wrapper](crate::Service::is_wrapper) saves ahead of its application's bytes begins with this.
-pub const WRAPPED: [u8; 5] = *b"\xf7rom\x01";
 
 /// A freeze is abandoned if one of its steps takes this long, as when the successor or the application hangs.
 pub const STEP_MAX: Duration = Duration::from_millis(100);

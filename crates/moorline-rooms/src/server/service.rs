@@ -42,10 +42,6 @@ impl Service for InFront {
         self.inner.expect_connection()
     }
 
-    fn is_wrapper(&self) -> bool {
-        true
-    }
-
     fn on_handshake_failed(&self, remote: SocketAddr, error: &ConnectionError) {
         self.inner.on_handshake_failed(remote, error);
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use moorline::{
     ConnectionError, DatagramOutcome, Direction, Handler, ReadError, Route, SendError, Service, StreamId, Turn,
 };
-use moorline_core::take_over::{Consent, WRAPPED};
+use moorline_core::take_over::{Consent, WRAPPED, unwrap_state};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::any::Any;
@@ -54,7 +54,7 @@ impl Sorter {
         saved: &[u8],
         restore: impl FnOnce(&mut Turn<'_>, &[u8]) -> Option<Box<dyn Handler>>,
     ) -> Option<Box<dyn Handler>> {
-        let ((unsorted, session), rest) = match saved.strip_prefix(&WRAPPED) {
+        let ((unsorted, session), rest) = match unwrap_state(saved) {
             Some(own) => postcard::take_from_bytes::<(_, Option<_>)>(own).ok()?,
             None => (Default::default(), saved),
         };

@@ -220,6 +220,31 @@ mod take_overs {
         assert!(soon(connection.closed()).await.to_string().contains("the server was replaced"));
     }
 
+    /// An application's own service, in front of the rooms'.
+    struct Outermost<S>(S);
+
+    impl<S: moorline::Service> moorline::Service for Outermost<S> {
+        fn accept(&self, turn: &mut moorline::Turn<'_>) -> Box<dyn moorline::Handler> {
+            self.0.accept(turn)
+        }
+
+        fn restore(&self, turn: &mut moorline::Turn<'_>, saved: &[u8]) -> Option<Box<dyn moorline::Handler>> {
+            self.0.restore(turn, saved)
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn but_one_with_a_service_of_its_own_in_front_of_the_rooms_is() {
+        let scene = Scene::new();
+        let service = || Outermost(scene.rooms().in_front_of(std::sync::Arc::new(Echo::default())));
+        let serve = |at| tokio::task::block_in_place(|| replaceable(&scene).serve(at, service()).unwrap());
+        let first = serve(ANY_PORT);
+        let session = scene.session(first.local_addr(), "ada");
+        let connection = soon(session.connection()).await.unwrap();
+        let _second = serve(first.local_addr());
+        assert_eq!(ask(&connection, b"!").await, b"ada!");
+    }
+
     #[tokio::test(flavor = "multi_thread")]
     async fn streams_with_no_first_byte_pass_to_a_server_with_rooms_and_to_one_without() {
         let scene = Scene::new();
