@@ -7,10 +7,13 @@ use crate::wire::Framing;
 use crate::{ConfigError, ConnectionError, Metric, StreamId, TransportConfig};
 use bytes::Bytes;
 use std::any::Any;
-use std::cell::LazyCell;
+use std::cell::OnceCell;
 use std::sync::Arc;
 
-pub(super) type Note = Arc<dyn Any + Send + Sync>;
+type Note = Arc<dyn Any + Send + Sync>;
+
+/// A note, and how to make it once it is asked for.
+pub(super) type LazyNote = (OnceCell<Note>, fn() -> Note);
 
 /// Serves the connections that agree on one more application protocol, and passes their streams and datagrams on to the
 /// server's [`Service`]. `moorline-web` has the one for WebTransport. Its methods may change in any release.
@@ -70,14 +73,14 @@ impl Turn<'_> {
     /// Lets the handler that `call` makes take a [note](Self::layers_note), and returns that too if it has. So a layer can
     /// share something with a connection's handles that outlasts its own handler.
     pub fn offering_note<R>(&mut self, make: fn() -> Note, call: impl FnOnce(&mut Turn<'_>) -> R) -> (R, Option<Note>) {
-        let note = LazyCell::new(make);
+        let note = (OnceCell::new(), make);
         let result = call(&mut Turn { connection: self.connection, cx: self.cx, given_up: None, note: Some(&note) });
-        (result, LazyCell::get(&note).cloned())
+        (result, note.0.into_inner())
     }
 
     /// See [`Self::offering_note`].
     pub fn layers_note(&self) -> Option<Note> {
-        self.note.map(|note| Note::clone(note))
+        self.note.map(|(note, make)| note.get_or_init(make).clone())
     }
 
     /// The earliest that the packet at hand can have reached this machine.
