@@ -5,8 +5,11 @@ Each refusal restores the session and resets its rooms' streams, so they heard n
 
 **Cause.** Only a move that follows packets heeded the rest after a refusal. The evacuation's sweep asked any sibling once all had refused.
 
-**Fix.** The sweep passes over a resting connection unless it has drawn a sibling that has yet to refuse it. Once the rest is longer than the evacuation's 3 s of patience, the drain begins, and sessions resume elsewhere.
+**Fix.** For half a second after a refusal, the sweep passes over that connection unless it has drawn a sibling that has yet to refuse it.
 
-**Test.** `an_evacuation_lets_a_connection_rest_that_every_sibling_refuses_and_soon_drains_it`. Five connections were refused 3,990 times before.
+**What failed.** The tester's cure came first: heed the doubling rest of 2 s, so that the drain begins once nobody has had anywhere to go for 3 s. `--moves` seed 20 then ended a phone needlessly,
+since its targets refuse half of the time at random. At two tries a second, a deadline of 25 s leaves 25 tries.
 
-**Cost.** A connection that every sibling refused for a passing reason, twice, is drained and not moved.
+**Test.** `an_evacuation_lets_a_connection_rest_that_every_sibling_refuses`. Five connections were refused 3,990 times before.
+
+**Cost.** A refused connection moves up to half a second later. One that is always refused still joins its rooms again twice a second until the drain.

@@ -153,14 +153,13 @@ fn an_evacuation_takes_the_busier_sibling_if_the_other_is_full_or_refuses_or_is_
 }
 
 #[test]
-fn an_evacuation_lets_a_connection_rest_that_every_sibling_refuses_and_soon_drains_it() {
+fn an_evacuation_lets_a_connection_rest_that_every_sibling_refuses() {
     let (mut scene, [leaving, ..], _) = scene_with(5, |_, _| {});
     scene.record().plan.refusals = 1.0;
     evacuate(&scene, leaving, 60);
     run(&mut scene, 10 * SECOND);
     let refused = scene.count(Metric::ClusterMovesRefused);
-    assert!((5..=5 * 4).contains(&refused), "five connections were refused {refused} times");
-    assert!(!scene.site.world[leaving].endpoint.is_accepting());
+    assert!((5 * 10..=5 * 22).contains(&refused), "five connections were refused {refused} times");
 }
 
 #[test]

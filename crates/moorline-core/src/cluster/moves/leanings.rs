@@ -4,17 +4,19 @@ use crate::connection::Key;
 use crate::{Instant, Micros, SECOND};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A refusal restarts a connection's tasks. So for this long it neither follows its packets nor is offered to a gateway
-/// that has refused it, and twice as long after each further one.
+/// A refusal restarts a connection's tasks. So it does not follow its packets for this long, and twice as long after each
+/// further one.
 const FIRST_REST: Micros = 2 * SECOND;
 const LONGEST_REST: Micros = 300 * SECOND;
+/// An evacuation's alternative is a drain, so it keeps asking. This leaves a session time to enter its rooms again.
+const REST_IN_AN_EVACUATION: Micros = SECOND / 2;
 
 #[derive(Clone, Default)]
 pub(crate) struct Leaning {
     /// The gateway that its handler has chosen last.
     pub choice: Option<u16>,
     pub refusers: BTreeSet<u16>,
-    pub rests_until: Instant,
+    refused_at: Instant,
     rest: Micros,
 }
 
@@ -22,7 +24,15 @@ impl Leaning {
     pub(super) fn note_refusal(&mut self, gateway: u16, now: Instant) {
         self.refusers.insert(gateway);
         self.rest = (2 * self.rest).clamp(FIRST_REST, LONGEST_REST);
-        self.rests_until = now + self.rest;
+        self.refused_at = now;
+    }
+
+    pub fn rests(&self, now: Instant) -> bool {
+        now - self.refused_at < self.rest
+    }
+
+    pub fn rests_in_an_evacuation(&self, now: Instant) -> bool {
+        now - self.refused_at < self.rest.min(REST_IN_AN_EVACUATION)
     }
 }
 

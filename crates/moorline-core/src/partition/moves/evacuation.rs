@@ -91,7 +91,7 @@ impl Partition {
         let (leaning, now) = (moves.ledger().leanings.of(key), self.cx.now);
         let may_go = self.moving.invited.is_due(now)
             && self.may_be_wished_away(moves, key)
-            && leaning.rests_until <= now
+            && !leaning.rests(now)
             && (cause == Cause::Evacuation || leaning.choice.is_none());
         if let Some(load) = may_go.then(|| moves.ledger().prospect(cluster, gateway, now)).flatten().map(|it| it.load)
             && (u32::from(load) < FULL_PERMILLE || load <= self.busy_permille() + LOAD_NOISE)
@@ -156,7 +156,7 @@ impl Partition {
             let Some(key) = next.map(|it| it.key).filter(|&key| self.may_be_wished_away(moves, key)) else { continue };
             let leaning = moves.ledger().leanings.of(key);
             let other = targets.iter().map(|&(gateway, _)| gateway).find(|gateway| !leaning.refusers.contains(gateway));
-            if other.is_none() && self.cx.now < leaning.rests_until {
+            if other.is_none() && leaning.rests_in_an_evacuation(self.cx.now) {
                 continue;
             }
             self.moving.sweep.iter_mut().for_each(|it| it.pace.spend(self.cx.now, interval.min(it.interval_max)));
