@@ -49,9 +49,7 @@ class Lab(Site):
 
     def install(self, moorline: Path) -> None:
         """For the gateways and ferries that start from now on."""
-        # The release before lacks that flag, and takes any origin.
-        flags = [flag for flag in self.flags if moorline != self.previous or flag != "--any-origin"]
-        self.moorline, self.gateway = moorline, [str(moorline), *flags]
+        self.moorline, self.gateway = moorline, [str(moorline), *self.flags]
 
     def note(self, text: str) -> None:
         with (self.directory / "faults.log").open("a") as log:
