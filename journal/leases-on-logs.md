@@ -50,7 +50,7 @@ These options were only reasoned:
 
 ## What it rests on
 
-The gateway's clock must run while it is paused, and a copy that an operator has removed must really have ended. Otherwise the loss is as before: the senders get an error, and the message is in no log.
+The gateway's clock must run while it is paused, and a copy that an operator has removed must really have ended. Otherwise the senders get an error, the message is in no log, and [the next log's members are reset](bugs/admitted-13-stopped-clock.md).
 No other promise rests on this lease.
 
 With no majority, a shard that has been quiet for 1.8 s takes two commits for its next command.

@@ -1,6 +1,6 @@
 # known-3: a killed gateway loses what it has acknowledged
 
-**Open.** Found by the outside check of 0.2.0, a model. `a_killed_gateway_loses_nothing_that_it_has_acknowledged` is expected to fail.
+**Open,** but a member that finishes its stream [no longer gets a false `Ok`](../receipts-for-raw-members.md). Found by the outside check of 0.2.0, a model. `a_killed_gateway_loses_nothing_that_it_has_acknowledged` is expected to fail.
 
 **How it shows.** A phone's `close` or `delivered` is `Ok`, its gateway is killed, and nobody hears its last messages.
 
