@@ -15,4 +15,4 @@ We first took the wait in the socket off too. That figure is only an upper bound
 
 **Cost.** A resume for each such stream after a pause.
 
-**Open.** The wait for a log that stands still is not counted, since a command cannot be taken back once it is queued, and gateways share no clock. A cure would send the deadline in the log's own time. A pause that is shorter than the lifetime is not counted either.
+**Open.** The wait for a log that stands still is not counted, since a command cannot be taken back once it is queued, and gateways share no clock. A cure would send the deadline in the log's own time. A pause that is shorter than the lifetime is not counted either. `a_brief_message_that_outwaits_its_lifetime_for_a_stalled_log_is_not_heard` is expected to fail.
