@@ -7,7 +7,7 @@ We had called that [a limit](limits-of-raw-groups.md). The loss is one, but the 
 
 ## The design
 
-**A member's FIN is acknowledged only once its messages are logged, or behind a stop.**
+**A member's FIN is acknowledged only once what it has published is logged, or behind a stop.**
 
 - Each packet with that FIN is withheld, by the means that [discarded data](discarded-data.md) already had. Later ACKs stop short of it for one probe timeout, so a healthy log costs no false loss.
 - It is released once the reader has gone, and the seat has nothing unconfirmed. The seat tells the connection, so nothing polls.
@@ -38,3 +38,4 @@ Nothing was timed on real processes.
 ## What is left
 
 A false `Ok` remains for a stream that is never finished, a FIN that comes before the join, bytes that the application leaves unread for 100 ms, and what it publishes after it has read the end. The answering FIN covers all of those.
+`a_close_is_not_ok_before_the_log_has_an_unfinished_streams_messages` and `a_finished_stream_is_not_delivered_while_its_relay_reads_nothing` are expected to fail.

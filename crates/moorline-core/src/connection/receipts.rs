@@ -1,6 +1,7 @@
 //! A raw member takes the ACK of its FIN for a receipt, so that ACK waits for the room's log.
 //!
-//! **The invariant: a member's FIN is acknowledged only once its messages are logged, or behind a stop.**
+//! **The invariant: a member's FIN is acknowledged only once what it has published is logged, or behind a stop.** It also waits
+//! for the reader, but only briefly for one that could publish and does not read.
 //!
 //! This has no timer. The peer repeats a FIN that has no ACK, and each copy is a time to look at the clock.
 

@@ -33,7 +33,8 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub struct Limits {
-    /// The rooms that it may be in at once. A further join ends with [`End::Full`](crate::End::Full). 64.
+    /// The rooms that it may be in at once. A further join ends with [`End::Full`](crate::End::Full), unless a room is
+    /// left within a second. 64.
     pub rooms: usize,
     /// The logins, joins and requests that may await the application's reply. A further one is reset, and the phone
     /// repeats it. 128.

@@ -59,7 +59,8 @@ impl Sorter {
             None => (Default::default(), saved),
         };
         let (inner, mut login_note) = LoginNote::offer(turn, |turn| restore(turn, rest));
-        let (inner, session) = (inner?, session.map(|session| Box::new(Session::restore(turn, session))));
+        let (inner, session) =
+            (inner?, session.map(|session| Box::new(Session::restore(turn, session, shared.limits.rooms))));
         session.iter().filter_map(|session| session.login_outcome()).for_each(|player| login_note.set(player));
         Some(Box::new(Self { inner, session, unsorted, login_note, shared: shared.clone() }))
     }

@@ -278,6 +278,18 @@ async fn a_join_that_may_yet_be_denied_makes_no_other_room_full() {
     Frames::joined(&phone, 2, 4).await;
 }
 
+#[tokio::test]
+async fn a_join_that_passes_its_phones_leave_is_not_refused_for_good() {
+    let (scene, server) = limited(|limits| (limits.rooms, limits.joins_per_second) = (1, 1_000_000));
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    let mut lobby = Frames::joined(&phone, 1, 1).await;
+    let early = Frames::open(&phone, &[first_join(2, 2)]).await.next().await;
+    assert!(matches!(early, Err(ReadError::Reset(_))), "{early:?}");
+    lobby.put(&[Up::Leave]).await;
+    assert_eq!(lobby.next().await.unwrap(), "Left ");
+    Frames::joined(&phone, 2, 3).await;
+}
+
 /// The phone has not read the old stream to its end, so the gateway still has that stream.
 #[tokio::test]
 async fn a_room_that_was_closed_counts_no_longer() {

@@ -3,6 +3,7 @@
 mod arrivals;
 mod kept;
 mod rate;
+mod room_limit;
 mod saved;
 mod seated;
 mod settling;
@@ -13,9 +14,9 @@ use crate::wire::{self, Broken, CODE_AGAIN, CODE_BROKEN, Cause, DOWN_BODY_MAX, D
 use bytes::Bytes;
 use moorline::{SendError, StreamId, Turn};
 use rate::Rate;
+use room_limit::{RoomLimit, Space};
 use seated::{Outcome, Seated};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
 
 const REASON_MAX: usize = 1024;
 /// A contest that is forgotten costs its join another round trip.
@@ -91,6 +92,7 @@ pub(super) struct Session {
     login: Login,
     calls: Calls,
     joins: Rate,
+    room_limit: RoomLimit,
     /// For all of its rooms, so that joining again earns nothing.
     published: Rate,
     /// Those of [`Seated::contest`] whose streams are gone, the oldest first.
@@ -269,11 +271,12 @@ impl Session {
                 Step::Become(Role::Login(Pending::ask(calls, |reply| hooks.on_login(token, reply))))
             }
             (Up::Join(join), Login::Passed { player, .. }) => {
-                let (entered, asked_for) = self.rooms_beside(join.room);
+                let roles = self.streams.iter().map(|entry| &entry.1);
+                let space = self.room_limit.judge(turn.now(), roles, join.room, limits.rooms);
                 let burst = (limits.rooms as u64).saturating_mul(2);
-                if entered >= limits.rooms {
+                if space == Space::Full {
                     Step::end(Cause::Full, &format!("a connection may be in {} rooms", limits.rooms))
-                } else if asked_for >= limits.rooms || !self.joins.allows(turn.now(), limits.joins_per_second, burst) {
+                } else if space == Space::Unsure || !self.joins.allows(turn.now(), limits.joins_per_second, burst) {
                     Step::TryAgain
                 } else {
                     self.joins.charge(turn.now(), limits.joins_per_second, 1);
@@ -286,19 +289,6 @@ impl Session {
                 Step::Become(Role::Request(Pending::ask(calls, ask)))
             }
         })
-    }
-
-    /// How many other rooms it is in, and how many with those whose joins may yet be refused. `Full` is final, so only the
-    /// first number may cause it. A room counts once, since a phone's new stream can be read before its old one's reset.
-    fn rooms_beside(&self, room: u64) -> (usize, usize) {
-        let stays = self.roles().filter_map(|role| match role {
-            Role::Join { room, .. } => Some((*room, false)),
-            Role::Seated(seated) if !seated.is_over() => Some((seated.room(), seated.is_welcomed())),
-            _ => None,
-        });
-        let mut rooms = BTreeMap::<u64, bool>::new();
-        stays.filter(|stay| stay.0 != room).for_each(|(room, is_in)| *rooms.entry(room).or_default() |= is_in);
-        (rooms.values().filter(|&&is_in| is_in).count(), rooms.len())
     }
 
     /// A JOIN that is read after the log has named another session's seat shows that this phone was alive since that began.

@@ -48,7 +48,7 @@ impl Session {
     }
 
     /// A room's stream ends behind the bytes that it has taken, which the history may no longer have. The phone then resumes.
-    pub fn restore(turn: &mut Turn<'_>, Saved { login, is_denied, mut streams }: Saved) -> Self {
+    pub fn restore(turn: &mut Turn<'_>, Saved { login, is_denied, mut streams }: Saved, rooms_max: usize) -> Self {
         let login = match login {
             Some((instance, player)) => Login::Passed { instance, player: player.into() },
             None if is_denied => Login::Denied,
@@ -60,7 +60,7 @@ impl Session {
             && !turn.is_move_unanswered()
         {
             let keep = |&[a, b, c, d]: &[u64; 4]| Kept::new(turn, player, *instance, a << 32 | b, c << 32 | d);
-            session.kept = halves.as_chunks().0.iter().map(keep).collect();
+            session.kept = halves.as_chunks().0.iter().take(rooms_max).map(keep).collect();
         }
         for (stream, role) in streams.into_iter().map(|(stream, role)| (StreamId(stream), role)) {
             if matches!(role, SavedRole::Seated) {

@@ -176,6 +176,11 @@ impl Seated {
         self.seat.reset(CODE_AGAIN);
     }
 
+    /// Whether frames wait on its stream.
+    pub fn is_behind(&self) -> bool {
+        self.arrivals.is_some()
+    }
+
     pub fn on_taken(&mut self, len: usize) {
         self.arrivals.iter_mut().for_each(|arrivals| arrivals.take(len));
         self.arrivals.take_if(|arrivals| arrivals.oldest().is_none());
