@@ -32,7 +32,7 @@ Nothing was timed on real processes.
 
 - While a log stands still for more than a probe timeout, a leaving member's FIN counts as lost, which is a congestion event. The prototype had 5,568 of those in one kill among 400 phones.
 - A phone that sends nothing else meanwhile hears no ACK, so after a second it may take its gateway for silent.
-- A member that leaves while its room takes nothing for over 2.5 s gets an error, although its messages may still be heard.
+- A member that leaves while its room takes nothing for over 2.5 s gets an error, although its messages may still be heard. `a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard` had demanded `Ok` there, with two of three gateways paused. It now demands the stop, and still that every message is heard.
 - On a gateway of a cluster, each FIN looks at its connection's seats. Each use of any connection tests one more pointer.
 
 ## What is left

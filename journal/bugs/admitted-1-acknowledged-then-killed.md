@@ -12,4 +12,6 @@
 
 **Cost.** See that entry.
 
+On real processes none of the 8 speakers that finish has a false `Ok` any more, and the 4 that only close still have.
+
 **Open** for a phone that closes without finishing its stream. `a_close_is_not_ok_before_the_log_has_an_unfinished_streams_messages` is expected to fail.

@@ -3,7 +3,7 @@
 use crate::cluster_site::{Cluster, await_members, pause};
 use crate::protocol::read_error;
 use crate::site::{Gateway, Site, assert_echoes, block_on, open};
-use moorline::{Client, Connection, ReadError, RecvStream, SendStream};
+use moorline::{Client, Connection, ReadError, RecvStream, SendError, SendStream};
 use rustix::process::Signal;
 use tokio::io::AsyncReadExt;
 
@@ -52,7 +52,9 @@ fn a_member_that_gets_code_3_with_more_than_its_share_unread_is_still_heard() {
             assert_echoes(&phone).await;
         }
         send.finish().unwrap();
-        assert_eq!((send.delivered().await, read_error(&mut recv).await), (Ok(()), ReadError::Reset(3)));
+        // No log has the messages, so the phone gets no receipt.
+        assert_eq!(send.delivered().await, Err(SendError::Stopped(3)));
+        assert_eq!(read_error(&mut recv).await, ReadError::Reset(3));
 
         // The gateway that has the messages is voted out, and must relay them once it is back.
         pause(&own);
