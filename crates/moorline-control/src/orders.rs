@@ -1,10 +1,11 @@
 //! What a gateway does for an operator.
 
-use crate::message::{Answer, Order, Outcome, Question};
+use crate::message::{Answer, Ballot, Order, Outcome, Question};
 use crate::node::Node;
 use crate::operator::{Gateway, Refusal, Status};
 use crate::peers::Turn;
-use crate::state::{ClusterId, Holder, State, are_copies};
+use crate::sightings::TICK;
+use crate::state::{ClusterId, Holder, Process, State, are_copies};
 use crate::{leader, recovery};
 use futures_util::future::join_all;
 use moorline_log::State::{Silent, Up};
@@ -37,23 +38,38 @@ fn own_cluster(node: &Node, named: u64) -> Result<ClusterId, Refusal> {
     if ours.id == named { Ok(ours) } else { Err(Refusal::OtherCluster(node.peers.me.address)) }
 }
 
-/// Without a leader no plan follows the faults, so it asks each gateway itself.
-async fn status(node: &Node) -> Option<Status> {
-    let (cluster, State { plan, roster }) = (node.peers.cluster?, node.latest());
-    let is_current = node.known.borrow().version() > 0;
-    let leader = node.watcher.last_leader().filter(|_| is_current).and_then(|it| roster.number_of(it));
+fn leader(node: &Node) -> Option<u16> {
+    let leader = node.watcher.last_leader()?;
+    node.known.borrow().roster.number_of(leader)
+}
+
+/// Who answers, by number. Without a leader no plan follows the faults, so it asks each gateway, until there is one.
+async fn roll_call(node: &Node) -> BTreeMap<u16, (Process, Ballot)> {
     let call = async |(&number, Holder { process, .. }): (&u16, &Holder)| {
         let address = node.peers.find(process.disk).unwrap_or(*process).address;
-        if address == node.peers.me.address {
-            return are_copies(process.disk, node.peers.me.disk).then(|| (number, (node.peers.me, node.ballot())));
-        }
-        Some((
-            number,
-            node.ask_ballot(address, ROLL_CALL_LIMIT).await.filter(|it| are_copies(it.0.disk, process.disk))?,
-        ))
+        let answer = match address == node.peers.me.address {
+            true => (node.peers.me, node.ballot()),
+            false => node.ask_ballot(address, ROLL_CALL_LIMIT).await?,
+        };
+        are_copies(answer.0.disk, process.disk).then_some((number, answer))
     };
-    let answers = join_all(roster.holders.iter().filter(|_| leader.is_none()).map(call)).await;
-    let answers = BTreeMap::from_iter(answers.into_iter().flatten());
+    let led = async {
+        while leader(node).is_none() {
+            tokio::time::sleep(TICK / 4).await;
+        }
+    };
+    let roster = node.latest().roster;
+    tokio::select! {
+        biased;
+        () = led => BTreeMap::new(),
+        answers = join_all(roster.holders.iter().map(call)) => answers.into_iter().flatten().collect(),
+    }
+}
+
+async fn status(node: &Node) -> Option<Status> {
+    let (cluster, answers) = (node.peers.cluster?, roll_call(node).await);
+    let (State { plan, roster }, leader) = (node.latest(), leader(node));
+    let is_current = node.known.borrow().version() > 0;
     let gateway = |(&number, member): (&u16, &Member)| Gateway {
         number,
         address: member.address,

@@ -168,3 +168,16 @@ fn backups_of_different_times_show_as_gateways_that_cannot_vote_and_are_recovere
     recover(&mut world, 0);
     world.settle(10_000);
 }
+
+/// A gateway that waited only for a plan to stop by exits soon after.
+#[test]
+fn recover_returns_as_soon_as_there_is_a_leader() {
+    let mut world = World::cluster(3);
+    let (cluster, lost) = (world.cluster_id(0), [1, 2].map(|it| world.id(it).number));
+    [1, 2].into_iter().for_each(|it| world.kill(it));
+    world.run(6000);
+    let order = world.begin_order(0, async move |it| it.recover(cluster, &lost).await);
+    world.until(5000, "it has a leader", |world| world.standing(0).has_leader);
+    world.until(50, "the command returns", |_| order.is_finished());
+    world.finish_order(order).unwrap();
+}
