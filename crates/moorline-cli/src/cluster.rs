@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use moorline::cluster::{self, Error, Refusal, State, Status};
 use moorline::{Keyring, files};
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -126,6 +127,13 @@ fn name_of(state: State) -> &'static str {
     }
 }
 
+/// Among three zones or more, where an operator expects to bear the loss of any.
+fn zone_with_most_voters(status: &Status) -> Option<&str> {
+    let zones = BTreeSet::from_iter(status.gateways.iter().map(|it| it.zone.as_str()));
+    let voters_in = |zone: &str| status.gateways.iter().filter(|it| it.is_voter && it.zone == zone).count();
+    zones.iter().copied().find(|zone| zones.len() >= 3 && status.voters >= 3 && 2 * voters_in(zone) > status.voters)
+}
+
 fn as_text(status: &Status) -> String {
     let leader = status.leader.map_or("none, so this may be out of date".into(), |it| format!("gateway {it}"));
     let mut text = format!("cluster  {:016x}\nleader   {leader}\nvoters   {}\n", status.cluster, status.voters);
@@ -136,6 +144,9 @@ fn as_text(status: &Status) -> String {
     let awaited = Vec::from_iter(awaited.map(|it| it.number.to_string())).join(", ");
     if !awaited.is_empty() {
         _ = writeln!(text, "waiting  for gateways {awaited}: start them, or remove those that have ended for good");
+    }
+    if let Some(zone) = zone_with_most_voters(status) {
+        _ = writeln!(text, "zones    the loss of {zone:?} would stop every room, since it has most of the voters");
     }
     let header = ["NUMBER", "ADDRESS", "ZONE", "STATE", "VOTES", "COPIES", "LEADS"].map(String::from);
     let rows = status.gateways.iter().map(|it| {
@@ -165,4 +176,26 @@ fn as_json(status: &Status) -> String {
         "gateways": Vec::from_iter(gateways),
     });
     format!("{status}\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_names_a_zone_whose_loss_the_cluster_cannot_bear() {
+        let text = |zones: &str| {
+            let gateways = zones.chars().enumerate().map(|(number, zone)| {
+                json!({
+                    "number": number, "address": "10.0.0.1:4433", "zone": zone, "state": State::Up,
+                    "is_voter": true, "copies": 0, "leads": 0,
+                })
+            });
+            let gateways = Vec::from_iter(gateways);
+            let status = json!({ "cluster": 1, "recoveries": 0, "version": 1, "voters": 5, "gateways": gateways });
+            as_text(&serde_json::from_value(status).unwrap())
+        };
+        assert!(text("aaabc").contains("the loss of \"a\" would stop every room"));
+        assert!(!text("aabbc").contains("the loss of") && !text("aaaaa").contains("the loss of"));
+    }
 }

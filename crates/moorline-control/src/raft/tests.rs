@@ -45,3 +45,22 @@ async fn a_panic_in_openraft_is_a_failure_and_ends_the_lead() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!((group.leads(), group.failure().is_some()), (false, true));
 }
+
+#[tokio::test(start_paused = true)]
+async fn each_election_that_commits_nothing_doubles_the_quiet_before_the_next() {
+    let mut pace = super::pace::Pace::default();
+    let quiet_after = async |pace: &mut super::pace::Pace, term| {
+        let began = tokio::time::Instant::now();
+        pace.on_vote_saved(term, began);
+        while !pace.may_campaign() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        began.elapsed().as_millis()
+    };
+    for (term, most_ms) in (1..).zip([0, 300, 600, 1200, 2400, 4800, 6000, 6000]) {
+        let quiet_ms = quiet_after(&mut pace, term).await;
+        assert!((most_ms / 2..=most_ms + 2).contains(&quiet_ms), "{quiet_ms} ms after term {term}");
+    }
+    pace.on_committed(8);
+    assert_eq!(quiet_after(&mut pace, 9).await, 0);
+}

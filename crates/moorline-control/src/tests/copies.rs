@@ -171,3 +171,16 @@ fn a_backup_that_has_led_alone_behind_a_cut_gives_way_to_the_cluster_that_went_o
         assert!(ids.iter().all(|&id| world.state_of(id) == Some(State::Up)));
     }
 }
+
+/// A clone with its original's machine ID cannot be told from a reboot at a new address: see journal/limits-of-control.md.
+#[test]
+#[should_panic(expected = "the original has been replaced")]
+fn a_full_clone_does_not_replace_an_original_that_is_cut_off() {
+    let mut world = World::cluster(3);
+    let (id, twin) = (world.id(2), world.add());
+    world.machines[twin].disk = copy_disk(&world.machines[2].disk, empty_disk());
+    world.cut(&[2], &world.all());
+    world.start(twin);
+    world.run(6000);
+    assert!(world.state_of(id).is_some(), "the original has been replaced");
+}

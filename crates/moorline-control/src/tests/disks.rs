@@ -1,8 +1,10 @@
 use super::world::{BROKEN, World, copy_disk, empty_disk};
-use crate::disk::LOG;
+use crate::disk::{FACTS, LOG};
 use moorline_core::cluster::Expulsion;
 use moorline_log::State;
-use redb::{Database, ReadableDatabase, ReadableTableMetadata};
+use openraft::EntryPayload;
+use openraft::type_config::alias::EntryOf;
+use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata};
 use std::sync::atomic::Ordering::Relaxed;
 
 #[test]
@@ -214,7 +216,7 @@ fn voters_that_are_restored_together_lead_nobody() {
     }
 }
 
-/// It cannot be told from a power cut: see journal/limits-of-control.md.
+/// Disks that are rolled back block by block cannot be told from a power cut: see journal/limits-of-control.md.
 #[test]
 #[should_panic(expected = "the last admission is forgotten")]
 fn nor_do_they_while_all_that_know_better_are_away() {
@@ -235,24 +237,46 @@ fn nor_do_they_while_all_that_know_better_are_away() {
     );
 }
 
-/// Its last configuration is joint, and ends in this voter alone.
+/// Its last configuration is joint and ends in this voter alone, and it remembers a later roster.
 #[test]
 fn a_sound_log_is_kept_through_crashes_in_a_change_of_voters() {
-    for crash_ms in (200..400).step_by(20) {
-        let mut world = World::cluster(3);
-        let (stays, leavers) = (world.leader(), world.others(&[world.leader()]));
-        world.machines.iter().for_each(|it| it.sync_ms.store(40, Relaxed));
-        leavers.iter().for_each(|&it| world.begin_leaving(it));
-        world.run(crash_ms);
-        leavers.iter().for_each(|&it| world.kill(it));
-        world.run(2500);
-        let disk = world.disk_id(stays);
-        leavers.iter().for_each(|&it| world.start(it));
-        world
-            .until(10_000, "one is admitted", |world| leavers.iter().any(|&it| world.state_of(world.id(it)).is_some()));
-        world.run(90);
-        world.start(stays);
-        world.settle(10_000);
-        assert_eq!(world.disk_id(stays), disk);
-    }
+    let mut world = World::cluster(3);
+    let (stays, leavers) = (world.leader(), world.others(&[world.leader()]));
+    leavers.iter().for_each(|&it| world.machines[it].sync_ms.store(60, Relaxed));
+    leavers.iter().for_each(|&it| world.begin_leaving(it));
+    world.until(5000, "the voters are changing", |world| ends_in_a_joint_configuration(&world.machines[stays].disk));
+    world.all().into_iter().for_each(|it| world.kill(it));
+
+    // An admission does this, in a window of a few milliseconds.
+    let writing = world.machines[stays].disk.begin_write().unwrap();
+    let mut facts = writing.open_table(FACTS).unwrap();
+    let mut memory: crate::state::State = postcard::from_bytes(facts.get("memory").unwrap().unwrap().value()).unwrap();
+    std::sync::Arc::make_mut(&mut memory.roster).version = world.last_index(stays).unwrap() + 1;
+    facts.insert("memory", &*crate::encode(&memory)).unwrap();
+    drop(facts);
+    writing.commit().unwrap();
+
+    let disk = world.disk_id(stays);
+    world.all().into_iter().for_each(|it| world.start(it));
+    world.settle(10_000);
+    assert_eq!(world.disk_id(stays), disk);
+}
+
+fn ends_in_a_joint_configuration(disk: &Database) -> bool {
+    let log = disk.begin_read().unwrap().open_table(LOG).unwrap();
+    let last: EntryOf<crate::raft::Types> = postcard::from_bytes(log.last().unwrap().unwrap().1.value()).unwrap();
+    matches!(last.payload, EntryPayload::Membership(it) if it.get_joint_config().len() == 2)
+}
+
+#[test]
+#[should_panic(expected = "it votes again")]
+fn a_voter_whose_disk_works_again_votes_without_a_restart() {
+    let mut world = World::cluster(3);
+    let voter = world.voters()[1];
+    world.machines[voter].sync_ms.store(BROKEN, Relaxed);
+    let new = world.add();
+    world.start(new);
+    world.until(10_000, "its disk has failed", |world| !world.standing(voter).can_vote);
+    world.machines[voter].sync_ms.store(0, Relaxed);
+    world.until(30_000, "it votes again", |world| world.standing(voter).can_vote);
 }
