@@ -16,7 +16,9 @@ But a full clone, with A's address and machine ID behind a cut, is the same as a
 
 A could end itself when it hears no majority. But a gateway's own connections must not depend on the cluster, and a sole voter always hears its majority.
 
-What can be known is used: [any gateway that reaches both](old-disks.md) refuses the copy. `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number` plays the rest, and is expected to fail.
+**The choice has since been changed** for [every copy that the disk can tell](old-disks.md#copies-and-backups-again), and for a sole voter. What is left is a clone with its original's file and machine ID, at a new address.
+Its twin run is a reboot with a new address from DHCP, where the gateway must rejoin with no operator. It could rejoin with a new number, and that would be a cure, but a power cut of such a fleet would then leave every old number silent, and need `recover`.
+A clone at its original's address is a restart for every design. `a_full_clone_does_not_replace_an_original_that_is_cut_off` is expected to fail.
 
 ## Restored voters, when all that knew better are away
 
@@ -25,6 +27,9 @@ What can be known is used: [any gateway that reaches both](old-disks.md) refuses
 **Restored.** The cluster ran on after t. Then all stop, and the same voters return with their disks as they were at t. The rest are down or cut off.
 
 Their disks and datagrams are the same, so they elect in both. A counter that no backup restores would tell the runs apart, and a state directory has none. A voter now asks every gateway that it knows or hears, so one that answers within 0.5 s is enough.
+
+A file that was put back [does tell them apart](old-disks.md#copies-and-backups-again), so this now holds only where the disk is as it was to the last block. Every rule is a function of the disks and datagrams, so it elects in both runs or in neither.
+Neither means that a power cut with one dead machine stops every room until an operator comes, and the promises rule that out: five gateways survive two deaths, and such rooms begin again within a minute.
 
 ## A room whose last copy stays silent
 
