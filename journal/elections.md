@@ -21,7 +21,7 @@ Times are from the kill to the plan that shows it, on virtual time, in single ru
 
 | writes take | before | now |
 |---|---|---|
-| 0 and 350 ms | Not in 5.3 s, and on real processes not in 200 s | 2.5 s |
+| 0 and 350 ms | Not in 200 s, on real processes | 2.5 s |
 | 0 and 600 ms | | 5.2 s |
 | 0 and 1,200 ms | | 9.9 s |
 | 0 and 800 ms, 23 ms each way | Not in 20 s | 9.6 s |

@@ -157,6 +157,7 @@ impl Node {
                 let answer = match postcard::from_bytes(&request) {
                     Ok(Request::Operator(order)) => encode(&orders::obey(&node, order).await),
                     Ok(Request::Gateway { stamp, to, question }) if to.is_none_or(|it| it == node.peers.me.disk) => {
+                        node.peers.rpc.trust_source(&asker);
                         let answer = node.answer(stamp, question).await.unwrap_or(Answer::Unable);
                         encode(&(node.peers.stamp(), answer))
                     }

@@ -170,6 +170,15 @@ async fn a_flood_with_our_tag_leaves_room_for_members_and_its_end_opens_the_sock
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn gateways_behind_a_nat_are_not_taken_for_a_flood() {
+    let (mut filter, nat) = (Filter::new(Vec::new()), [10, 0, 0, 1].into());
+    filter.on_gateways_question(nat);
+    assert!((0..10_000).all(|_| !filter.on_datagram(nat)));
+    filter.set_members(std::iter::empty());
+    assert!((0..10_000).any(|_| filter.on_datagram(nat)));
+}
+
 /// It runs itself again in a network namespace of its own, where one device leads to neighbours that never answer.
 #[cfg(target_os = "linux")]
 #[tokio::test]

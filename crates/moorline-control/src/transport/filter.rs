@@ -19,6 +19,8 @@ const BITS_MAX: u32 = 18;
 pub struct Filter {
     pub tags: Vec<Tag>,
     pub members: BTreeSet<IpAddr>,
+    /// Other addresses that gateways have asked from, as behind a NAT or before their admission.
+    sources: BTreeSet<IpAddr>,
     /// One datagram in two to this power is let in from other addresses.
     pub sample_bits: u32,
     window_began: Instant,
@@ -27,16 +29,33 @@ pub struct Filter {
 
 impl Filter {
     pub fn new(tags: Vec<Tag>) -> Self {
-        Self { tags, members: BTreeSet::new(), sample_bits: 0, window_began: Instant::now(), strangers: 0 }
+        let (members, sources) = Default::default();
+        Self { tags, members, sources, sample_bits: 0, window_began: Instant::now(), strangers: 0 }
     }
 
-    /// Returns whether the filter has changed.
+    /// Like the other calls, it returns whether the kernel needs a new program.
+    pub fn set_members(&mut self, members: impl Iterator<Item = IpAddr>) -> bool {
+        self.members = members.map(|ip| ip.to_canonical()).collect();
+        // In a flood they could not show themselves again.
+        if self.sample_bits == 0 {
+            self.sources.clear();
+        }
+        self.sample_bits > 0
+    }
+
+    pub fn on_gateways_question(&mut self, from: IpAddr) -> bool {
+        self.is_stranger(from) && self.sources.insert(from.to_canonical()) && self.sample_bits > 0
+    }
+
+    fn is_stranger(&self, ip: IpAddr) -> bool {
+        !self.members.contains(&ip.to_canonical()) && !self.sources.contains(&ip.to_canonical())
+    }
+
     pub fn on_datagram(&mut self, from: IpAddr) -> bool {
-        self.strangers += u32::from(!self.members.contains(&from.to_canonical()));
+        self.strangers += u32::from(self.is_stranger(from));
         self.review()
     }
 
-    /// The same, when time has passed.
     pub fn review(&mut self) -> bool {
         let bits = match self.strangers {
             STRANGERS_MAX.. => BITS_MAX.min(self.sample_bits + STEP_BITS),
@@ -88,7 +107,7 @@ impl Filter {
             program.extend([load(SKF_NET_OFF + 12), step(BPF_JMP | BPF_JA, ipv6.len() as u32)]);
             program.extend(ipv6);
             // A jump has eight bits.
-            for members in Vec::from_iter(self.members.iter().map(word)).chunks(u8::MAX.into()) {
+            for members in Vec::from_iter(self.members.union(&self.sources).map(word)).chunks(u8::MAX.into()) {
                 program.extend(any_of(members));
                 program.extend([step(BPF_JMP | BPF_JA, 1), step(BPF_RET, u32::MAX)]);
             }

@@ -111,10 +111,12 @@ impl Rpc {
 
     /// Their datagrams are received through any flood from elsewhere.
     pub fn set_members(&self, members: impl Iterator<Item = IpAddr>) {
-        self.change_filter(|it| {
-            it.members = members.map(|ip| ip.to_canonical()).collect();
-            it.sample_bits > 0
-        });
+        self.change_filter(|it| it.set_members(members));
+    }
+
+    /// So are this asker's, since it is a gateway.
+    pub fn trust_source(&self, asker: &Asker) {
+        self.change_filter(|it| it.on_gateways_question(asker.address.ip()));
     }
 
     /// To be called at each beat, since a flood's end brings no datagram.
