@@ -12,6 +12,8 @@ Letting the newest backup lead by itself was rejected. Its rows can list a copy 
 
 **Test.** `backups_of_different_times_show_as_gateways_that_cannot_vote_and_are_recovered` and `promises_from_before_a_recovery_condemn_none_of_its_voters`.
 
+The first tester's script wants a leader with no command, and still fails. The second passes in a copy that runs `recover`.
+
 **Still so** after a rollback of whole disks: the spare's return takes the leader away until `recover`.
 
 **Cost.** One command.

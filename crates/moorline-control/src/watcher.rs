@@ -384,8 +384,8 @@ impl Watcher {
                      cluster status` for voters that cannot vote"
                 ),
                 false => format!(
-                    "It needs most of its {voters} voters, and these do not answer: {silent}. Start them. If their \
-                     disks are lost, use `moorline cluster recover`"
+                    "It needs most of its {voters} voters, and these do not answer, or have another disk: {silent}. \
+                     Start them. If their disks are lost or were restored, use `moorline cluster recover`"
                 ),
             };
             tracing::warn!("the cluster has no leader, so no fault is repaired. {cause}");
