@@ -1,10 +1,12 @@
-# K127: a voter whose disk was full votes again only after a restart (open)
+# K127: a voter whose disk had been full voted again only after a restart
 
 **Found by** the project's runs on real machines with full disks.
 
 **Cause.** The queue of writes ends at its first failure, openraft stops, and redb refuses every later call on that handle.
 
-**Not built.** The cure is to open the file again every few seconds, and begin a new life on what it holds, with no new start counted. Nothing was acknowledged beyond that, so the vote is sound.
-The file's lock must be held throughout, since the cluster takes it for proof that a process has ended.
+**Fix.** A write that finds the disk full no longer fails. The file's thread opens the file again every second, and repeats the write. To everything else that is a slow disk, so the vote is given up after 3 s, and returns with the write.
+The lock is let go between tries, so the thread stops if the file's count shows another start. Starting Raft again on the reopened file was weighed, and needs a new kind of life for a gateway.
 
-**Test.** `a_voter_whose_disk_works_again_votes_without_a_restart` is expected to fail.
+**Test.** `a_write_to_a_full_disk_is_made_once_there_is_room`. No real disk was filled.
+
+**Cost.** None. Any other failure still needs a restart.

@@ -353,6 +353,9 @@ impl Watcher {
         if now.is_leader && !before.is_leader {
             tracing::info!("this gateway leads the cluster's Raft group");
         }
+        if !node.host.disk.is_working() && node.peers.is_time_to_warn("disk") {
+            tracing::warn!("this gateway does not vote, since its state directory is full, frozen or has failed");
+        }
         if now.has_leader {
             Self::warn_of_stranded_shards(node);
         }

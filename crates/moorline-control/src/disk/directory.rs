@@ -53,6 +53,7 @@ fn open(path: &Path) -> io::Result<Database> {
         DatabaseError::Storage(StorageError::Io(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
             damaged(&cause)
         }
+        DatabaseError::Storage(StorageError::Io(cause)) => cause,
         error => io::Error::other(error),
     })
 }

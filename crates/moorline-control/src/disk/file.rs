@@ -19,6 +19,7 @@ pub const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 pub const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 const OPEN_LIMIT: Duration = Duration::from_secs(20);
 const CLOSE_LIMIT: Duration = Duration::from_secs(1);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// Its calls block. The file stays locked until this is dropped.
 pub struct File {
@@ -30,13 +31,13 @@ pub struct File {
 impl File {
     /// Counts this start.
     pub fn open(
-        open: impl FnOnce() -> io::Result<Arc<Database>> + Send + 'static,
+        open: impl Fn() -> io::Result<Arc<Database>> + Send + 'static,
         set_aside: impl Fn() -> io::Result<()> + Send + 'static,
     ) -> io::Result<(Self, Contents, Count)> {
         let ((jobs, queue), (done, outcomes), (opened, opening)) = (channel::<Vec<Write>>(), channel(), channel());
         moorline_io::spawn_without_descriptors("cluster-disk", move || {
             let serve = || -> io::Result<()> {
-                let database = open()?;
+                let mut database = open()?;
                 let (contents, mut promises) = begin(&database)?;
                 opened.send(Ok((contents, promises))).ok();
                 for writes in queue {
@@ -44,7 +45,16 @@ impl File {
                         // A gateway that must not vote with this log cannot wait for room to keep it.
                         set_aside().ok();
                     }
-                    let outcome = commit(&database, writes, promises).map_err(io::Error::other);
+                    let mut outcome = commit(&database, &writes, promises).map_err(as_io_error);
+                    // To the rest of the gateway a full disk is a slow one, so its vote returns with the room.
+                    while outcome.as_ref().is_err_and(is_full) {
+                        drop(database);
+                        database = match reopen(&open, promises) {
+                            Ok(database) => database,
+                            Err(error) => return done.send(Err(error)).or(Ok(())),
+                        };
+                        outcome = commit(&database, &writes, promises).map_err(as_io_error);
+                    }
                     done.send(outcome.inspect(|&count| promises = count)).ok();
                 }
                 Ok(())
@@ -72,6 +82,30 @@ impl Drop for File {
     }
 }
 
+fn as_io_error(error: redb::Error) -> io::Error {
+    if let redb::Error::Io(error) = error { error } else { io::Error::other(error) }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// redb takes no more calls after a failure. The file is not locked meanwhile, so another process may have had it.
+fn reopen(open: &impl Fn() -> io::Result<Arc<Database>>, promises: Count) -> io::Result<Arc<Database>> {
+    let database = loop {
+        std::thread::sleep(RETRY_EVERY);
+        match open() {
+            Err(error) if is_full(&error) => {}
+            opened => break opened?,
+        }
+    };
+    let found = read(&database).map_err(as_io_error)?.fact::<Count>("promises")?;
+    match found.is_some_and(|it| it >= promises && it % PROMISE == promises % PROMISE) {
+        true => Ok(database),
+        false => Err(io::Error::other("it has changed while its disk was full")),
+    }
+}
+
 fn begin(database: &Database) -> io::Result<(Contents, Count)> {
     let mut contents = read(database).map_err(io::Error::other)?;
     if let Some(other) = contents.fact::<u32>("format")?.filter(|&it| it != FORMAT) {
@@ -81,8 +115,8 @@ fn begin(database: &Database) -> io::Result<(Contents, Count)> {
     let start = contents.fact::<Count>("promises")?.unwrap_or(0) + 1;
     let starts = contents.fact::<Starts>("starts")?.unwrap_or_default().with(start);
     contents.facts.insert("starts".into(), crate::encode(&starts));
-    let writes = vec![fact("format", &FORMAT), fact("starts", &starts)];
-    Ok((contents, commit(database, writes, start).map_err(io::Error::other)?))
+    let writes = [fact("format", &FORMAT), fact("starts", &starts)];
+    Ok((contents, commit(database, &writes, start).map_err(io::Error::other)?))
 }
 
 fn read(database: &Database) -> Result<Contents, redb::Error> {
@@ -101,7 +135,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
     Ok(contents)
 }
 
-fn commit(database: &Database, writes: Vec<Write>, mut promises: Count) -> Result<Count, redb::Error> {
+fn commit(database: &Database, writes: &[Write], mut promises: Count) -> Result<Count, redb::Error> {
     let mut transaction = database.begin_write()?;
     // After a crash redb otherwise takes damage to the last commit for a torn write, and goes back to the one before.
     transaction.set_two_phase_commit(writes.iter().any(|it| matches!(it, Write::Promise)));
@@ -109,10 +143,10 @@ fn commit(database: &Database, writes: Vec<Write>, mut promises: Count) -> Resul
         let (mut log, mut facts) = (transaction.open_table(LOG)?, transaction.open_table(FACTS)?);
         for write in writes {
             match write {
-                Write::Fact(name, bytes) => _ = facts.insert(name, &*bytes)?,
-                Write::DropFact(name) => _ = facts.remove(name)?,
-                Write::Entry(index, bytes) => _ = log.insert(index, &*bytes)?,
-                Write::DropEntries(range) => log.retain_in(range, |_, _| false)?,
+                Write::Fact(name, bytes) => _ = facts.insert(*name, bytes.as_slice())?,
+                Write::DropFact(name) => _ = facts.remove(*name)?,
+                Write::Entry(index, bytes) => _ = log.insert(*index, bytes.as_slice())?,
+                Write::DropEntries(range) => log.retain_in(range.clone(), |_, _| false)?,
                 Write::Promise => promises += PROMISE,
                 Write::SetAside => {}
             }

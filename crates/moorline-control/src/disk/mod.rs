@@ -87,7 +87,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 impl Disk {
     /// Blocks while `open` runs on the file's thread, as `set_aside` does later. Tests make each sync take `sync_delay` more.
     pub fn open(
-        open: impl FnOnce() -> io::Result<Arc<redb::Database>> + Send + 'static,
+        open: impl Fn() -> io::Result<Arc<redb::Database>> + Send + 'static,
         set_aside: impl Fn() -> io::Result<()> + Send + 'static,
         sync_delay: impl Fn() -> Duration + Send + 'static,
     ) -> io::Result<(Self, Contents)> {

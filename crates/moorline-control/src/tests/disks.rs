@@ -267,16 +267,3 @@ fn ends_in_a_joint_configuration(disk: &Database) -> bool {
     let last: EntryOf<crate::raft::Types> = postcard::from_bytes(log.last().unwrap().unwrap().1.value()).unwrap();
     matches!(last.payload, EntryPayload::Membership(it) if it.get_joint_config().len() == 2)
 }
-
-#[test]
-#[should_panic(expected = "it votes again")]
-fn a_voter_whose_disk_works_again_votes_without_a_restart() {
-    let mut world = World::cluster(3);
-    let voter = world.voters()[1];
-    world.machines[voter].sync_ms.store(BROKEN, Relaxed);
-    let new = world.add();
-    world.start(new);
-    world.until(10_000, "its disk has failed", |world| !world.standing(voter).can_vote);
-    world.machines[voter].sync_ms.store(0, Relaxed);
-    world.until(30_000, "it votes again", |world| world.standing(voter).can_vote);
-}

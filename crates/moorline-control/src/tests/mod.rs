@@ -9,6 +9,7 @@ mod disks;
 mod elections;
 mod faults;
 mod founding;
+mod full_disk;
 mod leaving;
 pub mod net;
 mod numbers;

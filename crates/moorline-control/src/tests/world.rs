@@ -43,7 +43,7 @@ pub fn open(
     sync_delay: impl Fn() -> Duration + Send + 'static,
 ) -> io::Result<(Disk, Contents)> {
     let database = database.clone();
-    Disk::open(|| Ok(database), || Ok(()), sync_delay)
+    Disk::open(move || Ok(database.clone()), || Ok(()), sync_delay)
 }
 
 pub fn copy_disk(from: &Database, to: Arc<Database>) -> Arc<Database> {
