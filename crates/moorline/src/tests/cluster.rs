@@ -78,6 +78,9 @@ fn a_take_over_is_refused_if_either_server_is_in_a_cluster() {
             builder.take_over(true).hand_over(|_| {}).serve(site.list[&0], echo)
         };
         let (old, client) = (serve(old_is_in_cluster).unwrap(), client().bind(ANY_PORT).unwrap());
+        if old_is_in_cluster {
+            site.found(&[old.health()]);
+        }
         let phone = Phone::connect(&client, old.local_addr());
         let error = serve(!old_is_in_cluster).unwrap_err();
         assert!(error.to_string().contains("there is no take-over in a cluster"), "{error}");

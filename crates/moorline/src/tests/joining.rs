@@ -63,14 +63,16 @@ fn a_server_with_a_number_takes_phones_and_is_ready_only_once_it_is_admitted() {
 fn a_gateway_whose_only_worker_is_stuck_still_founds_leads_and_admits() {
     let (site, gate) = (Site::new(), Arc::new(Barrier::new(2)));
     let theirs = gate.clone();
-    let stuck_until_released = move |turn: &mut Turn<'_>| {
+    let stuck_until_released = move |_: &mut Turn<'_>| {
         theirs.wait();
         theirs.wait();
-        echo(turn)
     };
-    let _stuck = site.gateway("a").gateway_id(1).serve(site.seed, stuck_until_released).unwrap();
-    let client = client().bind(ANY_PORT).unwrap();
-    let _connection = pollster::block_on(client.connect(site.seed, "localhost")).unwrap();
+    let stuck = site.gateway("a").gateway_id(1).serve(site.seed, echo).unwrap();
+    // It takes no dial before it is admitted, so it makes one.
+    let backend = server().serve(ANY_PORT, echo).unwrap();
+    let dial = Dial::new(client_tls(), backend.local_addr(), "localhost");
+    let connection = stuck.endpoint().dial(dial, Box::new(Echo)).unwrap();
+    connection.run(stuck_until_released).unwrap();
     gate.wait();
     let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
         cluster::init(site.seed, &site.keyring, 2, cluster::SHARDS).unwrap();
