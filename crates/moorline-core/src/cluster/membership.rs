@@ -131,7 +131,9 @@ impl Cluster {
     /// Whether a gateway that has this one's number could reset its phones.
     pub(crate) fn is_number_in_doubt(&self) -> bool {
         // Every Initial asks, so a gateway that is in takes no lock.
-        self.plan_current_at().is_none() && self.awaits_admission() && !lock(&self.0.controlled.control).0.is_plain_restart()
+        self.plan_current_at().is_none()
+            && self.awaits_admission()
+            && !lock(&self.0.controlled.control).0.is_plain_restart()
     }
 
     pub(super) fn wake_membership(&self) {
