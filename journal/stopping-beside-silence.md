@@ -35,13 +35,14 @@ A stopping gateway made four decisions on evidence that proved nothing.
 - After `recover`, a stopping gateway waited 31 s for the voters that the operator had called lost. A member that has been silent since before every log no longer counts.
 - With a very short drain, a leaver could end just before its paused sibling was found silent, and its vote then let the third go on alone. That third now waits for the silent copy.
 
-Tests of real processes found both.
+Tests of real processes found both. A reading found a third: a leader that had just started began the 31 s again, so each step of a deploy beside a dead gateway waited.
+A gateway now reports a silent member as late only once it is gone, and a planner that has never heard that member takes its word.
 
 ## What it costs
 
 - Stopping every gateway beside a fresh death takes 31 s, and took 3. `moorline cluster remove` ends the wait.
-- Of three gateways, one that stops beside a silent one waits as long. A process that has just started cannot know for how long that has been silent, so each step of such a deploy may wait, until the member has lapsed.
+- Of three gateways, one that stops beside a silent one waits as long.
 - A gateway that is cut off with copies needs a second signal, or a mended network. It cannot know that the others have replaced them.
 
 Five scripted tests had demanded that a stop beside a silent gateway end within 3 to 7 s, which is the bug. They now allow 31 s more, and new ones demand the wait.
-Two others killed a gateway as soon as it might exit, without the shutdown that every exit has. Its siblings now take that for a pause, so those tests shut it down.
+Two others killed a gateway as soon as it might exit, without the shutdown that every exit has. Its siblings now take that for a pause, so those tests shut it down, and a new one kills it and allows the 31 s.

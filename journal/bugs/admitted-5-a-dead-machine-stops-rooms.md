@@ -10,4 +10,4 @@
 
 **Test.** `a_log_is_replaced_only_once_a_copy_has_ended_and_the_rest_have_long_been_silent` in `moorline-log/tests/planner.rs`. In the mode `abandoned` of the log's simulation the silent copy is alive, and returns.
 
-**Cost.** **It gives up confirmed messages that a living copy had,** if that copy was only cut off for over 40 s and the other two had restarted. Members are told. That weakens the rule that no log is replaced while a copy may be alive.
+**Cost.** **It gives up confirmed messages that a living copy had,** if one copy has restarted and the others were only cut off or paused for over 40 s. Members are told. That weakens the rule that no log is replaced while a copy may be alive.

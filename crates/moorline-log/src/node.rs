@@ -399,9 +399,10 @@ impl<R: Room> Node<R> {
         let ends = shards().filter_map(|(shard, it)| Some((shard, it.end()?))).collect();
         let ready =
             shards().filter(|(_, it)| it.has_ready_recruit()).map(|(shard, it)| (shard, it.row.epoch)).collect();
-        let (late, copying_from) =
-            (self.common.links.late(now).collect(), self.common.links.copying_from(now).collect());
-        Report { version: self.common.roster.version, late, copying_from, ready, ends, ..Report::default() }
+        let Common { links, roster, .. } = &self.common;
+        let late = links.late(now).filter(|&peer| !roster.is_silent(peer)).chain(roster.gone(now)).collect();
+        let copying_from = links.copying_from(now).collect();
+        Report { version: roster.version, late, copying_from, ready, ends, ..Report::default() }
     }
 
     /// How many submitted commands have not come back.

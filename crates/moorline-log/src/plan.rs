@@ -152,7 +152,7 @@ impl Plan {
 pub struct Report {
     /// Of the plan that it follows.
     pub version: u64,
-    /// Peers that are slow to answer it.
+    /// Peers that are slow to answer it. One that its plan calls silent is here only after [`GONE_AFTER`](crate::GONE_AFTER).
     pub late: Vec<Id>,
     /// Peers with which it sees a snapshot move, in either direction. That makes them late, and is no fault.
     pub copying_from: Vec<Id>,

@@ -1,6 +1,6 @@
 //! What a node remembers of the plan's members.
 
-use crate::{Id, Map, Micros, Millis, Plan, Source, State};
+use crate::{GONE_AFTER, Id, Map, Micros, Millis, Plan, Source, State};
 
 #[derive(Default)]
 pub(crate) struct Roster {
@@ -39,6 +39,10 @@ impl Roster {
 
     pub fn is_silent(&self, id: Id) -> bool {
         self.silent.contains_key(&id)
+    }
+
+    pub fn gone(&self, now: Micros) -> impl Iterator<Item = Id> {
+        self.silent.iter().filter(move |&(_, since)| since + GONE_AFTER <= now).map(|(&id, _)| id)
     }
 
     pub fn on_heard(&mut self, id: Id, now: Micros) {

@@ -746,3 +746,16 @@ fn known_issue_a_long_snapshot_on_a_slow_link_holds_up_other_shards_and_excuses_
     let is_excused = !cluster.nodes[0].report(cluster.now).copying_from.is_empty();
     assert!(!cluster.heard[0].is_empty() || !is_excused, "the quiet room waits");
 }
+
+#[test]
+fn a_member_that_the_plan_calls_silent_is_reported_only_once_it_is_gone() {
+    let mut cluster = Cluster::new(2, 1, &[0]);
+    let silent = Member { state: State::Silent, ..cluster.plan.members[&1] };
+    cluster.plan.apply(5, &Change { members: vec![silent], ..Change::default() });
+    cluster.nodes[0].adopt(&cluster.plan, 0);
+    cluster.submit(0, 1, Act::Join);
+    for (span, late) in [(30 * SECOND, vec![]), (2 * SECOND, vec![id(1)])] {
+        cluster.run(&[0], span);
+        assert_eq!(cluster.nodes[0].report(cluster.now).late, late);
+    }
+}

@@ -58,7 +58,8 @@ impl Cluster {
             if let Some(change) = self.planner.plan(&self.plan, self.now, &sightings) {
                 self.plan.apply(self.plan.version + 1, &change);
                 self.rows_changed += change.rows.len();
-                let confirms_alone = |row: &&Row| row.copies.len() < 2 && row.closed.is_empty() && !row.is_stranded;
+                let confirms_alone =
+                    |row: &&Row| row.copies.len() < 2 && row.closed.is_empty() && !self.plan.has_lost(row);
                 assert_eq!(self.plan.rows.iter().find(confirms_alone), None);
             }
         }
@@ -353,4 +354,19 @@ fn the_last_gateway_that_stays_gets_every_shard_before_the_others_have_finished(
     cluster.run(SECOND);
     assert_eq!((cluster.load(5), cluster.fewest_copies()), (60, 3));
     assert_eq!(cluster.run(SECOND), 0);
+}
+
+#[test]
+fn a_new_planner_takes_an_older_gateways_word_that_a_member_is_gone() {
+    let mut cluster = Cluster::new(3);
+    cluster.silent = vec![2];
+    cluster.run(SECOND);
+    cluster.planner = Planner::new(2);
+    cluster.finish(0..2);
+    cluster.reports[1].late = vec![id(2)];
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| !row.is_sealed), "by an older plan it is only late");
+    cluster.reports[1].version = cluster.plan.version;
+    cluster.run(SECOND);
+    assert!(cluster.plan.rows.iter().all(|row| row.is_sealed));
 }

@@ -27,12 +27,13 @@ struct Seen {
     /// Its committed state, and when this planner first saw it so.
     state: State,
     since: Micros,
+    version: u64,
     /// `None` if it has never been heard.
     silence: Option<Micros>,
     /// When this planner first saw that it had finished.
     finished_at: Option<Micros>,
-    /// It has been silent since a time with no logs, as after a recovery, so it needs none of them.
-    is_older_than_logs: bool,
+    /// It is gone, although this planner has not watched it for that long.
+    was_gone: bool,
 }
 
 #[derive(Default)]
@@ -50,17 +51,22 @@ impl Presence {
             let seen = self.members.entry(id).or_insert(Seen {
                 state,
                 since: now,
+                version: plan.version,
                 silence: None,
                 finished_at: None,
-                is_older_than_logs: false,
+                was_gone: false,
             });
             if seen.state != state {
-                (seen.state, seen.since) = (state, now);
+                (seen.state, seen.since, seen.version) = (state, now, plan.version);
             }
             let sighting = sightings.get(&id);
             seen.silence = sighting.map(|it| it.silence_us);
             seen.finished_at = sighting.filter(|it| it.report.is_finished).map(|_| seen.finished_at.unwrap_or(now));
-            seen.is_older_than_logs = state != State::Up && (seen.is_older_than_logs || has_no_logs);
+            // A process that has just started takes the word of an older one. And a member that has been silent since a time with
+            // no logs, as after a recovery, needs none of them.
+            let calls_it_gone = |it: &&Sighting| it.report.version >= seen.version && it.report.late.contains(&id);
+            seen.was_gone = state != State::Up
+                && (seen.was_gone || has_no_logs || sighting.is_none() && sightings.values().any(calls_it_gone));
         }
     }
 
@@ -85,7 +91,7 @@ impl Presence {
     pub fn census(&self, plan: &Plan) -> Census {
         let (heard, silent): (Vec<&Member>, Vec<&Member>) =
             plan.members.values().partition(|it| self.state_of(it) == State::Up);
-        let is_gone = |it: &&&Member| self.silence(it) >= GONE_AFTER || self.members[&it.id].is_older_than_logs;
+        let is_gone = |it: &&&Member| self.silence(it) >= GONE_AFTER || self.members[&it.id].was_gone;
         let gone = BTreeSet::from_iter(silent.iter().filter(is_gone).map(|it| it.id));
         let finished_at = |member: &Member| self.members[&member.id].finished_at;
         let all_heard_within = heard.iter().map(|it| self.silence(it)).max().unwrap_or(0);

@@ -140,9 +140,7 @@ fn a_rolling_restart_of_two_beside_a_third_that_is_cut_off_or_stopped_ends_in_ti
         scene.restart(copies[0]);
         scene.run_for(6 * SECOND).unwrap();
         stop(&scene, copies[1]);
-        // The process that has just started cannot know for how long the third has been silent.
-        let limit = 3 * SECOND + if is_cut_off { GONE_AFTER } else { 0 };
-        assert!(scene.run_until(limit, |scene| may_exit(scene, copies[1])).unwrap());
+        assert!(scene.run_until(3 * SECOND, |scene| may_exit(scene, copies[1])).unwrap());
         scene.restart(copies[1]);
         scene.site.wires.borrow_mut().faults.clear();
         scene.run_for(5 * SECOND).unwrap();
@@ -161,6 +159,16 @@ fn an_endpoints_drain_hands_its_logs_over() {
 
 #[test]
 fn when_all_gateways_stop_the_empty_ones_stay_for_the_others_rooms() {
+    stop_all_beside_a_busy_one(15 * SECOND, stop_cleanly);
+}
+
+/// The others take that for a pause.
+#[test]
+fn so_they_do_if_each_is_killed_as_soon_as_it_may_exit() {
+    stop_all_beside_a_busy_one(15 * SECOND + GONE_AFTER, |scene, gateway| scene.kill(gateway));
+}
+
+fn stop_all_beside_a_busy_one(limit: u64, end: fn(&mut Scene, HostId)) {
     let (mut scene, room, gateways) = empty_room();
     scene.record().plan = Plan { rooms: vec![room], streams: 1, ..Plan::default() };
     scene.set_pool(vec![gateways[3]]);
@@ -174,9 +182,9 @@ fn when_all_gateways_stop_the_empty_ones_stay_for_the_others_rooms() {
     let mut running = gateways.to_vec();
     while !running.is_empty() {
         let done = |scene: &Scene| running.iter().position(|&it| scene.site.world[it].endpoint.may_exit());
-        assert!(scene.run_until(15 * SECOND, |scene| done(scene).is_some()).unwrap(), "{running:?} cannot exit");
+        assert!(scene.run_until(limit, |scene| done(scene).is_some()).unwrap(), "{running:?} cannot exit");
         let gateway = running.remove(done(&scene).unwrap());
-        stop_cleanly(&mut scene, gateway);
+        end(&mut scene, gateway);
     }
     assert_eq!(members_lost(&scene), 0);
     scene.record().judge_senders().unwrap();
