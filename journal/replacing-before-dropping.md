@@ -31,7 +31,7 @@ So among three gateways a death still costs no snapshot, and the other two go on
 
 | Option | Why not |
 |---|---|
-| A fourth copy, so that one can be dropped at once | A third more memory and replication at all times. See the measurements below. |
+| A fourth copy, so that one can be dropped at once | A third more memory and replication at all times. It was not built. |
 | Drop the copy, but let it keep its data | It lacks what was confirmed since, so the loss only gets smaller. |
 | Every leaver keeps its copies until it has finished | Among three it would spare one snapshot in a deploy with a death. But `hand_over_logs` without a drain would never end, and a leaver that is killed in its drain would stall rooms. It is kept only where fewer than the least would remain. |
 | Repair every row that has two copies in one zone, even in an overload | Such a row outlasts any two deaths and the loss of any zone. Only a row wholly within one zone is a repair. |
@@ -48,7 +48,8 @@ In the log's simulation, whose snapshots are small, gateways with no fault of th
 | Two gateways with slow or dead links | 140 | 662 ms | 2,090 ms |
 | One zone of three | 70 | 414 ms | 702 ms |
 
-The worst of one kill is that of the Raft group's leader.
+These say nothing of full histories, whose snapshots take longer. The worst case is a zone of two, where one gateway takes all of them.
+If that passes the promised second, recruit from any zone first, and mend the zones afterwards. A row in two zones keeps both promises.
 
 ## Mistakes
 
