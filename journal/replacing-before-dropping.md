@@ -48,8 +48,20 @@ In the log's simulation, whose snapshots are small, gateways with no fault of th
 | Two gateways with slow or dead links | 140 | 662 ms | 2,090 ms |
 | One zone of three | 70 | 414 ms | 702 ms |
 
-These say nothing of full histories, whose snapshots take longer. The worst case is a zone of two, where one gateway takes all of them.
-If that passes the promised second, recruit from any zone first, and mend the zones afterwards. A row in two zones keeps both promises.
+Full histories take longer, and **pass the promised second.** On 32 cores, with 150,000 sessions of `harbor.toml` in three zones, one gateway was killed and stayed dead.
+These are the longest waits among 48 rooms of other gateways, in three runs each:
+
+| Gateways | 0.3.0 | With this rule, before the change below |
+|---|---|---|
+| 3 | 689 to 787 ms | 590 to 897 ms |
+| 4 | 665, 599, 625 ms | 1,410, 1,186, 1,008 ms |
+| 6 | 664, 577, 534 ms | 1,697, 1,187, 1,595 ms |
+
+In both the dead gateway's one zone mate takes every snapshot. So a row that waits, and is in two zones already, now takes any gateway, and is spread afterwards. A row in two zones keeps both promises.
+Among six that cuts the most snapshots for one gateway from 30 of 60 shards to at most 10, and moves most of those copies twice.
+
+It cannot help among four, where only one gateway lacks those shards. There the choice is a fourth copy, or to drop the silent one at once, since four gateways are promised to outlast only one death.
+`known_issue_among_four_gateways_one_takes_all_of_those_snapshots` is expected to fail until then.
 
 ## Mistakes
 

@@ -370,3 +370,34 @@ fn a_new_planner_takes_an_older_gateways_word_that_a_member_is_gone() {
     cluster.run(SECOND);
     assert!(cluster.plan.rows.iter().all(|row| row.is_sealed));
 }
+
+/// Returns the most snapshots that one gateway takes while rooms wait, after the first of so many in three zones has died.
+fn snapshots_after_a_death(count: u16) -> usize {
+    let mut cluster = Cluster::new(count);
+    let members =
+        Vec::from_iter(cluster.plan.members.values().map(|it| Member { zone: it.id.number as u8 % 3, ..*it }));
+    cluster.plan.apply(cluster.plan.version + 1, &Change { members, ..Change::default() });
+    cluster.run(2 * SECOND);
+    (cluster.silent, cluster.lag) = (vec![0], true);
+    cluster.run(SECOND);
+    let waits_for =
+        |number| cluster.plan.rows.iter().filter(|row| row.names(id(0)) && row.recruit == Some(id(number))).count();
+    let most = (1..count).map(waits_for).max().unwrap();
+    cluster.lag = false;
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.load(3), 60, "the zones are spread again");
+    most
+}
+
+#[test]
+fn all_gateways_share_the_snapshots_that_rooms_wait_for() {
+    assert!((1..=10).contains(&snapshots_after_a_death(6)));
+}
+
+/// With full histories those rooms wait for over the promised second.
+#[test]
+#[should_panic(expected = "one gateway takes 30")]
+fn known_issue_among_four_gateways_one_takes_all_of_those_snapshots() {
+    let most = snapshots_after_a_death(4);
+    assert!(most <= 10, "one gateway takes {most}");
+}

@@ -227,7 +227,7 @@ impl<'a> Placement<'a> {
         }
         let recruit =
             old.recruit.filter(|&id| self.is_fit(id) && !is_ready).or_else(|| match self.fit(&copies) < self.wanted {
-                true => self.best(shard, &copies, &copies, self.recruits_max(&copies)),
+                true => self.best(shard, &copies, self.neighbours(&copies), self.recruits_max(&copies)),
                 false => self.better(shard, &copies),
             });
         // A new leader begins a recruit's snapshot again, so the lead moves for balance only when that costs nothing.
@@ -243,6 +243,14 @@ impl<'a> Placement<'a> {
             copies.extend(ended);
         }
         Row { copies, recruit, is_stranded: false, is_sealed: self.census.stop == Stop::BesideSilent, ..old.clone() }
+    }
+
+    /// The copies whose zones a recruit should avoid. A dead gateway's few zone mates would take all of its snapshots while rooms
+    /// wait. So such a row takes any gateway if it is in two zones already, and is spread later.
+    fn neighbours<'c>(&self, copies: &'c [Id]) -> &'c [Id] {
+        let zones = self.zones(copies.iter().copied());
+        let waits = copies.iter().any(|&id| self.fitness(id) == Fitness::Unheard);
+        if waits && zones.iter().any(|&zone| zone != zones[0]) { &[] } else { copies }
     }
 
     /// How many recruits a gateway may have, and still take one to stand beside those copies. Snapshots share the links with

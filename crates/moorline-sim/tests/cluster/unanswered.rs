@@ -52,7 +52,7 @@ fn a_source_that_leaves_owes_an_unanswered_record_past_its_deadline() {
 }
 
 #[test]
-fn a_target_that_stays_dead_holds_an_exit_only_until_the_deadline_and_the_idle_timeout_have_passed() {
+fn a_target_that_stays_dead_holds_a_move_only_until_the_deadline_and_the_idle_timeout_have_passed() {
     for (is_drain, deadline) in [(false, SECOND), (true, SECOND), (false, 2 * IDLE_TIMEOUT)] {
         let (mut scene, [source, target, _], phone) = scene();
         send_to(&mut scene, source, target);
@@ -63,9 +63,15 @@ fn a_target_that_stays_dead_holds_an_exit_only_until_the_deadline_and_the_idle_t
         run(&mut scene, deadline.max(IDLE_TIMEOUT) - 100 * MS);
         assert_eq!(endpoint.owed().moves, 1);
         run(&mut scene, 200 * MS);
-        assert!(endpoint.may_exit(), "it owes {}", endpoint.owed());
+        let mut owed = endpoint.owed();
+        // Of three gateways, it stands in for the dead one's copies for as long as that may be only paused.
+        owed.logs = false;
+        assert!(owed.is_nothing() && endpoint.connections() == 0, "it owes {owed}");
         let mut record = scene.record();
         assert_eq!((record.told_of_doubt, record.phone(phone).given_back), (1, Some(0)));
+        drop(record);
+        run(&mut scene, (moorline_log::GONE_AFTER + SECOND).saturating_sub(deadline.max(IDLE_TIMEOUT)));
+        assert!(endpoint.may_exit(), "it owes {}", endpoint.owed());
     }
 }
 
