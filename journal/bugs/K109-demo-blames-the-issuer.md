@@ -29,5 +29,6 @@ That is stricter in two ways. A phone whose packets merely went to the victim is
 | Have the target send to the phone before it answers | It would lengthen every move for the checker's sake. |
 
 **Tests.** In `phones/network/balancer.rs`: `a_phone_that_moved_to_a_killed_gateway_is_its_orphan_whoever_sends_the_reset` is the trace, and `a_phone_whose_packets_only_went_to_a_killed_gateway_is_not` is what the old rule excused.
+The balancer's calls changed, so neither can run against the old rule. A model that had not written the change read it, and found it stricter, but for one thing: nothing here checks any longer that a lost move is counted.
 
 **Cost.** A log line for each move, when that level is on.

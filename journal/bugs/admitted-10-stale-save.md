@@ -9,6 +9,6 @@ The handles' bridge, whose state changes only in turns, is spared.
 
 The hash is of the very bytes that were copied. A second, cheaper call for only the application's part could see a value that changed and changed back around the copy.
 
-**Test.** `a_handler_that_changed_without_a_turn_is_copied_again_in_the_freeze`, which failed before. It also shows that nothing is copied if nothing has changed.
+**Test.** `a_handler_that_changed_without_a_turn_is_copied_again_in_the_freeze`, which failed before. It also shows that nothing is copied if nothing has changed. The tester's script and its control pass.
 
 **Cost.** The freeze is longer by one `save` for each idle handler. A handler that saves a reading of the clock is copied in every freeze.

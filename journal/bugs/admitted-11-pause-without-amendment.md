@@ -9,6 +9,6 @@ The old process logs why, and the successor's `on_predecessor_lost` is called.
 
 Requiring the method would stop every service from compiling, and few have `pause`.
 
-**Test.** `a_hand_over_says_so_if_last_calls_followed_a_pause_that_nothing_amends`.
+**Test.** `a_hand_over_says_so_if_last_calls_followed_a_pause_that_nothing_amends`, which fails without the check. The tester's script and its control pass.
 
 **Cost.** A service whose last calls change nothing must add an empty `amendment` to be told that it is complete, as `moorline gateway` has.

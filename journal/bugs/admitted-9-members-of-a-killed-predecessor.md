@@ -14,6 +14,6 @@
 
 **Still so.** The words themselves are lost, [which no take-over can prevent](../limits-of-take-overs.md). A peer to which a task relays by `post` gets no error unless the application uses the hook.
 
-**Test.** `a_successor_hears_if_a_replaced_process_is_killed_before_its_hand_over_is_complete` now has a member.
+**Test.** `a_successor_hears_if_a_replaced_process_is_killed_before_its_hand_over_is_complete` now has a member, and fails without the reset. The tester's script and its control pass.
 
 **Cost.** Members that lost nothing are reset too after such a kill.

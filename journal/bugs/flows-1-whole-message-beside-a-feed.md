@@ -10,6 +10,6 @@ A mark that lasts from the `on_data` in which the wait began was weighed. It wou
 
 **Still so.** A handler that tries its pending send at the top of every `on_data` looks like an echo. Two of those wait for each other, with the warning that "neither reads".
 
-**Tests.** `a_whole_message_arrives_while_its_readers_own_half_waits_to_send`, which failed before, and `a_reader_that_waits_to_send_is_not_stopped_at_the_widest_window`.
+**Tests.** `a_whole_message_arrives_while_its_readers_own_half_waits_to_send`, which failed before, and `a_reader_that_waits_to_send_is_not_stopped_at_the_widest_window`. The tester's script and its control pass.
 
 **Cost.** One store for each offer. A handler that pauses until `on_writable`, without trying to send and without `is_paused`, may now hold `stream_window_max` in place of 32 KiB.

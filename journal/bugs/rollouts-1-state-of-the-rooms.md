@@ -12,6 +12,6 @@ The first cure asked the service whether it was the rooms'. A model that read it
 
 **Still so.** A successor of 0.3.0 without `Rooms` has the bug, whoever it replaces.
 
-**Test.** `a_server_without_rooms_is_not_given_a_sessions_state_as_its_own`.
+**Test.** `a_server_without_rooms_is_not_given_a_sessions_state_as_its_own`. It was not run without the fix. The tester's script and its control pass.
 
 **Cost.** An application's own state that begins with `f7 72 6f 6d 01` passes only between servers with `Rooms`. Its peer is told otherwise.

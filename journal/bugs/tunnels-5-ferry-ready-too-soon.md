@@ -6,8 +6,8 @@
 
 **Fix.** It assumes a bad one.
 
-**Still so.** A ferry stays ready beside a gateway that dies, if ICMP is dropped (K140).
+**Still so.** A ferry stays ready beside a gateway that dies, if ICMP is dropped (K140), and beside one that answers but is not in its cluster (runbooks-3).
 
-**Test.** `nor_is_it_before_its_gateway_has_first_answered`.
+**Test.** `nor_is_it_before_its_gateway_has_first_answered`, which fails with 0.3.0's program. The tester's script passes.
 
 **Cost.** None.
