@@ -133,7 +133,8 @@ impl Layer for WebTransport {
     fn accept(&self, turn: &mut Turn<'_>, service: &Arc<dyn Service>) -> Box<dyn Handler> {
         let expected = service.expect_connection();
         if expected.is_none() {
-            turn.abort(crate::codes::NO_ERROR, "the listener was stopped");
+            let reason = turn.drain_code().map_or("the listener was stopped", |_| moorline_core::DRAIN_REASON);
+            turn.abort(crate::codes::NO_ERROR, reason);
         }
         Box::new(Session::of_server(self, service, expected))
     }

@@ -111,8 +111,9 @@ pub enum ConnectionError {
     /// The peer has lost the connection's state, and proved that with a stateless reset.
     #[error("reset: the peer has lost the connection's state")]
     Reset,
-    /// Nothing arrived for the idle timeout, or a failover gave a silent server up for one that answered.
-    #[error("timed out: nothing arrived from the peer")]
+    /// Nothing arrived for the idle timeout, a failover gave a silent server up for one that answered, or a session left a gateway
+    /// whose rooms answered nothing.
+    #[error("timed out: the peer did not answer")]
     TimedOut,
     /// The handshake did not finish by its deadline.
     #[error("the handshake timed out")]
@@ -151,7 +152,8 @@ pub enum CloseDelivery {
 }
 
 /// The reason phrase of a drain's close.
-pub(crate) const DRAIN_REASON: &str = "the server is draining";
+#[doc(hidden)]
+pub const DRAIN_REASON: &str = "the server is draining";
 
 impl ConnectionError {
     /// Whether the peer's drain closed the connection, with whatever code. Another server may then take it.

@@ -38,6 +38,6 @@ async fn a_handshake_that_finishes_during_a_drain_hears_its_code() {
         }
         Err(error) => error.to_string(),
     };
-    let expected = ConnectionError::PeerClosed { code: 42, reason: "the listener was stopped".into() };
-    assert!(ending.contains(&expected.to_string()), "{ending}");
+    let expected = ConnectionError::PeerClosed { code: 42, reason: "the server is draining".into() };
+    assert!(expected.is_drain() && ending.contains(&expected.to_string()), "{ending}");
 }

@@ -37,7 +37,10 @@ impl Service for Door {
         let was_expected = turn.layers_request().is_some() && !arrivals.has_ended();
         if arrivals.is_stopped && !was_expected {
             // Nobody can accept it any more, so none of its data may be acknowledged as delivered (P1).
-            turn.abort(turn.drain_code().unwrap_or(0), "the listener was stopped");
+            match turn.drain_code() {
+                Some(code) => turn.abort(code, moorline_core::DRAIN_REASON),
+                None => turn.abort(0, "the listener was stopped"),
+            }
         } else {
             arrivals.connections.push_back(Connection::new(turn.handle(), shared, Some(&self.census)));
             arrivals.wake(Topic::Connection);
