@@ -1,12 +1,23 @@
-//! Calls for a layer that knows better than the transport when its server should have been heard.
+//! Calls for a layer that knows better than the transport when its peer should have been heard, or expects to hear.
 
 use crate::{Instant, Micros, Turn};
+use std::time::Duration;
 
 #[doc(hidden)]
 impl Turn<'_> {
     /// When [`on_timer`](crate::Handler::on_timer) is due.
     pub fn timer(&self) -> Instant {
         self.connection.application_timer
+    }
+
+    /// Whether a graceful close with a code may wait for a browser's page for longer than `patience`.
+    pub fn keeps_code_from_page(&self, patience: Duration) -> bool {
+        self.connection.keeps_code_from_page(self.now() + patience)
+    }
+
+    /// Has such a close wait only so long. What the page has not read by then is not confirmed.
+    pub fn hasten_close(&mut self, patience: Duration) {
+        self.connection.hasten_close(self.now() + patience);
     }
 
     /// Asks the peer for an ACK that it may not hold back.

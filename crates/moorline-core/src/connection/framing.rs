@@ -3,7 +3,7 @@
 //! A layer's handler can take its own bytes out of what arrives. What leaves comes from handlers, writers, groups and the
 //! transport itself, so that is changed here, where all of them meet.
 
-use super::lifecycle::{CloseFrame, Farewell};
+use super::lifecycle::{CloseFrame, Farewell, Manner};
 use super::receive::has_frame;
 use super::recovery::Warning;
 use super::{Connection, Context, Passage};
@@ -76,6 +76,20 @@ impl Connection {
     /// (journal/bugs/page-loses-last-bytes.md). A Moorline peer can still read after a close.
     pub(super) fn awaits_page(&self) -> bool {
         self.serves_page() && self.config.framing.is_some_and(|it| self.streams.could_send_beside(it.control_streams))
+    }
+
+    /// Whether a graceful close with a code other than 0 may wait for a page until after `deadline`.
+    pub fn keeps_code_from_page(&self, deadline: Instant) -> bool {
+        let has_code = matches!(self.cold.lifecycle.flushing(), Some((frame, Manner::Graceful)) if frame.code != 0);
+        has_code && deadline < self.cold.lifecycle.flush_deadline() && self.awaits_page()
+    }
+
+    /// Such a close ends at `deadline` instead.
+    pub fn hasten_close(&mut self, deadline: Instant) {
+        if let Some((frame, manner)) = self.cold.lifecycle.flushing().filter(|_| self.keeps_code_from_page(deadline)) {
+            let frame = frame.clone();
+            self.cold.lifecycle.flush(frame, manner, deadline);
+        }
     }
 
     pub(super) fn serves_page(&self) -> bool {

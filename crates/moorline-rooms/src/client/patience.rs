@@ -6,6 +6,8 @@ use moorline_core::{Instant, Micros};
 
 /// A timer that is later than this was held up by a suspend, and the answer may be in the socket.
 const LATENESS_MAX: Micros = 500_000;
+/// Well within the 10 s that a gateway gives a login.
+const PROBE_EVERY: Micros = 2_500_000;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
@@ -33,15 +35,15 @@ impl Patience {
             self.restart(now);
         }
         let since = owed_since.max(self.answered_at);
-        let (half, end) = (since + span / 2, since + span);
+        let (end, period) = (since + span, (span / 2).min(PROBE_EVERY));
+        let probe_at = since.max(self.probed_at) + period;
         if now >= end {
             Step::Leave
-        } else if now < half {
-            Step::Wait(half)
-        } else if std::mem::replace(&mut self.probed_at, now) < half {
-            Step::Probe(end)
+        } else if now < probe_at {
+            Step::Wait(probe_at.min(end))
         } else {
-            Step::Wait(end)
+            self.probed_at = now;
+            Step::Probe((now + period).min(end))
         }
     }
 }

@@ -6,7 +6,7 @@ use moorline::{Handler, Service, StreamId, Turn};
 use std::any::Any;
 use std::time::Duration;
 
-const LOGIN_WITHIN: Duration = Duration::from_secs(10);
+pub(super) const LOGIN_WITHIN: Duration = Duration::from_secs(10);
 
 pub(super) struct Alone;
 

@@ -12,6 +12,7 @@ mod guard;
 mod hooks;
 mod local;
 mod login_note;
+mod queue;
 mod reply;
 mod service;
 mod session;
@@ -59,6 +60,9 @@ struct Shared {
     limits: Limits,
     ignores_openings: bool,
     calls: reply::Calls,
+    queue: queue::Queue,
+    /// It has only rooms, so each connection's timer is the deadline of its login.
+    is_alone: bool,
 }
 
 /// Serves sessions and rooms by an application's rules. It works the same on one gateway and in a cluster.
@@ -79,7 +83,14 @@ impl Rooms {
     /// Calls `handler` on each connection's worker. This needs no runtime.
     pub fn with_handler(handler: impl RoomHandler) -> Self {
         let hooks = Box::new(guard::Guarded(handler));
-        Self(Shared { hooks, limits: Limits::default(), ignores_openings: false, calls: Default::default() })
+        Self(Shared {
+            hooks,
+            limits: Limits::default(),
+            ignores_openings: false,
+            calls: Default::default(),
+            queue: Default::default(),
+            is_alone: false,
+        })
     }
 
     /// Replaces the default limits.
@@ -95,9 +106,9 @@ impl Rooms {
     }
 
     /// Starts a server that has only rooms and requests. It closes a connection that sends any other stream, or has not
-    /// logged in after 10 s.
+    /// logged in after 10 s, unless its login waits behind others that the application is working through.
     pub fn serve(self, builder: ServerBuilder, address: SocketAddr) -> Result<Server, BindError> {
-        self.beside(builder).serve(address, alone::Alone)
+        Self(Shared { is_alone: true, ..self.0 }).beside(builder).serve(address, alone::Alone)
     }
 
     /// Has `builder`'s server serve rooms too, whether it is then started with handlers or as a listener.

@@ -4,7 +4,7 @@
 //! another process meanwhile needs to save nothing: the frame passes with it, and is asked about there.
 
 use super::Refusal;
-use moorline::{ConnectionRef, StreamId, Turn};
+use moorline::{ConnectionRef, Instant, StreamId, Turn};
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -57,18 +57,21 @@ impl<T> fmt::Debug for Reply<T> {
 }
 
 /// The worker's end of a [`Reply`].
-pub(super) struct Pending<T>(Arc<Mutex<Slot<T>>>);
+pub(super) struct Pending<T> {
+    slot: Arc<Mutex<Slot<T>>>,
+    pub asked_at: Instant,
+}
 
 impl<T> Pending<T> {
-    pub fn ask(calls: [&Calls; 2], ask: impl FnOnce(Reply<T>)) -> Self {
+    pub fn ask(calls: [&Calls; 2], now: Instant, ask: impl FnOnce(Reply<T>)) -> Self {
         let slot = Arc::new(Mutex::new(Slot { answer: None, waiter: None }));
         ask(Reply { slot: slot.clone(), answer: Err(Refusal::TryAgain), _counted: calls.map(Calls::clone) });
-        Self(slot)
+        Self { slot, asked_at: now }
     }
 
     /// After `None`, the stream's unread bytes are offered again once there is an answer.
     pub fn poll(&self, turn: &Turn<'_>, stream: StreamId) -> Option<Result<T, Refusal>> {
-        let mut slot = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut slot = self.slot.lock().unwrap_or_else(PoisonError::into_inner);
         slot.waiter = slot.answer.is_none().then(|| (turn.handle(), stream));
         slot.answer.take()
     }

@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::any::Any;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A closing connection answers no probe. A page that has not heard the close's code in this time dials again.
+const PAGE_PATIENCE: Duration = Duration::from_millis(400);
 
 /// What an application's [`Handler::on_message`] is given when its connection's login has passed. It does not come again
 /// after a move or a take-over, so save what you need of it.
@@ -294,6 +298,9 @@ impl Handler for Sorter {
     }
 
     fn on_turn_end(&mut self, turn: &Turn<'_>) {
+        if turn.is_closing() && self.session.is_some() && turn.keeps_code_from_page(PAGE_PATIENCE) {
+            _ = turn.handle().run(|turn| turn.hasten_close(PAGE_PATIENCE));
+        }
         self.inner.on_turn_end(turn);
     }
 }

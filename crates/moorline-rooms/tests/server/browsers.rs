@@ -1,5 +1,6 @@
 use crate::scene::*;
-use moorline::{ClientTls, Dial, Direction, Handler, StreamId, Turn};
+use moorline::{Client, ClientTls, ConnectionError, Dial, Direction, Handler, StreamId, Turn};
+use moorline_core::EndpointConfig;
 use moorline_rooms::wire::{Down, MARK, Up};
 use moorline_web::{WebTransport, http::Request};
 use tokio::sync::mpsc;
@@ -27,6 +28,10 @@ impl Handler for Page {
         }
         data.len() - rest.len()
     }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
+        _ = self.0.send(error.to_string());
+    }
 }
 
 #[tokio::test]
@@ -45,4 +50,24 @@ async fn a_browser_shares_a_room_with_a_phone() {
     for frame in ["Hello", "Welcome", "Own", "ada: welcome", "Left "] {
         assert_eq!(soon(frames.recv()).await.unwrap(), frame);
     }
+}
+
+/// A closing gateway answers no probe, so a page that had to close first would only dial again.
+#[tokio::test]
+async fn a_graceful_close_with_a_code_does_not_wait_for_a_sessions_page() {
+    let (scene, mut patient, mut browser) = (Scene::new(), EndpointConfig::default(), EndpointConfig::default());
+    patient.transport.close_timeout = std::time::Duration::from_secs(86_400);
+    browser.transport.imitate_other_stack = true;
+    let builder = scene.builder().config(patient).layer(WebTransport::at(["/game"]).any_origin());
+    let listener = scene.rooms().beside(builder).listen(ANY_PORT).unwrap();
+    let tls = ClientTls::pinned(scene.certificate.clone()).alpn([moorline_web::ALPN]).build().unwrap();
+    let client = Client::builder(tls.clone()).config(browser).bind(ANY_PORT).unwrap();
+    let (sender, mut news) = mpsc::unbounded_channel();
+    let page = moorline_web::session(Request::get("https://localhost/game").body(()).unwrap(), Page(sender)).unwrap();
+    let _page = client.endpoint().dial(Dial::new(tls, listener.local_addr(), "localhost"), Box::new(page));
+    let accepted = soon(listener.accept()).await.unwrap();
+    assert_eq!(soon(news.recv()).await.unwrap(), "Hello");
+    drop(accepted.close(7, "go away"));
+    let closed = ConnectionError::PeerClosed { code: 7, reason: "go away".into() }.to_string();
+    while soon(news.recv()).await.expect("the page has heard another end") != closed {}
 }

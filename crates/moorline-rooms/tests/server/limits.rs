@@ -142,7 +142,7 @@ async fn a_phone_cannot_start_more_calls_by_resetting_its_requests() {
         until(|| scene.rules.count("request") == number as usize).await;
     }
     let ask = async || Frames::open(&phone, &[Up::Request { number: 4, body: b"!" }]).await.next().await;
-    assert_eq!(ask().await, Err(ReadError::Reset(wire::CODE_AGAIN)));
+    assert_eq!(ask().await, Err(ReadError::Reset(wire::CODE_LATER)));
     scene.rules.held.lock().unwrap().clear();
     assert_eq!(ask().await.unwrap(), "Answer ada!");
 }
@@ -272,7 +272,7 @@ async fn a_join_that_may_yet_be_denied_makes_no_other_room_full() {
     let mut held = Frames::open(&phone, &[first_join(SLOW, 2)]).await;
     until(|| scene.rules.count("join") == 2).await;
     let early = Frames::open(&phone, &[first_join(2, 3)]).await.next().await;
-    assert_eq!(early, Err(ReadError::Reset(wire::CODE_AGAIN)));
+    assert_eq!(early, Err(ReadError::Reset(wire::CODE_LATER)));
     scene.rules.admissions.lock().unwrap().remove(0).send(Err(moorline_rooms::Refusal::denied("no")));
     assert_eq!(held.next().await.unwrap(), "Denied no");
     Frames::joined(&phone, 2, 4).await;

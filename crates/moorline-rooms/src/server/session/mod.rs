@@ -8,9 +8,12 @@ mod saved;
 mod seated;
 mod settling;
 
+use super::alone::LOGIN_WITHIN;
 use super::reply::{Calls, Pending};
 use super::{Refusal, RequestId, Shared, Terms};
-use crate::wire::{self, Broken, CODE_AGAIN, CODE_BROKEN, Cause, DOWN_BODY_MAX, Down, Join, PLAYER_MAX, Up};
+use crate::wire::{
+    self, Broken, CODE_AGAIN, CODE_BROKEN, CODE_LATER, Cause, DOWN_BODY_MAX, Down, Join, PLAYER_MAX, Up,
+};
 use bytes::Bytes;
 use moorline::{SendError, StreamId, Turn};
 use rate::Rate;
@@ -206,7 +209,11 @@ impl Session {
                     // A stream that has failed is forgotten in `on_send_ended`.
                     _ = turn.post_bytes(stream, answer.into()).and_then(|()| turn.finish(stream));
                 }
-                Step::TryAgain => self.try_again(turn, stream),
+                Step::TryAgain => {
+                    self.streams[at].1 = Role::Done;
+                    turn.reset(stream, CODE_LATER);
+                    turn.stop(stream, CODE_LATER);
+                }
             }
         }
         *unread = &[];
@@ -225,11 +232,11 @@ impl Session {
             // No answer could leave, and the phone asks again elsewhere.
             (Role::Opening, _) if turn.is_closing() || turn.is_move_unanswered() => Step::Wait,
             (Role::Opening, frame) => self.ask(shared, turn, frame)?,
-            (Role::Login(pending), Up::Hello { instance, .. }) => match pending.poll(turn, stream) {
+            (Role::Login(pending), Up::Hello { instance, .. }) => match shared.queue.poll(pending, turn, stream) {
                 Some(answer) => self.on_login_reply(turn, instance, answer),
                 None => Step::Wait,
             },
-            (Role::Join { pending, replaces, .. }, Up::Join(join)) => match pending.poll(turn, stream) {
+            (Role::Join { pending, replaces, .. }, Up::Join(join)) => match shared.queue.poll(pending, turn, stream) {
                 Some(Ok(terms)) => self.seat(turn, stream, (&join, *replaces), Ok(terms)),
                 // An earlier JOIN may have a seat, which only the log can end.
                 Some(Err(Refusal::Denied(reason))) if !join.is_first || join.attempt != join.first_attempt() => {
@@ -251,16 +258,29 @@ impl Session {
     /// Puts a stream's first frame to the application.
     fn ask(
         &mut self,
-        Shared { hooks, limits, calls, .. }: &Shared,
+        Shared { hooks, limits, calls, queue, is_alone, .. }: &Shared,
         turn: &mut Turn<'_>,
         frame: Up<'_>,
     ) -> Result<Step, Broken> {
         let is_logging_in = self.roles().any(|role| matches!(role, Role::Login(_)));
         let (is_busy, calls) = (self.calls.count() >= limits.calls, [&self.calls, calls]);
+        let now = turn.now();
+        let is_queued = |role: &Role| match role {
+            Role::Login(Pending { asked_at, .. }) | Role::Join { pending: Pending { asked_at, .. }, .. } => {
+                queue.moves_towards(*asked_at, now)
+            }
+            _ => false,
+        };
         Ok(match (frame, &self.login) {
             (Up::Publish { .. } | Up::Ask | Up::Leave, _) => return Err(Broken("a stream has no first frame")),
             // A browser does not show its page a drain's notice.
             (Up::OtherVersion(wire::PROBE), _) if turn.draining().is_some() => Step::end(Cause::Left, ""),
+            (Up::OtherVersion(wire::PROBE), _) if self.roles().any(is_queued) => {
+                if *is_alone && is_logging_in {
+                    turn.set_timer(Some(now + LOGIN_WITHIN));
+                }
+                Step::end(Cause::Full, "")
+            }
             (Up::OtherVersion(_), _) => Step::end(Cause::Version, "this gateway speaks version 1"),
             (Up::Hello { .. }, login) if is_logging_in || !matches!(login, Login::Awaited) => {
                 return Err(Broken("a connection has one login"));
@@ -268,7 +288,7 @@ impl Session {
             (Up::Join(_) | Up::Request { .. }, Login::Awaited | Login::Denied) => Step::Wait,
             _ if is_busy => Step::TryAgain,
             (Up::Hello { token, .. }, _) => {
-                Step::Become(Role::Login(Pending::ask(calls, |reply| hooks.on_login(token, reply))))
+                Step::Become(Role::Login(Pending::ask(calls, now, |reply| hooks.on_login(token, reply))))
             }
             (Up::Join(join), Login::Passed { player, .. }) => {
                 let roles = self.streams.iter().map(|entry| &entry.1);
@@ -280,13 +300,13 @@ impl Session {
                     Step::TryAgain
                 } else {
                     self.joins.charge(turn.now(), limits.joins_per_second, 1);
-                    let pending = Pending::ask(calls, |reply| hooks.on_join(player, join.room, reply));
+                    let pending = Pending::ask(calls, now, |reply| hooks.on_join(player, join.room, reply));
                     Step::Become(Role::Join { pending, room: join.room, replaces: self.contested_seat(join.room) })
                 }
             }
             (Up::Request { number, body }, &Login::Passed { instance, ref player }) => {
                 let ask = |reply| hooks.on_request(player, RequestId { instance, number }, body, reply);
-                Step::Become(Role::Request(Pending::ask(calls, ask)))
+                Step::Become(Role::Request(Pending::ask(calls, now, ask)))
             }
         })
     }

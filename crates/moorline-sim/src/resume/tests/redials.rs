@@ -170,3 +170,25 @@ fn a_busy_gateways_phones_keep_their_connections_and_soon_stop_dialling() {
     let alarms: usize = (0..12).map(|stay| count(&scene, stay, |it| *it == Event::Away)).sum();
     assert!(backend.logins() == 12 && alarms <= 24, "{} logins, {alarms} alarms", backend.logins());
 }
+
+#[test]
+fn a_room_that_is_told_to_try_again_costs_no_connection() {
+    let (mut scene, backend) = Backend::scene(1, 0);
+    scene.join(0, BUSY, Start::Now);
+    scene.run_for(30 * SECOND).unwrap();
+    assert_eq!(backend.logins(), 1);
+}
+
+#[test]
+fn logins_that_queue_for_half_a_minute_are_each_asked_for_once() {
+    let (mut scene, backend) = Backend::scene(60, 500 * MS);
+    scene.run_for(30 * SECOND).unwrap();
+    assert_eq!(((0..60).filter(|&stay| has_entered(&scene, stay)).count(), backend.logins()), (60, 60));
+}
+
+#[test]
+fn a_login_that_hangs_is_asked_for_again() {
+    let (mut scene, backend) = Backend::scene(1, 1000 * SECOND);
+    scene.run_for(5 * SECOND).unwrap();
+    assert_eq!(backend.logins(), 2);
+}
