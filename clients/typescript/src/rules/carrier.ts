@@ -10,6 +10,8 @@ import { Broken, CODE_BROKEN, CODE_LATER, type Down, gatewayFrames, opening, PRO
 /** So that requests leave streams for the rooms and for the application. */
 const REQUESTS_UNDER_WAY_MAX = 32;
 const STALL_DOUBLINGS_MAX = 4;
+/** A lone gateway's log ends with it, so a page learns its messages' fates before it leaves one that drains. */
+const DRAIN_PATIENCE = 1000;
 
 interface Slot {
   stream: Stream | undefined;
@@ -31,6 +33,8 @@ export class Carrier {
   readonly #requests = new Map<Pending, Slot>();
   #probe: Stream | undefined;
   #wasSilent = false;
+  /** When it leaves at the latest, once the gateway has said that it drains. */
+  #leavesAt = Infinity;
   /** When a room was first answered, or nothing was owed. */
   #servedAt = Infinity;
 
@@ -76,6 +80,7 @@ export class Carrier {
 
   /** Opens, sends and ends whatever is due, and returns when it is next needed. */
   poll(now: number): number {
+    if (this.#leavesAt < Infinity) return this.#pollDrain(now);
     if (this.pulse.poll(now)) this.#sendProbe(now);
     if (this.#wasSilent !== this.pulse.isSilent) {
       this.#wasSilent = this.pulse.isSilent;
@@ -87,6 +92,21 @@ export class Carrier {
     return Math.min(next, this.#leaveIfStalled(now), this.pulse.deadline);
   }
 
+  /** It opens no stream, and writes only as far as an ASK. */
+  #pollDrain(now: number): number {
+    let awaitsFates = false;
+    for (const [member, { stream }] of this.#rooms) {
+      if (member.read()) stream?.resume();
+      member.hurry();
+      const bytes = stream?.sending === "ready" && member.sentAwait === "ask" && member.output(now);
+      if (bytes) stream.write(bytes);
+      awaitsFates ||= stream !== undefined && member.sentAwait !== undefined;
+    }
+    if (awaitsFates && now < this.#leavesAt) return this.#leavesAt;
+    this.machine.drop("the gateway is draining");
+    return Infinity;
+  }
+
   #sendProbe(now: number): void {
     this.#probe?.abandon();
     this.#probe = this.#exchange(
@@ -96,7 +116,7 @@ export class Carrier {
         const { cause } = endOf(frame);
         if (cause === "full") this.#patience.restart(this.machine.host.now());
         // A drain waits for the page's own close, and at its deadline Chromium can crash a page that is opening a stream.
-        if (cause === "left") this.machine.drop("the gateway is draining");
+        if (cause === "left") this.#leavesAt = Math.min(this.#leavesAt, this.machine.host.now() + DRAIN_PATIENCE);
       },
       (code) => {
         if (code === CODE_LATER) this.pulse.onProbeUnsent();

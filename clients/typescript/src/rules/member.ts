@@ -106,6 +106,12 @@ export class Member {
     return first;
   }
 
+  /** What is left of the messages that were written: an ASK, their fates, or nothing. */
+  get sentAwait(): "ask" | "fates" | undefined {
+    if (this.#outbox.sent === 0) return undefined;
+    return this.#outbox.unasked ? "ask" : "fates";
+  }
+
   /** The bytes of messages that were written and have no fate. */
   get undecidedBytes(): number {
     let sum = 0;

@@ -93,6 +93,23 @@ test("a busy session probes too, and leaves a gateway that drains", async () => 
   assert.deepEqual([link.isClosed, world.link.url], [true, "https://b/"]);
 });
 
+test("a page learns its messages' fates before it leaves a gateway that drains, but waits only a second", async () => {
+  for (const answers of [true, false]) {
+    const { world, room, link, stream } = await World.entered();
+    link.answersProbes = false;
+    room.publish("a");
+    await world.pass(500);
+    link.last("otherVersion").send({ kind: "end", cause: "left", reason: "" });
+    await settle();
+    room.publish("b");
+    await world.pass(100);
+    assert.deepEqual([stream.take(), link.isClosed], [["publish a", "ask"], false]);
+    if (answers) stream.send({ kind: "own" });
+    await world.pass(answers ? 0 : 900);
+    assert.deepEqual([stream.take(), link.isClosed], [[], true]);
+  }
+});
+
 test("a suspend is no silence", async () => {
   const { world, room, link } = await World.entered();
   link.answersProbes = false;
