@@ -214,8 +214,8 @@ impl Arguments {
 
     fn explain_end(&self, end: End, has_entered: bool) -> Option<anyhow::Error> {
         let cause = match end {
-            End::Left => return None,
-            End::Closed => "stopped before the room had answered, so messages may have been missed".into(),
+            End::Left if has_entered => return None,
+            End::Left | End::Closed => "stopped before the room had answered, so messages may have been missed".into(),
             End::Disconnected(error) => self.explain(&error),
             end => end.to_string(),
         };

@@ -127,6 +127,18 @@ fn a_player_that_is_stopped_before_the_room_has_answered_its_leave_fails() {
 }
 
 #[test]
+fn a_player_that_is_stopped_before_it_has_entered_fails() {
+    let (site, hole) = (Site::new(), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let words = format!("room 7 --player Ada --ca cert.pem --history --server {}", hole.local_addr().unwrap());
+    let ada = site.command(&words).spawn().unwrap();
+    hole.set_read_timeout(Some(PATIENCE)).unwrap();
+    // By the dial's later packets it listens for signals.
+    (0..4).for_each(|_| _ = hole.recv(&mut [0; 2000]).unwrap());
+    kill_process(Pid::from_child(&ada), Signal::TERM).unwrap();
+    assert!(!patience::output_of(ada, "the player").status.success());
+}
+
+#[test]
 fn lines_that_a_signal_overtakes_are_heard_or_fail_the_command() {
     let site = Site::new();
     let gateway = site.gateway("");
