@@ -185,8 +185,8 @@ export class Carrier {
         if (member.ended.cause === "broken") slot.stream?.abandon();
         else slot.stream?.release();
         this.#rooms.delete(member);
-      } else if (!taken.has(member.room)) {
-        // A later member's join would fence this one, and so hide the fates of its messages.
+      } else if (!taken.has(member.room) && (slot.stream || taken.size < this.machine.config.roomsMax)) {
+        // A later member's join would fence this one, and so hide the fates of its messages, or pass the limit.
         taken.add(member.room);
         deadline = Math.min(deadline, this.#pollRoom(now, member, slot));
       }

@@ -9,7 +9,7 @@ import { CODE_AGAIN, DRAIN_REASON, MESSAGE_MAX } from "./wire.js";
 
 /** A session's limits and waits. Times are in milliseconds. */
 export interface SessionConfig {
-  /** A further room ends at once, as `full`. 64. */
+  /** A further room ends at once, as `full`. If rooms are being left, up to as many again wait for those. 64. */
   roomsMax: number;
   /** A further request fails with a `FullError`. 256. */
   requestsMax: number;
@@ -94,11 +94,12 @@ export class Machine {
   add(member: Member): void {
     this.#forgetEnded();
     const { refusal, config } = this;
+    const staying = [...this.members].filter((other) => !other.isLeaving);
     if (refusal) {
       member.end(refusal);
-    } else if ([...this.members].some((other) => other.room === member.room && !other.isLeaving)) {
+    } else if (staying.some((other) => other.room === member.room)) {
       member.end({ cause: "already-joined", reason: "" });
-    } else if (this.members.size >= config.roomsMax) {
+    } else if (staying.length >= config.roomsMax || this.members.size >= 2 * config.roomsMax) {
       member.end({ cause: "full", reason: `a session has at most ${config.roomsMax} rooms` });
     } else {
       this.members.add(member);

@@ -127,7 +127,7 @@ test("requests are bounded, 32 are on their way, and an abort ends the repeats",
 });
 
 test("a room is joined once, and a new join waits for the old one's end", async () => {
-  const { session, room, link, stream } = await World.entered({}, { roomsMax: 2 });
+  const { session, room, link, stream } = await World.entered({}, { roomsMax: 1 });
   assert.deepEqual(events(session.join(7)), ["ended already-joined"]);
   room.leave();
   session.join(7);
@@ -160,4 +160,15 @@ test("bad arguments are refused at the call", async () => {
   await assert.rejects(session.request(new Uint8Array(MESSAGE_MAX + 1)), TooLongError);
   for (const urls of [[], "wss://a/", "https://a/#b", "a"]) assert.throws(() => new World({ urls }), TypeError);
   assert.deepEqual(events(room), []);
+});
+
+test("a join at the limit waits for a room that is being left", async () => {
+  const { session, room, link, stream } = await World.entered({}, { roomsMax: 1 });
+  room.leave();
+  const next = session.join(8);
+  await settle();
+  assert.deepEqual([next.end, link.all("join").length], [undefined, 1]);
+  stream.send({ kind: "end", cause: "left", reason: "" });
+  await settle();
+  assert.match(link.last("join").first, /room=8/);
 });

@@ -23,7 +23,7 @@ pub struct SessionConfig {
     /// How long [`Session::close`] waits for fates and answers. 10 s.
     pub close_timeout: Duration,
     /// Rooms at once. One more ends at once, as [`End::Full`](crate::End::Full). Each takes one of the streams that the gateway
-    /// allows, which are 128 by default. 64.
+    /// allows, which are 128 by default. A join past it waits instead if other rooms are being left, for up to as many again. 64.
     pub rooms_max: usize,
     /// [`Request`](super::Request)s that have not been dropped. Up to 32 are on their way at once, and the rest wait. 256.
     pub requests_max: usize,

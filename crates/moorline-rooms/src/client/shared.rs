@@ -155,7 +155,9 @@ impl Shared {
             state.forget_ended_rooms();
             let stays_in_room = |other: &Arc<Slot>| other.read(|it| it.room() == room && !it.is_leaving());
             let refusal = state.refusal().or(state.rooms.iter().any(stays_in_room).then_some(End::AlreadyJoined));
-            let is_full = state.rooms.len() >= rooms_max;
+            // It waits for the rooms that are being left, of which there may be as many again.
+            let staying = state.rooms.iter().filter(|other| !other.read(Member::is_leaving)).count();
+            let is_full = staying >= rooms_max || state.rooms.len() >= rooms_max.saturating_mul(2);
             let refusal = refusal.or(is_full.then(|| End::Full(format!("a session has at most {rooms_max} rooms"))));
             state.rooms.extend(refusal.is_none().then(|| slot.clone()));
             refusal

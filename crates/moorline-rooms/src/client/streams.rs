@@ -192,8 +192,9 @@ impl Streams {
                 continue;
             }
             at += 1;
-            // Its join would fence a member that is still leaving, and so hide the fates of that one's messages.
-            if wants_stream && earlier.iter().any(|other| other.slot.read(Member::room) == number) {
+            // It waits for a member that is still leaving, if its join would pass the limit or fence that one.
+            let is_same = |other: &RoomStream| other.slot.read(Member::room) == number;
+            if wants_stream && (earlier.len() >= self.shared.config.rooms_max || earlier.iter().any(is_same)) {
                 continue;
             }
             if wants_stream && now < room.backoff.next_try {

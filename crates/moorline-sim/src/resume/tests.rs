@@ -502,3 +502,31 @@ fn a_brief_message_is_not_heard_after_a_tunnel_although_a_longer_lived_one_follo
     assert_eq!(count(&scene, 1, |it| matches!(it, Event::Message { .. })), 1);
     finish(scene);
 }
+
+#[test]
+fn a_session_can_leave_all_of_its_rooms_and_join_as_many_at_once() {
+    let mut scene = rooms_of(1, 1, 1, 0, &SessionConfig::default());
+    (1..64).for_each(|room| _ = scene.join(0, room, Start::Now));
+    scene.run_for(SECOND).unwrap();
+    (0..64).for_each(|stay| scene.leave(stay));
+    (64..128).for_each(|room| _ = scene.join(0, room, Start::Now));
+    scene.run_for(3 * SECOND).unwrap();
+    assert!((64..128).all(|stay| count(&scene, stay, |it| matches!(it, Event::Entered { .. })) == 1));
+}
+
+/// A known issue: no JOIN says how long ago its application asked for it.
+#[test]
+#[should_panic(expected = "the newer session was replaced")]
+fn a_closed_session_that_still_has_a_message_does_not_replace_its_successor() {
+    let mut scene = rooms_of(0, 0, 1, 0, &SessionConfig::default());
+    let old = scene.add_phone("Ada", 0, SessionConfig::default());
+    scene.run_for(SECOND).unwrap();
+    enter_tunnel(&scene, old, 2 * SECOND);
+    let stay = scene.join(old, 0, Start::Now);
+    say(&scene, stay);
+    scene.close(old);
+    let new = scene.add_phone("Ada", 0, SessionConfig::default());
+    let stay = scene.join(new, 0, Start::Now);
+    scene.run_for(8 * SECOND).unwrap();
+    assert_eq!(count(&scene, stay, |it| *it == Event::Ended(End::Replaced)), 0, "the newer session was replaced");
+}
