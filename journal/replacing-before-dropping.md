@@ -68,3 +68,4 @@ It cannot help among four, where only one gateway lacks those shards. There the 
 - The first form dropped ended copies at once in every case, so a log with one living copy confirmed alone. A scripted test caught it.
 - When five of six left, rows of three leavers looked whole, so the one that stayed got them only after the drain. A model that was mending the votes noticed it.
 - We kept a gateway with dead links as the second copy when the rest were leaving. That stopped every room, so a leaver now stands in for it.
+- Two seeds in which stalls in turn had added up to over 3 s now pass. That was only timing: a sweep found seed 202, which is expected to fail in their place.

@@ -101,3 +101,10 @@ fn seeds_that_once_failed() {
 fn known_issue_saturated_links_make_long_waits() {
     play("overload", 1118).unwrap();
 }
+
+/// Stalls that follow each other along one command's way add up, as none of them lasts long enough for a bench.
+#[test]
+#[should_panic(expected = "stalls made others wait")]
+fn known_issue_stalls_in_turn_add_up() {
+    play("stalls", 202).unwrap();
+}
