@@ -8,6 +8,6 @@
 
 **Fix.** It applies only to a configuration that is not joint.
 
-**Test.** `a_sound_log_is_kept_through_crashes_in_a_change_of_voters`. Its first form swept the crash's time and missed the window, so it passed without the fix. It now puts the later roster on the disk itself.
+**Test.** `a_sound_log_is_kept_through_crashes_in_a_change_of_voters`. Its first form swept the crash's time and missed the window, so it passed without the fix. It now puts the later roster on the disk itself, and fails without the fix.
 
 **Cost.** None.
