@@ -36,6 +36,20 @@ The length falls only by the share by which the budget is passed.
 
 A follower cannot tell a paused leader from an idle one. But gateways probe each shard in which they have seats every 2 s, so 4.5 s with no entry is a stall for every room that has players.
 
+## At Harbor's size
+
+Three gateways of 4 workers had 50,000 sessions each, on one 32-core machine, and one was killed after 65 s. Each build ran three times. The later one also has the round's other early fixes.
+
+| | 0.3.0 | With this |
+|---|---|---|
+| Gaps | 485, 94, 311 | 0, 0, 0 |
+| A quiet room's oldest replay | 10 to 22 s | All that was said, which was 63 s before the kill and 77 s after it |
+| Held before the kill | 281 MiB | 415 to 418 MiB, and at most 447 |
+| The largest process | 868 to 874 MiB | 1,088 to 1,102 MiB |
+| p99 of the whole run | 307, 110, 123 ms | 299, 106, 112 ms |
+
+The full two minutes were tried only at a 64th of that size, in virtual time.
+
 ## The cost
 
 - The logs may take 384 MiB of the default budget, where they took 256. A recruit copies that much more.

@@ -10,4 +10,4 @@
 
 **Test.** `the_next_match_hears_nothing_of_the_last_and_an_empty_room_keeps_no_post` in the ledger's `tests/seats.rs`, which failed before.
 
-**Cost.** The last player to leave a room gets a gap if it joins again from its stored position.
+**Cost.** A position from before the room emptied gives a gap, but for [that of the last player to leave](seating-6-false-gap-for-a-lone-player.md).

@@ -31,7 +31,7 @@ The argument also covers a verdict that is forgotten after its day. Bounded memo
 |---|---|---|
 | 3 | End every resume from another epoch. | Built as [a patch](chronicle-5-end-every-resume.patch). In the ledger's tests the kicked player then stays out. But so does every other: a forgotten room and both devices of reports-3 end as closed. Each restart of a lone gateway, and each sleep of 10 minutes in a quiet room, would end the rooms of programs that rely on the resume. It was not kept. |
 | 1 | Return `Ok` only once the phone has acknowledged. | Not built. `kick` would wait for as long as an app sleeps, and `close` for the slowest of its players. Programs that await them would hang with no error. |
-| No stable storage | Write each verdict that is not acknowledged within a round trip to a disk, before `Ok`. | Not built. A lone server of the library has no directory, so this needs a new setting. **A cluster has its Raft group, so the proof does not cover it.** There it needs a new kind of stored entry that 0.3.0 can still open, a way to give those entries to each new log, and a bound on them. |
+| No stable storage | Write each verdict that is not acknowledged within a round trip to a disk, before `Ok`. | Not built. A lone server of the library has no directory, so this needs a new setting. **The proof does not cover a lone gateway that has a state directory, nor a cluster, which has its Raft group.** Both have this fix left to try. Either needs a new kind of stored entry that 0.3.0 can still open, a way to give those entries to each new log, and a bound on them. |
 
 The application has stable storage, and `admit` is asked at each resume. A ban or a finished match that it stores before the call keeps the player out in every case.
 

@@ -1,8 +1,8 @@
 //! How seats end, and for how long a room remembers that.
 
 use super::rules::Context;
-use super::seats::{CLOSE_MARK, Claim, Seat, State};
-use super::{End, GROUP_SEAT_TIME, Ledger, PLAYER_SEAT_TIME, VERDICT_TIME};
+use super::seats::{CLOSE_MARK, Claim, Seat, Seats, State};
+use super::{End, GROUP_SEAT_TIME, Ledger, PLAYER_SEAT_TIME, Start, VERDICT_TIME};
 use crate::{Fraction, Millis};
 
 /// However short memory is, a phone that has lost its END can resume for so long.
@@ -44,16 +44,35 @@ impl Ledger {
         self.seats.get_mut(at).claim = Claim::Kicked(self.last_seat);
     }
 
-    /// Its mark ends the resumes of seats that were lost or forgotten.
+    /// Its mark ends the resumes of seats that were lost or forgotten. Nobody acknowledges that, so it is kept for long only
+    /// where there is a sign of such seats.
     pub(super) fn close(&mut self, cx: &mut Context<'_>) {
+        let has_sleepers = std::mem::take(&mut self.has_lost_seats) || self.seats.all().is_empty();
         self.dismiss(0..self.seats.all().len(), End::Closed, cx);
         let at = self.seats.of_member(CLOSE_MARK).unwrap_or_else(|| self.seats.add(Seat::vacant(CLOSE_MARK)));
-        let (index, until) = (self.history.head(), self.seat_deadline(cx.now));
+        let (index, least) = (self.history.head(), self.seat_deadline(cx.now));
+        let until = if has_sleepers && !self.is_group { cx.now + VERDICT_TIME } else { least };
+        let until = until.max(self.seats.all()[at].state.until().unwrap_or(0));
         self.seats.set_state(at, State::Ended { end: End::Closed, index, until });
+        if until > least {
+            // The mark will outlast later seats, whose resumes it must not end.
+            self.skip_index(cx);
+        }
+    }
+
+    /// Whether a close has come after that place, in this log or in one before it.
+    pub(super) fn was_closed_since(&self, start: Start) -> bool {
+        match (self.seats.of_member(CLOSE_MARK).map(|at| self.seats.all()[at].state), start) {
+            (Some(State::Ended { index, .. }), Start::After(since)) => since.log != self.log || since.index <= index,
+            _ => false,
+        }
     }
 
     pub(super) fn note_told(&mut self, at: usize, now: Millis) {
-        if let State::Ended { end, index, until } = self.seats.all()[at].state {
+        // A kick must also wait for the player's earlier device. A close has its mark for that.
+        if let State::Ended { end, index, until } = self.seats.all()[at].state
+            && !(end == End::Kicked && self.has_lost_seats)
+        {
             self.seats.set_state(at, State::Ended { end, index, until: until.min(self.seat_deadline(now)) });
         }
     }
@@ -66,7 +85,10 @@ impl Ledger {
                 self.announce(at, false, cx);
             }
         }
+        let absent = |seats: &Seats| seats.vacant() - seats.ended();
+        let absent_before = absent(&self.seats);
         self.seats.forget(|seat| is_spent(seat, share, cx.now));
+        self.has_lost_seats |= !self.is_group && absent(&self.seats) < absent_before;
     }
 
     pub(super) fn has_spent_seats(&self, share: Fraction, now: Millis) -> bool {
@@ -80,7 +102,10 @@ fn is_spent(seat: &Seat, share: Fraction, now: Millis) -> bool {
     let (until, time, kept) = match seat.state {
         State::Attached(..) | State::InGrace { .. } => return false,
         State::Absent { until } => (until, PLAYER_SEAT_TIME, share.of(PLAYER_SEAT_TIME)),
-        State::Ended { until, .. } if until > now + PLAYER_SEAT_TIME => (until, VERDICT_TIME, share.of(VERDICT_TIME)),
+        State::Ended { until, .. } if until > now + PLAYER_SEAT_TIME => {
+            // Or old verdicts, which last 144 times as long, would leave absent players hardly any time.
+            (until, VERDICT_TIME, share.of(PLAYER_SEAT_TIME.max(share.of(share.of(VERDICT_TIME)))))
+        }
         State::Ended { until, .. } => (until, PLAYER_SEAT_TIME, share.of(share.of(PLAYER_SEAT_TIME))),
     };
     until <= now + time - kept.max(SEAT_TIME_MIN)

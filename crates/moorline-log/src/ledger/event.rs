@@ -34,7 +34,7 @@ pub enum Entry<'a> {
     Stale,
     /// That member has become present.
     Joined(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// That member is no longer present. With no name, a device has replaced another, and nobody is to be told.
+    /// That member is no longer present. With no name, it only takes a position.
     Left(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 

@@ -2,10 +2,9 @@
 //!
 //! A join fences the seat's earlier turn, counts its messages and reads the history, all at one position.
 
-use super::history::{Kind, Record};
 use super::rules::Context;
-use super::seats::{CLOSE_MARK, Claim, Seat, State};
-use super::{End, Entry, Event, Join, Ledger, PRESENT_LEN_MAX, Start, Turn};
+use super::seats::{Claim, Seat, State};
+use super::{End, Join, Ledger, PRESENT_LEN_MAX, Start, Turn};
 use crate::Source;
 
 /// What a join gets.
@@ -14,6 +13,11 @@ enum Grant {
     /// The seat that its call of `join` has had before, whether that has ended or not.
     Same,
     New,
+}
+
+/// See [`Join::attempt`].
+fn call_of(attempt: u64) -> u64 {
+    attempt >> 32
 }
 
 impl Ledger {
@@ -46,7 +50,6 @@ impl Ledger {
             self.holds.note_join(join.instance, source, cx.now);
         }
         let at = found.unwrap_or_else(|| self.seats.add(Seat::vacant(join.member)));
-        self.seats.get_mut(at).attempt = join.attempt;
         let mut end = self.seats.all()[at].state.end().filter(|_| grant == Grant::Same);
         match grant {
             Grant::New => self.seat_anew(at, source, join, cx),
@@ -63,6 +66,7 @@ impl Ledger {
                 }
             }
         }
+        self.seats.get_mut(at).attempt = join.attempt;
         match end {
             // It has sent no message, and is not to hear any.
             Some(end) if is_denied && join.is_first => cx.end((source, join.turn), end),
@@ -72,19 +76,22 @@ impl Ledger {
 
     fn judge(&self, held: Option<&Seat>, join: &Join<'_>) -> Result<Grant, End> {
         let Some(seat) = held else {
-            // A seat from after the close would have outlasted its mark.
-            let was_closed = !join.is_first && self.seats.of_member(CLOSE_MARK).is_some();
-            return if was_closed { Err(End::Closed) } else { Ok(Grant::New) };
+            return if !join.is_first && self.was_closed_since(join.start) { Err(End::Closed) } else { Ok(Grant::New) };
         };
         let (is_own, end) = (seat.instance == join.instance, seat.state.end());
-        let is_same_call = match join.attempt >> 32 {
+        let is_same_call = match call_of(join.attempt) {
             // An unused seat is more likely that of a lost welcome than one which its member has given up in silence.
             0 => !join.is_first || end.is_none() && seat.count == 0,
-            call => call == seat.attempt >> 32,
+            call => call == call_of(seat.attempt),
         };
         match end {
             _ if is_own && join.attempt <= seat.attempt => Err(End::Fenced),
             _ if is_own && is_same_call => Ok(Grant::Same),
+            _ if call_of(join.attempt) != 0
+                && seat.claim == (Claim::Replaced { instance: join.instance, call: call_of(join.attempt) }) =>
+            {
+                Err(End::Replaced)
+            }
             _ if join.is_first => {
                 let is_contested = end.map_or(!is_own, |end| end == End::Kicked) && seat.contest() != join.replaces;
                 if is_contested { Err(End::Contested(seat.contest())) } else { Ok(Grant::New) }
@@ -104,25 +111,38 @@ impl Ledger {
 
     fn seat_anew(&mut self, at: usize, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {
         if !self.has_members() {
-            self.past_since = self.history.head();
+            self.past_since = self.past_since.max(self.reopens_at(&self.seats.all()[at], join));
         }
         let seat = &self.seats.all()[at];
         let replaces = seat.state.end().is_none() && seat.instance != join.instance;
+        let replaced = Claim::Replaced { instance: seat.instance, call: call_of(seat.attempt) };
         self.fence(at, (source, join.turn), if replaces { End::Replaced } else { End::Fenced }, cx);
         if replaces {
             // The replaced device never hears this, so its position is the earlier one, which outlasts the log.
-            let index = self.history.push(cx.now, Record::new(Kind::Left, &[]), cx.history_len_max);
-            cx.tell(self.seats.readers(), &Event::Entry { index, author: None, entry: Entry::Left(&[]) });
+            self.skip_index(cx);
         }
         self.attach(at, source, join, cx);
         self.last_seat += 1;
+        self.has_lost_seats |= !join.is_first || replaces;
         let seat = self.seats.get_mut(at);
         (seat.instance, seat.number, seat.since) = (join.instance, self.last_seat, self.history.head());
         (seat.count, seat.last_refused, seat.monologue) = Default::default();
         seat.claim = match join.start {
             Start::After(position) if !join.is_first => Claim::Resumed(position),
+            _ if replaces => replaced,
             _ => Claim::Joined,
         };
+    }
+
+    /// Where the past begins of a room whose seats have all ended. The last to leave may go on from where it left.
+    fn reopens_at(&self, seat: &Seat, join: &Join<'_>) -> u64 {
+        let ended_at = |seat: &Seat| match seat.state {
+            State::Ended { index, .. } if seat.number != 0 => Some(index),
+            _ => None,
+        };
+        let goes_on = seat.state.end() == Some(End::Left) && matches!(join.start, Start::After(_));
+        let is_last = |&index: &u64| goes_on && self.seats.all().iter().all(|it| ended_at(it) <= Some(index));
+        ended_at(seat).filter(is_last).unwrap_or(self.history.head())
     }
 
     /// Ends the seat's turn, if it has one. `next` is not told, since that number goes on.

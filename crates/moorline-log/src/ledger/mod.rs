@@ -65,6 +65,8 @@ pub struct Ledger {
     present: Present,
     /// Entries up to this index belong to members who had all ended before the next came, so no new seat hears them.
     past_since: u64,
+    /// Since its last close it has forgotten or replaced a seat that had not ended, or had a resume from one.
+    has_lost_seats: bool,
     history: History,
     lags: Lags,
     holds: Holds,
@@ -85,6 +87,7 @@ impl Room for Ledger {
             seats: Seats::default(),
             present: Present::default(),
             past_since: 0,
+            has_lost_seats: false,
             history: History::default(),
             lags: Lags::default(),
             holds: Holds::default(),

@@ -10,6 +10,8 @@ use crate::{Kept, Millis, Sweep};
 const RECENT: Millis = 5000;
 /// A gateway that is in doubt is pinged five times in this time.
 const SILENT: Millis = 500;
+/// The phone of a kept seat has woken or timed out by then, unless it does not mean to join again.
+const KEPT_AWAY_MAX: Millis = 60_000;
 
 /// What a room keeps however short memory is: all of its last moment, and a little for longer.
 struct Spared {
@@ -82,6 +84,7 @@ impl Ledger {
             return None;
         }
         let note = |seat: &mut Seat| {
+            seat.is_kept &= seat.away_since.is_none_or(|since| now < since + KEPT_AWAY_MAX);
             let since = match seat.state {
                 State::Attached(source, _) if seat.is_kept || is_silent(source) => Some(now),
                 State::InGrace { until } => Some(until.saturating_sub(seat.grace_ms.into())),

@@ -112,6 +112,12 @@ impl Ledger {
         }
     }
 
+    /// An entry that means nothing, so that positions from before it can be told from later ones.
+    pub(super) fn skip_index(&mut self, cx: &mut Context<'_>) {
+        let index = self.history.push(cx.now, Record::new(Kind::Left, &[]), cx.history_len_max);
+        cx.tell(self.seats.readers(), &Event::Entry { index, author: None, entry: Entry::Left(&[]) });
+    }
+
     pub(super) fn detach(&mut self, at: usize, cx: &Context<'_>) {
         let until = cx.now + Millis::from(self.seats.all()[at].grace_ms);
         self.seats.set_state(at, State::InGrace { until });

@@ -57,6 +57,8 @@ pub(super) enum Claim {
     Resumed(Position),
     /// Its member was kicked. Only a join that names this number was admitted after that.
     Kicked(u64),
+    /// As `Joined`, in place of that call of `join`, whose welcome may have been lost.
+    Replaced { instance: u64, call: u64 },
 }
 
 /// Its fields and their order are part of the saved form.
@@ -84,7 +86,7 @@ pub(super) struct Seat {
     /// Since when it has been present and unable to ask, as far as this copy knows.
     #[serde(skip)]
     pub away_since: Option<Millis>,
-    /// A `Keep` gave it its turn, which hears nothing.
+    /// A `Keep` has lately given it its turn, which hears nothing.
     #[serde(skip)]
     pub is_kept: bool,
     #[serde(skip)]

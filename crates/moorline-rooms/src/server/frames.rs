@@ -2,7 +2,7 @@
 
 use crate::wire::{self, Cause, DOWN_BODY_MAX, Down, Players, Position};
 use moorline_core::rooms::{Format, Listener, Loss};
-use moorline_log::ledger::{self, End, Entry, Replayed, Start, Welcome};
+use moorline_log::ledger::{self, End, Entry, Start, Welcome};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Release};
@@ -69,12 +69,12 @@ pub(super) fn put_welcome(welcome: &Welcome<'_>, out: &mut Vec<u8>) {
     welcome.replay.for_each(|replayed| put_entry(&replayed.entry, replayed.is_own, out));
 }
 
-/// A player that has been denied learns the fates of its messages, and nothing of the others.
+/// A player that has been denied hears only up to its last message, as its earlier stream would have. No entry before that may
+/// be left out, since it may be let in again and go on from its position.
 fn put_fates(welcome: &Welcome<'_>, out: &mut Vec<u8>) {
     put_head(welcome, &[] as &[&[u8]], out);
-    for Replayed { entry, is_own, .. } in welcome.replay {
-        if is_own { put_entry(&entry, true, out) } else { Down::Nothing.put(out) }
-    }
+    let last_own = welcome.replay.filter(|it| it.is_own).last().map_or(0, |it| it.index);
+    welcome.replay.take_while(|it| it.index <= last_own).for_each(|it| put_entry(&it.entry, it.is_own, out));
 }
 
 fn put_head(welcome: &Welcome<'_>, present: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {

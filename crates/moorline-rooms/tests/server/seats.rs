@@ -67,7 +67,7 @@ async fn a_join_that_was_admitted_before_a_kick_is_put_to_the_application_again(
 }
 
 #[tokio::test]
-async fn a_denied_resume_learns_its_fates_hears_nobody_else_and_leaves_the_room() {
+async fn a_denied_resume_learns_its_fates_skips_nothing_and_hears_nothing_after_them() {
     let (door, scene, server) = Door::started();
     let referee = entered(RoomControl::new(server.endpoint(), 1).join()).await;
     let phone = scene.stock_phone(server.local_addr(), "ada").await;
@@ -75,13 +75,15 @@ async fn a_denied_resume_learns_its_fates_hears_nobody_else_and_leaves_the_room(
     expect_frames(&mut first, &["Welcome"]).await;
     expect(&referee, &["+ada"]).await;
     let at = referee.position();
+    referee.publish("before").unwrap();
+    expect(&referee, &["Confirmed before"]).await;
     first.put(&[publish(b"mine")]).await;
     expect(&referee, &["ada: mine"]).await;
     referee.publish("secret").unwrap();
     expect(&referee, &["Confirmed secret"]).await;
 
     let mut resume = door.ask(&phone, 1, at, Err(Refusal::denied("banned"))).await;
-    expect_frames(&mut resume, &["Welcome", "Own", "Nothing", "Denied banned", "FIN"]).await;
+    expect_frames(&mut resume, &["Welcome", ": before", "Own", "Denied banned", "FIN"]).await;
     expect(&referee, &["-ada"]).await;
 }
 
@@ -97,6 +99,17 @@ async fn a_player_whose_first_welcome_was_lost_hears_the_deal_and_the_close() {
     soon(control.close()).await.unwrap();
     let mut repeat = door.ask(&phone, 1, None, Ok(Terms::default())).await;
     expect_frames(&mut repeat, &["Welcome", ": deal", "Kicked the room was closed", "FIN"]).await;
+}
+
+#[tokio::test]
+async fn the_contest_of_a_cancelled_join_does_not_pass_for_the_next() {
+    let (scene, server) = Scene::started();
+    let _tablet = scene.member(server.local_addr(), "ada", 1).await;
+    let phone = scene.stock_phone(server.local_addr(), "ada").await;
+    for (membership, tries, answer) in [(1, 0, "FIN"), (2, 0, "FIN"), (2, 1, "Welcome")] {
+        let mut stream = Frames::open(&phone, &[first_join(1, (membership << wire::TRY_BITS) + tries)]).await;
+        expect_frames(&mut stream, &[answer]).await;
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -94,6 +94,36 @@ fn the_next_match_hears_nothing_of_the_last_and_an_empty_room_keeps_no_post() {
 }
 
 #[test]
+fn the_last_player_to_leave_has_missed_nothing_when_it_joins_from_its_position() {
+    let mut bench = Bench::pair();
+    bench.run(B, Command::Leave(2));
+    bench.run(A, Command::Leave(1));
+    let again = Join { is_first: true, ..bench.again(3, "ada", 3) };
+    assert_eq!(bench.ask(A, Command::Join(again)), "welcome 3: seat 3 count 0 at 3 @ada [-ada] [+ada]");
+}
+
+#[test]
+fn a_repeated_first_join_does_not_take_its_seat_back_from_the_next_device() {
+    let mut bench = Bench::lost_welcome();
+    bench.run(B, Command::Join(Join { instance: 2, replaces: 2, ..call(3, 1, 0) }));
+    bench.ledger = Ledger::restore(&bench.saved()).unwrap();
+    assert_eq!(bench.ask(A, Command::Join(call(4, 1, 1))), "Ended(4, Replaced)");
+    assert_eq!(bench.ask(A, Command::Join(call(5, 2, 0))), "Ended(5, Contested(3))");
+}
+
+#[test]
+fn a_verdict_that_the_next_device_has_heard_still_waits_for_the_replaced_one() {
+    for order in [Command::Close, Command::Kick(b"ada")] {
+        let mut bench = Bench::pair();
+        bench.run(B, Command::Join(Join { instance: 2, replaces: 1, ..first(3, "ada") }));
+        bench.run(B, order);
+        bench.run(B, Command::Told(Stay { instance: 2, attempt: 3, ..ADA }));
+        bench.pass(2 * PLAYER_SEAT_TIME, None);
+        assert!(bench.resume(A, 4, "ada", 2)[0].starts_with("Ended(4"));
+    }
+}
+
+#[test]
 fn each_kick_contests_the_joins_that_were_admitted_before_it() {
     let mut bench = Bench::new(RoomId::Players(7));
     bench.run(B, Command::Kick(b"ada"));
@@ -114,12 +144,12 @@ fn each_kick_contests_the_joins_that_were_admitted_before_it() {
 
 #[test]
 fn a_kick_or_a_close_in_a_new_log_ends_the_resumes_from_the_lost_one() {
-    for (order, end) in [(Command::Close, "Closed"), (Command::Kick(b"ada"), "Kicked")] {
+    for (order, end) in [(Command::Close, "1 gap Closed"), (Command::Kick(b"ada"), "0 gap Kicked")] {
         let mut bench = Bench::pair();
         let resume = bench.again(3, "ada", 2);
         bench.lose_log();
         bench.run(B, order);
-        assert_eq!(bench.ask(A, Command::Join(resume)), format!("welcome 3: seat 0 count 0 at 0 gap {end}"));
+        assert_eq!(bench.ask(A, Command::Join(resume)), format!("welcome 3: seat 0 count 0 at {end}"));
     }
 }
 
@@ -130,6 +160,31 @@ fn a_verdict_waits_for_a_player_that_sleeps() {
         bench.run(B, order);
         (0..23).for_each(|_| bench.pass(3_600_000, None));
         assert!(bench.resume(A, 3, "ada", 2)[0].ends_with(end));
+    }
+}
+
+/// The others stay, or are forgotten with the room, or one of them has come back to a new log.
+#[test]
+fn so_does_a_close_for_a_player_whose_seat_was_forgotten_before_it() {
+    for (loses_room, bo_returns) in [(false, false), (true, false), (true, true)] {
+        let mut bench = Bench::pair();
+        let (ada, bo) = (bench.again(3, "ada", 2), bench.again(4, "bo", 2));
+        bench.run(A, Command::Detach(1));
+        [GRACE.into(), PLAYER_SEAT_TIME].into_iter().for_each(|time| bench.pass(time, None));
+        if loses_room {
+            bench.lose_log();
+        }
+        if bo_returns {
+            bench.run(B, Command::Join(bo));
+        }
+        bench.ledger = Ledger::restore(&bench.saved()).unwrap();
+        bench.run(B, Command::Close);
+        bench.run(B, Command::Join(Join { is_announced: false, ..first(5, "cy") }));
+        let next_match = bench.again(6, "cy", bench.ledger.history.head());
+        bench.run(B, Command::Detach(5));
+        (0..23).for_each(|_| bench.pass(3_600_000, None));
+        assert!(bench.ask(A, Command::Join(ada)).contains("Closed"), "{loses_room} {bo_returns}");
+        assert!(!bench.ask(B, Command::Join(next_match)).contains("Closed"), "the next match's sleeper is let in");
     }
 }
 
@@ -227,7 +282,11 @@ fn a_kept_seat_stays_present_and_keeps_its_history_until_its_player_joins_again(
     bench.say(B, 2, 1, "kept");
     bench.run(B, Command::Keep(4, ADA));
     assert_eq!(bench.take(A), ["3 kept", "Ended(1, Fenced)"]);
-    (0..200).for_each(|_| bench.pass(1000, Some(A)));
+    bench.limits.time_max = bench.limits.time_min;
+    let mut idle = Bench { ledger: bench.ledger.clone(), heard: BTreeMap::new(), ..bench };
+    (0..70).for_each(|_| idle.pass(1000, Some(A)));
+    assert_eq!(idle.resume(B, 5, "ada", 2)[1], "welcome 5: seat 1 count 0 at 3 gap @ada @bo", "but not for ever");
+    (0..50).for_each(|_| bench.pass(1000, Some(A)));
     assert_eq!(bench.resume(B, 5, "ada", 2), ["Ended(4, Fenced)", "welcome 5: seat 1 count 0 at 2 [kept]"]);
 }
 

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use moorline::{SendError, StreamId, Turn};
 use rate::Rate;
 use room_limit::{RoomLimit, Space};
-use seated::{Outcome, Seated};
+use seated::{Contest, Outcome, Seated};
 use smallvec::SmallVec;
 
 const REASON_MAX: usize = 1024;
@@ -99,7 +99,7 @@ pub(super) struct Session {
     /// For all of its rooms, so that joining again earns nothing.
     published: Rate,
     /// Those of [`Seated::contest`] whose streams are gone, the oldest first.
-    contests: Vec<(u64, u64)>,
+    contests: Vec<Contest>,
     kept: Vec<kept::Kept>,
     /// From the end of a lone gateway's drain on.
     unsettled: Option<Box<settling::Unsettled>>,
@@ -301,7 +301,7 @@ impl Session {
                 } else {
                     self.joins.charge(turn.now(), limits.joins_per_second, 1);
                     let pending = Pending::ask(calls, now, |reply| hooks.on_join(player, join.room, reply));
-                    Step::Become(Role::Join { pending, room: join.room, replaces: self.contested_seat(join.room) })
+                    Step::Become(Role::Join { pending, room: join.room, replaces: self.contested_seat(&join) })
                 }
             }
             (Up::Request { number, body }, &Login::Passed { instance, ref player }) => {
@@ -312,13 +312,16 @@ impl Session {
     }
 
     /// A JOIN that is read after the log has named another session's seat shows that this phone was alive since that began.
-    fn contested_seat(&self, room: u64) -> u64 {
+    fn contested_seat(&self, join: &Join) -> u64 {
         let open =
             self.roles().filter_map(|role| if let Role::Seated(seated) = role { seated.contest() } else { None });
-        self.contests.iter().copied().chain(open).filter(|it| it.0 == room).last().map_or(0, |it| it.1)
+        let is_repeated = |it: &Contest| (it.room, it.membership) == (join.room, join.attempt >> wire::TRY_BITS);
+        self.contests.iter().copied().chain(open).filter(is_repeated).last().map_or(0, |it| it.number)
     }
 
     fn note_contest(&mut self, seated: &Seated) {
+        // A phone that names no membership has used its contest up by entering.
+        self.contests.retain(|it| it.room != seated.room() || !seated.is_welcomed());
         self.contests.extend(seated.contest());
         self.contests.drain(..self.contests.len().saturating_sub(CONTESTS_MAX));
     }

@@ -41,6 +41,14 @@ enum Stage {
     OnlyWelcomed,
 }
 
+/// A join has met another session's seat, or a kick. Only a repeat of that join may name it.
+#[derive(Clone, Copy)]
+pub(super) struct Contest {
+    pub room: u64,
+    pub membership: u64,
+    pub number: u64,
+}
+
 pub(super) struct Seated {
     seat: Seat,
     room: u64,
@@ -148,9 +156,10 @@ impl Seated {
         self.stage != Stage::Open || self.news.is_over.load(Acquire)
     }
 
-    /// Its room, and the other session's seat there that has kept it out.
-    pub fn contest(&self) -> Option<(u64, u64)> {
-        Some((self.room, self.news.contested.load(Acquire))).filter(|contest| contest.1 != 0)
+    /// What has kept it out.
+    pub fn contest(&self) -> Option<Contest> {
+        let (membership, number) = (self.attempt >> wire::TRY_BITS, self.news.contested.load(Acquire));
+        (number != 0).then_some(Contest { room: self.room, membership, number })
     }
 
     pub fn is_welcomed(&self) -> bool {
