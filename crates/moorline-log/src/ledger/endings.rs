@@ -58,6 +58,7 @@ impl Ledger {
             // The mark will outlast later seats, whose resumes it must not end.
             self.skip_index(cx);
         }
+        self.closed_at = if self.is_group { 0 } else { self.history.head() };
     }
 
     /// Whether a close has come after that place, in this log or in one before it.

@@ -111,7 +111,7 @@ impl Ledger {
 
     fn seat_anew(&mut self, at: usize, source: Source, join: &Join<'_>, cx: &mut Context<'_>) {
         if !self.has_members() {
-            self.past_since = self.past_since.max(self.reopens_at(&self.seats.all()[at], join));
+            self.past_since = self.history.head();
         }
         let seat = &self.seats.all()[at];
         let replaces = seat.state.end().is_none() && seat.instance != join.instance;
@@ -132,17 +132,6 @@ impl Ledger {
             _ if replaces => replaced,
             _ => Claim::Joined,
         };
-    }
-
-    /// Where the past begins of a room whose seats have all ended. The last to leave may go on from where it left.
-    fn reopens_at(&self, seat: &Seat, join: &Join<'_>) -> u64 {
-        let ended_at = |seat: &Seat| match seat.state {
-            State::Ended { index, .. } if seat.number != 0 => Some(index),
-            _ => None,
-        };
-        let goes_on = seat.state.end() == Some(End::Left) && matches!(join.start, Start::After(_));
-        let is_last = |&index: &u64| goes_on && self.seats.all().iter().all(|it| ended_at(it) <= Some(index));
-        ended_at(seat).filter(is_last).unwrap_or(self.history.head())
     }
 
     /// Ends the seat's turn, if it has one. `next` is not told, since that number goes on.

@@ -63,8 +63,10 @@ pub struct Ledger {
     last_seat: u64,
     seats: Seats,
     present: Present,
-    /// Entries up to this index belong to members who had all ended before the next came, so no new seat hears them.
+    /// Entries up to this index belong to members who had all ended before the next came, so [`Start::Oldest`] leaves them out.
     past_since: u64,
+    /// No later seat hears entries up to this index, whatever position it names.
+    closed_at: u64,
     /// Since its last close it has forgotten or replaced a seat that had not ended, or had a resume from one.
     has_lost_seats: bool,
     history: History,
@@ -87,6 +89,7 @@ impl Room for Ledger {
             seats: Seats::default(),
             present: Present::default(),
             past_since: 0,
+            closed_at: 0,
             has_lost_seats: false,
             history: History::default(),
             lags: Lags::default(),

@@ -28,6 +28,7 @@ struct Saved<S> {
 struct Annex {
     due: Millis,
     past_since: u64,
+    closed_at: u64,
     has_lost_seats: bool,
     /// By the seats' places.
     claims: Vec<(usize, Claim)>,
@@ -40,10 +41,10 @@ impl Annex {
     fn seat_for(ledger: &Ledger) -> Option<Seat> {
         let claims = ledger.seats.all().iter().map(|seat| seat.claim).enumerate();
         let claims = Vec::from_iter(claims.filter(|it| it.1 != Claim::default()));
-        let &Ledger { past_since, has_lost_seats, .. } = ledger;
-        (past_since > 0 || has_lost_seats || !claims.is_empty()).then(|| {
+        let &Ledger { past_since, closed_at, has_lost_seats, .. } = ledger;
+        (past_since > 0 || closed_at > 0 || has_lost_seats || !claims.is_empty()).then(|| {
             let mut name = vec![Self::MARK];
-            encode(&Self { due: ledger.seats.due(), past_since, has_lost_seats, claims }, &mut name);
+            encode(&Self { due: ledger.seats.due(), past_since, closed_at, has_lost_seats, claims }, &mut name);
             Seat::vacant(&name)
         })
     }
@@ -66,9 +67,9 @@ pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
     let Saved { log, is_group, last_seat, mut seats, due, held_until, history_start, head } = saved;
     let history = History::load(history_start, packed).filter(|history| history.head() == head)?;
     let annex = seats.pop_if(|seat| seat.number == 0 && seat.state.until() == Some(0));
-    let Annex { due, past_since, has_lost_seats, claims } = match annex {
+    let Annex { due, past_since, closed_at, has_lost_seats, claims } = match annex {
         Some(seat) => postcard::from_bytes(seat.member.strip_prefix(&[Annex::MARK])?).ok()?,
-        None => Annex { due, past_since: 0, has_lost_seats: false, claims: Vec::new() },
+        None => Annex { due, past_since: 0, closed_at: 0, has_lost_seats: false, claims: Vec::new() },
     };
     for (at, claim) in claims {
         seats.get_mut(at)?.claim = claim;
@@ -82,6 +83,7 @@ pub(super) fn read(bytes: &[u8]) -> Option<Ledger> {
         seats: super::Seats::restore(seats, due),
         present,
         past_since,
+        closed_at,
         has_lost_seats,
         history,
         lags: super::Lags::default(),

@@ -53,7 +53,8 @@ impl Ledger {
 
     /// Where the replay up to `last` begins, and whether that skips what the join has asked for.
     fn start_of(&self, seat: &Seat, join: &Join<'_>, last: u64, may_replay: bool) -> (u64, bool) {
-        let past_since = if join.sees_past { self.past_since.min(seat.since) } else { seat.since };
+        let past_since = if join.start == Start::Oldest { self.past_since } else { self.closed_at };
+        let past_since = if join.sees_past { past_since.min(seat.since) } else { seat.since };
         let oldest = self.history.oldest().max(past_since);
         let asked = match join.start {
             Start::Seat => Some(seat.since),

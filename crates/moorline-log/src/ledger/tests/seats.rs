@@ -88,9 +88,20 @@ fn the_next_match_hears_nothing_of_the_last_and_an_empty_room_keeps_no_post() {
         assert_eq!(answer, "welcome 3: seat 3 count 0 at 5 [+cy]");
         bench.ledger = Ledger::restore(&bench.saved()).unwrap();
         let forged = Join { is_first: true, ..bench.again(4, "dee", 2) };
-        assert_eq!(bench.ask(A, Command::Join(forged)), "welcome 4: seat 4 count 0 at 7 gap @cy @dee");
+        let is_refused = bench.ask(A, Command::Join(forged)) == "welcome 4: seat 4 count 0 at 7 gap @cy @dee";
+        assert_eq!(is_refused, ends[0].1 == Command::Close, "only a close shuts positions out too");
         assert!(bench.resume(A, 5, "ada", 2)[0].contains("at 2 [move]"), "the last match's own players still do");
     }
+}
+
+#[test]
+fn a_late_joiner_hears_from_its_snapshots_position_although_all_have_just_left() {
+    let mut bench = Bench::pair();
+    bench.say(B, 2, 1, "move");
+    bench.run(B, Command::Leave(2));
+    bench.run(A, Command::Leave(1));
+    let late = Command::Join(Join { is_first: true, ..bench.again(3, "cy", 2) });
+    assert_eq!(bench.ask(A, late), "welcome 3: seat 3 count 0 at 2 @ada @bo [move] [-bo] [-ada] [+cy]");
 }
 
 #[test]
