@@ -26,6 +26,9 @@ We had called that [a limit](limits-of-raw-groups.md). The loss is one, but the 
 | Withhold the ACK of every message | It would also cover a stream that is never finished. But each wait of a log would shrink every speaker's congestion window, stall its other streams and look like a dead gateway, and each message would cost a wake-up. Not built. |
 | A frame by which our own client asks for receipts as it closes | It would cover that case for our client alone, for a round trip in each close. It needs a transport parameter. Not built, and the next thing to try. |
 
+We first forgot a FIN once the wait for its reader was over. A probe can have the same frame twice, so the second began the wait again, and the phone never had an outcome.
+`a_relay_that_reads_nothing_does_not_leave_the_phone_without_an_outcome` shows that.
+
 ## What it costs
 
 Nothing was timed on real processes.

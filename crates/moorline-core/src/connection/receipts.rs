@@ -45,8 +45,8 @@ impl Connection {
         let expected = cx.now + self.recovery.pto();
         match self.space.received.receipt(stream).map(|it| it.stage) {
             Some(Stage::Refused) => self.space.received.withhold_briefly(stream, expected),
-            Some(_) => self.space.received.withhold_unwarned(stream, expected),
-            None => {}
+            Some(Stage::AwaitsReader | Stage::AwaitsLog) => self.space.received.withhold_unwarned(stream, expected),
+            Some(Stage::Waived) | None => {}
         }
     }
 
@@ -65,11 +65,14 @@ impl Connection {
         let logging = match stage {
             Stage::AwaitsReader if is_read || has_fin_at_hand => cx.host.logging_of(self.key, stream),
             Stage::AwaitsLog => Some(Logging::UnderWay),
-            Stage::AwaitsReader | Stage::Refused => return,
+            Stage::Waived if is_read => None,
+            Stage::AwaitsReader | Stage::Refused | Stage::Waived => return,
         };
         match logging.unwrap_or(Logging::Done) {
             Logging::Done | Logging::Blocked if is_read => self.space.received.remove_receipt(stream),
-            Logging::Done if waited >= READER_PATIENCE => self.space.received.remove_receipt(stream),
+            Logging::Done if waited >= READER_PATIENCE => {
+                self.space.received.change_receipt(stream, |it| it.stage = Stage::Waived);
+            }
             Logging::Failed => self.refuse_receipt(cx, stream),
             Logging::Blocked | Logging::UnderWay if waited >= LOG_PATIENCE => self.refuse_receipt(cx, stream),
             Logging::UnderWay => self.space.received.change_receipt(stream, |it| it.stage = Stage::AwaitsLog),
@@ -86,7 +89,7 @@ impl Connection {
 
     /// If the stream's FIN waits, its peer gets a stop, although the stream may have been read to its end.
     pub fn refuse_receipt(&mut self, cx: &Context, stream: StreamId) {
-        if self.space.received.receipt(stream).is_some() {
+        if self.space.received.receipt(stream).is_some_and(|it| it.is_owed()) {
             self.space.received.change_receipt(stream, |it| it.stage = Stage::Refused);
             self.space.received.warn_now(cx.now, stream);
         }

@@ -58,3 +58,17 @@ fn a_brief_message_that_outwaits_its_lifetime_in_a_gateway_is_not_heard() {
         assert_eq!(count(&scene, 0, |it| matches!(it, Event::Fate { fate: Fate::Expired, .. })), 1);
     }
 }
+
+/// A command that is queued for the log cannot be taken back.
+#[test]
+#[should_panic(expected = "a stale message was heard")]
+fn a_brief_message_that_outwaits_its_lifetime_for_a_stalled_log_is_not_heard() {
+    let mut scene = pairs(1, 3, 0);
+    let machines = scene.machines();
+    machines[1..].iter().for_each(|&host| scene.site.world[host].paused = true);
+    assert!(scene.publish(0, 32, Judgement::Pass, Some(Duration::from_millis(100))));
+    scene.run_for(900 * MS).unwrap();
+    machines[1..].iter().for_each(|&host| scene.site.world[host].paused = false);
+    scene.run_for(5 * SECOND).unwrap();
+    assert_eq!(count(&scene, 1, |it| matches!(it, Event::Message { .. })), 0, "a stale message was heard");
+}

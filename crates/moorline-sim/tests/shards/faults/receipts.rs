@@ -1,13 +1,15 @@
 //! A raw member's finished stream is delivered only if the log has its messages.
 
 use moorline_core::driver::EndpointSetup;
-use moorline_core::{Dial, Direction, Handler, Member, Metric, SendError, StreamId, Turn};
+use moorline_core::{ConnectionError, Dial, Direction, Handler, Member, Metric, SendError, StreamId, Turn};
 use moorline_sim::cluster::Site;
 use moorline_sim::world::{Credentials, HostId, MS, SECOND};
 use std::sync::{Arc, Mutex};
 
 const STREAM: StreamId = StreamId(0);
 const CODE_LOST: u64 = 3;
+/// The relay leaves this unread.
+const UNREAD: &[u8] = b"later";
 
 /// Joins room `.0` at a stream's first byte, publishes the later ones, and leaves at the FIN.
 struct Relay(u64, Option<Member>);
@@ -18,7 +20,7 @@ impl Handler for Relay {
             self.1 = Some(turn.join_with(stream, &turn.group(self.0), b"hi").unwrap());
             return data.len();
         };
-        if !data.is_empty() && member.publish(data).is_err() {
+        if data == UNREAD || !data.is_empty() && member.publish(data).is_err() {
             return 0;
         }
         self.1.take_if(|_| fin).into_iter().for_each(|member| turn.leave(member));
@@ -44,6 +46,12 @@ impl Handler for Speaker {
 
     fn on_send_ended(&mut self, _: &mut Turn<'_>, _: StreamId, outcome: Result<(), SendError>) {
         *self.0.lock().unwrap() = Some(outcome);
+    }
+
+    fn on_closed(&mut self, _: &mut Turn<'_>, error: &ConnectionError) {
+        if *error == (ConnectionError::Closed { delivered: true }) {
+            *self.0.lock().unwrap() = Some(Ok(()));
+        }
     }
 }
 
@@ -128,4 +136,32 @@ fn a_finished_stream_is_stopped_if_its_messages_are_lost_with_their_log() {
     assert_eq!(scene.outcome_after(50 * MS), None);
     scene.copies.clone().into_iter().for_each(|it| scene.site.restart(it, |_| {}));
     assert_eq!((scene.outcome_after(2 * SECOND), scene.logged()), (Some(Err(SendError::Stopped(CODE_LOST))), 0));
+}
+
+/// No FIN is sent, so there is no ACK that could wait.
+#[test]
+#[should_panic(expected = "the close was Ok")]
+fn a_close_is_not_ok_before_the_log_has_an_unfinished_streams_messages() {
+    let mut scene = Scene::new();
+    scene.cut();
+    scene.phone.post(STREAM, "last words".into()).unwrap();
+    scene.phone.close(0, "").unwrap();
+    assert!(scene.outcome_after(SECOND) != Some(Ok(())) || scene.logged() == 1, "the close was Ok");
+}
+
+/// The gateway cannot tell it from a server that only writes to its members, whose phones must get no error.
+#[test]
+#[should_panic(expected = "it was delivered")]
+fn a_finished_stream_is_not_delivered_while_its_relay_reads_nothing() {
+    let mut scene = Scene::new();
+    scene.phone.run(|turn| turn.post(STREAM, UNREAD).and_then(|()| turn.finish(STREAM)).unwrap()).unwrap();
+    assert!(scene.outcome_after(2 * SECOND) != Some(Ok(())), "it was delivered");
+}
+
+/// A probe can have the FIN twice.
+#[test]
+fn a_relay_that_reads_nothing_does_not_leave_the_phone_without_an_outcome() {
+    let mut scene = Scene::new();
+    scene.phone.run(|turn| turn.post(STREAM, UNREAD).and_then(|()| turn.finish(STREAM)).unwrap()).unwrap();
+    assert!(scene.outcome_after(SECOND).is_some());
 }

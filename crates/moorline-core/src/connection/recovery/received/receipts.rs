@@ -9,6 +9,8 @@ pub(crate) enum Stage {
     AwaitsLog,
     /// A stop goes ahead of each ACK, until it is acknowledged.
     Refused,
+    /// Its reader does not read. It is remembered, or each copy of the FIN would begin the wait again.
+    Waived,
 }
 
 /// It does not pass to another gateway, since a move waits until the log has the member's messages.
@@ -17,6 +19,12 @@ pub(crate) struct Receipt {
     pub stream: StreamId,
     pub since: Instant,
     pub stage: Stage,
+}
+
+impl Receipt {
+    pub fn is_owed(&self) -> bool {
+        self.stage != Stage::Waived
+    }
 }
 
 impl ReceivedPackets {
@@ -28,6 +36,10 @@ impl ReceivedPackets {
     #[inline(always)]
     pub fn has_receipts(&self) -> bool {
         !self.receipts().is_empty()
+    }
+
+    pub fn owes_receipt(&self) -> bool {
+        self.receipts().iter().any(Receipt::is_owed)
     }
 
     pub fn receipt(&self, stream: StreamId) -> Option<&Receipt> {
