@@ -1,6 +1,6 @@
 # What shows each open bug
 
-One row for each known issue, of [the README](../README.md#known-issues) and then of [the manual](../docs/known-issues.md), in their order. A test is expected to fail (`#[should_panic]`), so a fix
+One row for each known issue, of [the README](../README.md#known-issues) and then of [the manual](../docs/known-issues.md), but for those that have a script in [`testbed/known/finds`](../testbed/known/finds/README.md). A test is expected to fail (`#[should_panic]`), so a fix
 makes itself known. A case is one of [`testbed/known`](../testbed/known/README.md), on real processes. **None** means that nothing
 in the repository is expected to fail for it, so nothing would notice a fix or a change for the worse. Where an ID's file in
 [bugs/](bugs/README.md) tells of a fix, the row is what that left.
@@ -10,16 +10,24 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | ID | Issue | Shown by |
 |---|---|---|
 | known-3 | A killed gateway loses what it had acknowledged and … | `a_killed_gateway_loses_nothing_that_it_has_acknowledged`. Case `known-3`. [A limit](limits-of-raw-groups.md), by a proof. |
+| admitted-1 | A member can have had `Ok` for it … | `a_close_is_not_ok_before_the_log_has_an_unfinished_streams_messages`, `a_finished_stream_is_not_delivered_while_its_relay_reads_nothing` |
+| known-4 | A replaced process that is killed … | Case `known-4` |
 | known-2 | An acknowledged message goes unheard if all of its … | `a_message_is_heard_although_its_only_listener_is_cut_off_until_it_has_had_code_3`. [A limit](limits-of-raw-groups.md), by a proof. |
-|  | A gateway whose clock stops in a pause can … | **None.** [The lease on logs](leases-on-logs.md#what-it-rests-on) needs a clock. Only a commit before each send would not. |
 
 ## Wrong answers
 
 | ID | Issue | Shown by |
 |---|---|---|
-| raft-reading-1 | A copy of a gateway's disk takes its place … | `a_sole_voters_copy_that_starts_behind_a_cut_does_not_take_its_number`. [A limit](limits-of-control.md): it looks like a disk that has moved. |
+| raft-reading-1 | A clone of a whole machine that keeps its … | `a_full_clone_does_not_replace_an_original_that_is_cut_off`. [A limit](limits-of-control.md): it looks like a disk that has moved. |
 | raft-reading-2 | Most voters that are restored from backups together elect … | `nor_do_they_while_all_that_know_better_are_away`. [A limit](limits-of-control.md): it looks like a power cut. |
 | partings-3 | A closed member can hear later messages: other gateways' … | `a_closed_member_gets_nothing_that_another_gateway_publishes_afterwards`. [A limit](limits-of-raw-groups.md), by a proof. |
+| chronicle-5 | A kick or a close that its player has not heard of … | `known_issue_a_lost_log_forgets_a_kick_that_its_player_had_not_heard_of` |
+| seating-5, reports-3 | A closed session that still has messages … | `a_closed_session_that_still_has_a_message_does_not_replace_its_successor`, `known_issue_the_first_device_to_resume_wins_if_each_comes_from_another_log` |
+| backend-2 | A phone of 0.3.0 whose first welcome is lost … | **None.** |
+| chronicle-3 | A brief message that waits for a stalled log … | `a_brief_message_that_outwaits_its_lifetime_for_a_stalled_log_is_not_heard` |
+| known-6 | `delivered` is `Ok` for bytes that a browser … | Case `known-6` |
+| K21 | A gateway whose clock stops while it is cut off … | **None.** |
+| chronicle-8 | When a machine dies among four or more … | `known_issue_among_four_gateways_one_takes_all_of_those_snapshots` |
 
 ## One stranger harms others
 
@@ -60,9 +68,7 @@ in the repository is expected to fail for it, so nothing would notice a fix or a
 | known-43 | If a NAT changes a phone's port every round … | `ticks_keep_their_bound_on_a_port_that_lasts_one_and_a_half_round_trips`. Case `hopping` |
 |  | If its peer has gone, an aborted connection keeps … | `an_aborted_connection_is_freed_once_its_peer_must_have_timed_out` |
 |  | A split of the cluster can give gaps, as … | `testbed/resume/faults.py`'s `split --for-s 14 --seconds 36 --rough --phones 600` has gaps, probably for this cause. CI does not play it. It follows from [the end of the search](zones-that-are-cut-off.md#what-is-left). |
-|  | If the majority is lost again and again, sessions … | **None.** One run of `testbed/terminals/play.py`'s `majority` [showed it](last-record-of-sessions.md). |
 |  | On 7 overloaded cores, 20,000 sessions of one gateway … | **None.** [The recorder may have been the slower end](last-record-of-sessions.md). |
-|  | History ages during a lost majority or a gateway's … | `testbed/terminals/play.py`'s `majority`, `pause` and `log`, in some runs. CI does not play them. [Find 3](last-record-of-sessions.md#finds). |
 |  | After a fault, a session's `close` once took 6 … | **None.** `--resume --cluster --seed 179959840000097` shows it at 594fede9, and plays differently since. It is not traced. |
 | rooms-8 | While a long message crosses, it holds up the … | **None** is expected to fail. `another_room_goes_on_beside_a_long_message` shows that other shards go on. |
 | known-20 | A gateway that dies while connections move to it … | `a_phone_is_reset_although_the_target_that_died_with_its_move_stays_dead`, `so_it_is_once_a_target_that_stays_dead_has_been_silent_for_the_idle_timeout` |

@@ -845,3 +845,139 @@ and `K` marks what the manual had admitted before. The subjects are taken from t
 - [web-12: a take-over closed a session whose streams had come ahead of its request](web-12-early-streams-in-a-take-over.md)
 - [web-14: withheld ACKs hid the loss of a session's answer](web-14-withheld-acks-hide-a-lost-answer.md)
 - [A member that fell silent with its gateway's pause was reset as too slow](silent-after-our-pause.md)
+
+## Found or mended after 0.3.0
+
+Some of these IDs, and the numbers after `K`, were also given to other bugs above.
+
+- [admitted-1: `close` and `delivered` said Ok for raw messages that died with their gateway](admitted-1-acknowledged-then-killed.md)
+- [admitted-2: a speaker closed with Ok on a gateway that lived, and was never heard](admitted-2-acknowledged-then-log-lost.md)
+- [admitted-3: a lone gateway's clean stop left each busy phone with an Unknown message](admitted-3-clean-stop-leaves-fates.md)
+- [admitted-4 (K17): a gateway served before it was admitted, and another reset its phone](admitted-4-served-before-admission.md)
+- [admitted-5, K35: after a power cut, one machine that stayed dead stopped most rooms](admitted-5-a-dead-machine-stops-rooms.md)
+- [admitted-6 (K15): a copy of a sole voter's disk led a second cluster](admitted-6-sole-voters-copy.md)
+- [admitted-7 (K15): a copy of a cut-off gateway's disk reset its phones and ended it](admitted-7-copy-displaces-the-original.md)
+- [admitted-9: members missed a killed predecessor's last messages, with no error](admitted-9-members-of-a-killed-predecessor.md)
+- [admitted-10: a take-over lost what another thread had changed in a handler](admitted-10-stale-save.md)
+- [admitted-11: a service with `pause` and no `amendment` was told that all was complete](admitted-11-pause-without-amendment.md)
+- [admitted-12, K14: a freed C session lost its messages](admitted-12-freed-session.md)
+- [admitted-13: after a pause with a stopped clock, the next log's members lacked messages with no error](admitted-13-stopped-clock.md)
+- [admitted-14 (K24): one changed bit made a voter forget a confirmed command](admitted-14-damaged-last-commit.md)
+- [admitted-15, K42: sessions stayed away between losses of the majority](admitted-15-majority-lost-again.md)
+- [admitted-16 (K128): one repeated datagram unseated the leader](admitted-16-control-socket-filled.md)
+- [backend-1: a player whose first welcome was lost missed messages with no gap](backend-1-first-welcome-lost.md)
+- [backend-2: a player entered a match that was closed after she had joined](backend-2-closed-room-is-entered.md)
+- [backend-3: logins that had to queue never got in](backend-3-logins-never-catch-up.md)
+- [backend-4: `TryAgain` for one room ended the connection](backend-4-try-again-drops-the-connection.md)
+- [backend-5: a join during many downloads failed all of them](backend-5-join-ends-the-downloads.md)
+- [backend-6: a panic in `check` ended each of the sender's connections](backend-6-check-panics.md)
+- [backend-7: `check` ran again for a message that was sent once](backend-7-check-runs-twice.md)
+- [backend-8: the next match heard a closed room's messages](backend-8-empty-room-keeps-messages.md)
+- [backend-10: `player_of` forgot a login at the close](backend-10-player-of-forgets.md)
+- [backend-11: a clean deploy cut a purchase in half](backend-11-exit-cuts-a-request.md)
+- [chronicle-2: a closed session threw the player's next session out](chronicle-2-closed-session-evicts.md)
+- [chronicle-3: a brief message got its whole lifetime again in a gateway](chronicle-3-brief-replayed-late.md)
+- [chronicle-5: a lost log forgets kicks and closes](chronicle-5-lost-log-forgets-kicks.md)
+- [chronicle-6, K80, K81: history aged while nobody could ask for it](chronicle-6-history-ages-in-a-stall.md)
+- [chronicle-7, K43: each kill doubled the time for which a match was away](chronicle-7-redials-slow-down.md)
+- [chronicle-8, K3: two deaths among five lost confirmed messages after a hiccup](chronicle-8-two-deaths-after-a-hiccup.md)
+- [flows-1: a long message never arrived while its reader's own half was sending](flows-1-whole-message-beside-a-feed.md)
+- [flows-7: a session that dialled as a drain began ended for good](flows-7-drain-in-a-handshake.md)
+- [gates-1: a phone that repeated ASK stopped its worker](gates-1-asks-stall-the-worker.md)
+- [gates-3: a player that dialled again pushed a room's history out](gates-3-redials-push-history-out.md)
+- [gates-5: a player who was turned away as Full was in the room](gates-5-full-and-yet-inside.md)
+- [gates-6: refused spam emptied a quiet room's history](gates-6-refused-spam-takes-history.md)
+- [K9: a copy that was killed in a stop made a log's end unknown](K9-a-copy-killed-in-a-stop.md)
+- [K16: voters that were restored together elected a leader that lacked the last changes](K16-voters-restored-together.md)
+- [K18: a closed raw member hears what another gateway publishes afterwards](K18-closed-member-hears-on.md)
+- [K21: a restart can reset a connection that lives on a stopped, cut-off gateway (open)](K21-reset-beside-a-stopped-clock.md)
+- [K23: a gap in an ended seat listed no players](K23-gap-lists-nobody.md)
+- [K25: on a filesystem with no locks, two gateways could share a directory](K25-no-locks.md)
+- [K41: the shipped unit and manifest killed a gateway that waited for its messages](K41-supervisors-kill-a-waiting-gateway.md)
+- [K56 and K57: slow disks and slow answers kept elections from ending](K56-a-slow-vote-is-never-passed.md)
+- [K109: the demo took a true reset for a living gateway's fault](K109-demo-blames-the-issuer.md)
+- [K127: a voter whose disk had been full voted again only after a restart](K127-no-vote-after-a-full-disk.md)
+- [K130: held confirmations made a short absence a gap](K130-held-confirmations-age-a-position.md)
+- [ledgers-1: a recruit whose worker stuck held up its shards for good](ledgers-1-stuck-while-copying.md)
+- [ledgers-3: an evacuation offered refused connections again without a rest](ledgers-3-refused-without-a-rest.md)
+- [ledgers-4: a gateway behind a slow link holds up rooms whenever it is recruited again](ledgers-4-slow-gateway-returns.md)
+- [logs-1: a scale-in beside a pause closed every room](logs-1-scale-in-beside-a-pause.md)
+- [logs-2: a recruit behind a slow link never caught up, and its leader grew without bound](logs-2-recruit-never-catches-up.md)
+- [logs-3: a scale-in with no time to drain lost logs](logs-3-short-drain-ends-logs.md)
+- [logs-5: a log's last holders exited after their overtime](logs-5-last-holders-give-up.md)
+- [logs-8: two stopping gateways gave every copy to a dead one](logs-8-stop-beside-a-fresh-death.md)
+- [logs-9: for 15 s after init, every log stayed within one zone](logs-9-copies-stay-in-one-zone.md)
+- [peaks-1, K83: loud rooms took the quiet rooms' history](peaks-1-loud-rooms-take-history.md)
+- [peaks-2: rooms that players had left filled the memory budget](peaks-2-left-rooms-fill-the-budget.md)
+- [peaks-3, in part: links sent one outbox in a round](peaks-3-links-send-one-outbox.md)
+- [peaks-4: sessions took a busy gateway for a dead one (partly fixed)](peaks-4-sessions-dial-a-busy-gateway.md)
+- [reports-1: `init` on several gateways at once founded two clusters](reports-1-two-inits.md)
+- [reports-2: one expired certificate among a name's gateways ended sessions](reports-2-one-bad-certificate.md)
+- [reports-3: after a lost log, a player's old phone threw out its tablet](reports-3-old-device-wins.md)
+- [reports-4: `--join A,B,C` never joined, and advised a second `init`](reports-4-seeds-with-commas.md)
+- [reports-5: `moorline room` ignored signals while its output was blocked](reports-5-room-ignores-signals.md)
+- [reports-6: a session dialled one full gateway for ever](reports-6-full-gateway-of-a-name.md)
+- [rollouts-1: a build without `Rooms` took the rooms' saved state for its own](rollouts-1-state-of-the-rooms.md)
+- [rollouts-5: restarting a leader with the fastest disk left no leader](rollouts-5-fast-leader-leaves.md)
+- [rollouts-6: with one slow disk of three, the leader's death stopped every room](rollouts-6-one-slow-disk.md)
+- [rollouts-8: a take-over gave a gap to a player who was being sent a replay](rollouts-8-take-over-cuts-a-replay.md)
+- [runbooks-1 and runbooks-5: restored clusters lost their leader, and the tools misled](runbooks-1-backups-in-turn.md)
+- [runbooks-4: a shared address as the seed led to a second cluster](runbooks-4-shared-address-as-seed.md)
+- [runbooks-6: a stop of all gateways left one voter](runbooks-6-stopped-together.md)
+- [sdks-2: a page logged in again after a close with a code](sdks-2-closed-page.md)
+- [sdks-3: a drain with a code ended a page's session](sdks-3-drained-page.md)
+- [sdks-4: after an outage a session waited for its dead gateway](sdks-4-dead-home.md)
+- [sdks-5: an outage of 1.5 s threw pages and C sessions out of their rooms](sdks-5-rooms-counted-twice.md)
+- [sdks-6: a page's brief messages were heard up to 8 s late](sdks-6-stale-briefs.md)
+- [sdks-7: a session kept every task that had awaited its end](sdks-7-kept-wakers.md)
+- [sdks-8: a C game that started again was refused some of its rooms](sdks-8-restarted-app.md)
+- [seating-1: a denied resume moved the position past unheard messages](seating-1-denial-skips-entries.md)
+- [seating-2: a second cancelled join replaced the tablet](seating-2-old-contest.md)
+- [seating-3: a player who left its room and joined the next in a tunnel was refused as Full](seating-3-switch-rooms-is-full.md)
+- [seating-4: rooms that were being left made the next ones `Full`](seating-4-left-rooms-count.md)
+- [seating-5: a closed session with an unsent message replaces the next session (open)](seating-5-closed-session-with-a-word.md)
+- [seating-6: a lone player got a gap when it joined again](seating-6-false-gap-for-a-lone-player.md)
+- [seating-7: `moorline room` exited with 0 at a signal before it had entered](seating-7-room-exits-0-before-entering.md)
+- [seating-8: with two lone gateways, an app's dead run replaces the live one (open)](seating-8-dead-run-replaces-the-live-one.md)
+- [seats-1: after a short tunnel, rooms ended for good as Full](seats-1-rooms-end-after-a-tunnel.md)
+- [seats-2: a take-over cut history to the defaults](seats-2-take-over-cuts-history.md)
+- [seats-4: a phone whose room was closed was refused the next as Full](seats-4-next-room-is-full.md)
+- [seats-5, K22: a kick missed a player who had no seat yet](seats-5-kick-misses-a-join.md)
+- [seats-6: a cancelled join threw the player's other device out](seats-6-cancelled-join-replaces.md)
+- [seats-7, sdks-1: `close` was `Ok` although messages were never sent](seats-7-close-ok-with-unsent.md)
+- [seats-8: a position with epoch 0 ended the session](seats-8-position-with-epoch-0.md)
+- [seats-9: a return to a lone gateway ended its rooms as broken](seats-9-return-to-a-lone-gateway.md)
+- [seats-10: a denied resume made a message unknown](seats-10-denied-resume-is-unknown.md)
+- [seats-11: a phone that was slowed dropped its connection](seats-11-rate-drops-the-connection.md)
+- [seats-12: an app that restarted was refused its own rooms as Full](seats-12-restart-finds-rooms-full.md)
+- [seats-13: `moorline room` exited with 0 although lines were never sent](seats-13-room-exits-0-at-a-signal.md)
+- [seats-14: a brief message was heard 5 s late](seats-14-brief-message-comes-late.md)
+- [trails-1: in a deploy, one gateway confirmed alone beside a pause](trails-1-last-copy-confirms-alone.md)
+- [trails-2: a leader whose long datagrams were lost stopped sound gateways' rooms](trails-2-narrow-leader.md)
+- [trails-3: a restored backup made the sound majority exit](trails-3-old-backup-wins.md)
+- [trails-4: after two crashes a gateway erased its sound log](trails-4-sound-log-erased.md)
+- [trails-5: history for ever was less than the default](trails-5-history-for-ever.md)
+- [trails-6: a deploy told the room that a connected player had left](trails-6-left-at-a-deploy.md)
+- [trails-7: a successor's first `RoomControl` call failed and did nothing](trails-7-first-call-fails.md)
+- [trails-8: `player_of` in a take-over's freeze ended the connection](trails-8-player-of-ends-connections.md)
+- [trails-9: `recover` without `--lost` went ahead](trails-9-recover-without-lost.md)
+- [trails-10: with most voters dead, `status` called them up](trails-10-status-calls-the-dead-up.md)
+- [trails-11: a hiccup in a deploy left one voter](trails-11-one-vote-after-a-deploy.md)
+- [trails-13: a kick wore off while its player's app slept](trails-13-kick-wears-off.md)
+- [trails-14: cancelled joins counted as rooms](trails-14-cancelled-joins-count.md)
+- [tunnels-2, tunnels-3: a page at its stream limit took its gateway for dead](tunnels-2-page-at-the-stream-limit.md)
+- [tunnels-4: a page that pauses its downloads loses its connection (open)](tunnels-4-page-pauses-downloads.md)
+- [tunnels-5: a ferry was ready beside a gateway that had never served](tunnels-5-ferry-ready-too-soon.md)
+- [tunnels-6: closing a session's old connection ended nothing](tunnels-6-close-is-ignored.md)
+- [votes-1: after a running gateway's address changed, nothing was repaired](votes-1-address-changes.md)
+- [votes-2: a member never rejoined if its seed's name did not resolve](votes-2-retired-seed.md)
+- [votes-3: gateways advertised 127.0.0.1 on Debian](votes-3-own-name.md)
+- [votes-4: a first start that was cut short could never start again](votes-4-first-start.md)
+- [votes-5: an old gateway felled a cluster that was recovered from a backup](votes-5-recovered-backup.md)
+- [votes-7: `recover` refused a cluster whose voters were lost during a change](votes-7-lost-in-a-change.md)
+- [votes-8: no room worked after a recovered side met one that had removed it](votes-8-sides-meet.md)
+- [votes-9: with no number left, a new gateway hung in silence](votes-9-no-number-left.md)
+- [votes-10: copies of a disk made its original erase its log](votes-10-images.md)
+- [votes-11: five gateways in three zones lose every room with one zone](votes-11-uneven-zones.md)
+- [votes-12: `recover` said that voters with failed disks could elect a leader](votes-12-failed-disks.md)
+- [votes-13: a gateway that a recovery did not list exited with a false reason](votes-13-restarted-in-a-split.md)
