@@ -11,4 +11,4 @@ The hash is of the very bytes that were copied. A second, cheaper call for only 
 
 **Test.** `a_handler_that_changed_without_a_turn_is_copied_again_in_the_freeze`, which failed before. It also shows that nothing is copied if nothing has changed. The tester's script and its control pass.
 
-**Cost.** The freeze is longer by one `save` for each idle handler. A handler that saves a reading of the clock is copied in every freeze.
+**Cost.** The freeze is longer by one `save` for each idle handler. With 50,000 idle sessions it [took 7.5 to 14.3 ms](../first-fixes-at-full-size.md), for 1.7 to 4.2, other fixes included. A handler that saves a reading of the clock is copied in every freeze.

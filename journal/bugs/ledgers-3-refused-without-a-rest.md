@@ -10,6 +10,6 @@ Each refusal restores the session and resets its rooms' streams, so they heard n
 **What failed.** The tester's cure came first: heed the doubling rest of 2 s, so that the drain begins once nobody has had anywhere to go for 3 s. `--moves` seed 20 then ended a phone needlessly,
 since its targets refuse half of the time at random. At two tries a second, a deadline of 25 s leaves 25 tries.
 
-**Test.** `an_evacuation_lets_a_connection_rest_that_every_sibling_refuses`. Five connections were refused 3,990 times before.
+**Test.** `an_evacuation_lets_a_connection_rest_that_every_sibling_refuses`. Five connections were refused 3,990 times before. The tester's script was not played again.
 
 **Cost.** A refused connection moves up to half a second later. One that is always refused still joins its rooms again twice a second until the drain.
