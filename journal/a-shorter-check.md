@@ -15,9 +15,9 @@ The changes were not timed one by one.
 
 | Together | Before | After |
 |---|---|---|
-| Builds and lints, with most dependencies built | Not timed | 17 and 20 minutes, beside other work |
+| Builds and lints, with most dependencies built | Not timed | 17 and 19 minutes, beside other work |
 | Tests | 8.7 minutes | 8.8 |
-| Labs | 18.7 minutes | About 9 |
+| Labs | 18.7 minutes | 9.1 |
 
 A run from nothing was not timed. Building the dependencies adds some 10 minutes, by estimate, which would make about 47.
 
