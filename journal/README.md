@@ -29,7 +29,7 @@ commit. The current ones are in [docs/](../docs/performance.md).
 | The cluster on Raft | [One Raft group](raft-group.md), [its traffic](control-traffic.md), [old disks](old-disks.md), [a hundred gateways](a-hundred-gateways.md), [a second reading](reading-of-the-raft-group.md), [in-sync copies](in-sync-copies.md), [placing them](placing-the-copies.md), [the log's cost](cost-of-the-log.md), [checking it](checking-the-log.md), [driving the shards](driving-the-shards.md), [moves behind a barrier](moves-behind-a-barrier.md), [numbers and leases](numbers-and-leases.md), [leases on logs](leases-on-logs.md), [where the time goes](where-the-time-goes.md), [a message's waits](the-clusters-delay.md), [the first record](first-record-of-shards.md), [retiring the judges](retiring-the-judges.md), [making it the only one](the-only-cluster.md), [readiness](readiness.md), [closing the logs](closing-the-logs.md), [the logs' memory](memory-of-the-logs.md), [waiting for members](waiting-for-members.md), limits of [control](limits-of-control.md) and of [raw groups](limits-of-raw-groups.md), [the labs](labs-on-the-new-cluster.md), the [second](second-record-of-raw-groups.md) and [third](third-record-of-rooms-and-groups.md) records, [one under overload](record-under-overload.md), [one of the faster cluster](record-of-the-faster-cluster.md), and [the last of stock phones](last-record-of-stock-phones.md) |
 | Rooms that resume | [The prototype](resuming-rooms.md), [the ledger](ledger.md), [the server's layer](rooms-layer.md), [sessions](sessions.md), [those in C and C#](sessions-in-c.md), [in TypeScript](typescript-client.md), [a record of all three](record-of-three-clients.md), [one of pages that move, and of bulk](last-record-of-pages-and-bulk.md), [the last record](last-record-of-sessions.md), [zones that are cut off](zones-that-are-cut-off.md), [confirmations](rooms-confirmations.md) |
 | Fixes since 0.2.1 | [The seal](the-seal.md), [a close and a reset just after a fault](just-after-a-fault.md), [whole messages](whole-messages.md), [the bounded queue](bounded-queue.md), [turns that send their work](turns-that-send-their-work.md), [places, backlogs and blocks](places-and-backlogs.md), [real hosts and files](real-hosts.md), [safe defaults](safe-defaults.md), those [in streams](safe-defaults-in-streams.md) and [in take-overs](safe-defaults-in-take-overs.md), limits of [endings](limits-of-endings.md) and of [take-overs](limits-of-take-overs.md), of [peers and hosts](limits-of-peers-and-hosts.md), [a second reading](reading-of-the-direct-fixes.md), and [another](second-reading-of-proofs-and-tests.md) |
-| Fixes since 0.3.0 | [History by length](history-by-length.md), [one seat for a join](one-seat-for-a-join.md), [naming a membership](naming-a-membership.md), [leaving a gateway](leaving-a-gateway.md), [replacing before dropping](replacing-before-dropping.md), [stopping beside silence](stopping-beside-silence.md), [elections](elections.md), [receipts for raw members](receipts-for-raw-members.md), [those at full size](first-fixes-at-full-size.md), [a second reading](second-reading-of-the-fixes-to-0.3.0.md), [a shorter check](a-shorter-check.md) |
+| Fixes since 0.3.0 | [History by length](history-by-length.md), [one seat for a join](one-seat-for-a-join.md), [naming a membership](naming-a-membership.md), [leaving a gateway](leaving-a-gateway.md), [replacing before dropping](replacing-before-dropping.md), [stopping beside silence](stopping-beside-silence.md), [elections](elections.md), [receipts for raw members](receipts-for-raw-members.md), [those at full size](first-fixes-at-full-size.md), [a second reading](second-reading-of-the-fixes-to-0.3.0.md), [what is weaker](weaker-than-0.3.0.md), [a shorter check](a-shorter-check.md) |
 
 Beside the entries are [the seal's patch](the-seal.patch), [a patch for the first testers' scripts](first-testers-scripts.patch) and [a plot of p99 against phones](p99.svg).
 

@@ -981,3 +981,6 @@ Some of these IDs, and the numbers after `K`, were also given to other bugs abov
 - [votes-11: five gateways in three zones lose every room with one zone](votes-11-uneven-zones.md)
 - [votes-12: `recover` said that voters with failed disks could elect a leader](votes-12-failed-disks.md)
 - [votes-13: a gateway that a recovery did not list exited with a false reason](votes-13-restarted-in-a-split.md)
+- [flows-8: one connection's unfinished messages make others' long messages fail (open)](flows-8-half-messages-hold-the-budget.md)
+- [gates-2: a phone that closes while it is slowed takes gateways past their budgets (open)](gates-2-close-passes-the-limits.md)
+- [gates-4: a phone that never asks or never reads grows its gateway outside the budget (open)](gates-4-fates-pile-up.md)
